@@ -25,6 +25,7 @@ import org.keelrow.check.judge.Verdict;
 import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Machine;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.rig.Progress;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -53,6 +54,12 @@ public final class CheckCommand implements Callable<Integer> {
       paramLabel = "S",
       description = "How long to trade under faults (default: 60).")
   private int seconds = 60;
+
+  @Option(
+      names = "--keepers",
+      paramLabel = "4|6",
+      description = "How many keepers each node has (default: 4).")
+  private int keepers = KeeperCount.USUAL;
 
   @Option(
       names = "--work",
@@ -98,6 +105,7 @@ public final class CheckCommand implements Callable<Integer> {
     require(
         Stream.of(earlier, layOut, attach).filter(Objects::nonNull).count() <= 1,
         "--lay-out, --attach and --record are separate steps");
+    require(KeeperCount.isAllowed(keepers), "--keepers must be 4 or 6");
     if (layOut != null) {
       return write(layOut);
     }
@@ -125,7 +133,7 @@ public final class CheckCommand implements Callable<Integer> {
   private int write(LayOut options) {
     require(Files.isReadable(options.hosts), "--hosts: " + options.hosts + " cannot be read");
     try {
-      RemoteNetwork.layOut(Machine.read(options.hosts, 1, 4), options.folder)
+      RemoteNetwork.layOut(Machine.read(options.hosts, 1, 4), keepers, options.folder)
           .forEach(spec.commandLine().getOut()::println);
       return 0;
     } catch (IllegalArgumentException e) {
@@ -136,7 +144,8 @@ public final class CheckCommand implements Callable<Integer> {
   private void record(Path folder, Path file) throws IOException {
     Random random = new Random(seed);
     try (RecordFile record = new RecordFile(file);
-        Network network = attach == null ? new Testbed(folder) : new RemoteNetwork(attach)) {
+        Network network =
+            attach == null ? new Testbed(folder, keepers) : new RemoteNetwork(attach)) {
       log("seed " + seed + ": waiting for the network");
       network.awaitReady();
       Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -57,7 +58,7 @@ public record Blueprint(
   /**
    * A process that hosts parties.
    *
-   * @param keepers the names of its three keepers
+   * @param keepers the names of its keepers
    * @param policy the starting policy of its parties, as in its config file
    */
   public record Node(
@@ -78,8 +79,8 @@ public record Blueprint(
     Set<String> keeperNames = keepers.stream().map(Server::name).collect(toSet());
     for (Node node : nodes) {
       require(
-          Set.copyOf(node.keepers).size() == 3 && keeperNames.containsAll(node.keepers),
-          node.server.name + " must name three different keepers");
+          KeeperCount.isAllowed(node.keepers) && keeperNames.containsAll(node.keepers),
+          node.server.name + " must name four or six different keepers");
     }
     Set<String> nodeNames = nodes.stream().map(node -> node.server.name).collect(toSet());
     Set<String> names = new HashSet<>();

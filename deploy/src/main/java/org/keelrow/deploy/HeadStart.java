@@ -5,8 +5,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets a node that shares its one core with a keeper start first. Its parties wait for it, while
- * the keeper's nodes have two others. The core is never left idle for this, so nodes that wait for
- * each other's keepers lose nothing.
+ * the keeper's nodes have others. The core is never left idle for this, so nodes that wait for each
+ * other's keepers lose nothing.
  */
 final class HeadStart {
   static final Duration LONGEST = Duration.ofSeconds(15);

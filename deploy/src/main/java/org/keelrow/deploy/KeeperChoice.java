@@ -9,13 +9,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the machines of each node's three keepers: those with the least work for each core. It
- * avoids machines that already keep another node together, so the loss of one falls on many. It
- * leaves alone the machines that updates keep busy; see journal/keeper-placement.md.
+ * Chooses the machines of each node's keepers: those with the least work for each core. It avoids
+ * machines that already keep another node together, so the loss of one falls on many. It leaves
+ * alone the machines that updates keep busy; see journal/keeper-placement.md. A node's own machine
+ * is the last choice.
  */
 final class KeeperChoice {
-  private static final int KEEPERS = 3;
-
   /** What keeping a node costs, as a part of what running it does. */
   private static final double KEEPING = 0.15;
 
@@ -26,6 +25,7 @@ final class KeeperChoice {
   private static final int MOST_ENDS = 400;
 
   private final List<Machine> machines;
+  private final int count;
   private final List<Integer> eligible;
   private final List<Long> loads;
   private final double usualLoad;
@@ -35,19 +35,21 @@ final class KeeperChoice {
   private final Map<Set<Integer>, Integer> keptTogether = new HashMap<>();
 
   /**
-   * The nodes with these loads are dealt round the machines, of which there are four or more.
+   * The nodes with these loads are dealt round the machines, of which there are enough.
    *
+   * @param count how many keepers each node has
    * @param ends for each machine, of how many updates a second its traders are an end
    */
-  KeeperChoice(List<Machine> machines, List<Long> loads, double[] ends) {
+  KeeperChoice(List<Machine> machines, int count, List<Long> loads, double[] ends) {
     this.machines = machines;
+    this.count = count;
     List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
     List<Integer> roomy =
         all.stream().filter(i -> ends[i] <= MOST_ENDS * machines.get(i).cores()).toList();
-    this.eligible = roomy.size() > KEEPERS ? roomy : all;
+    this.eligible = roomy.size() >= count ? roomy : all;
     this.loads = loads;
     this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
-    this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(KEEPERS * loads.size(), eligible.size());
+    this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(count * loads.size(), eligible.size());
     this.work = new double[machines.size()];
     this.served = new int[machines.size()];
     for (int node = 0; node < loads.size(); node++) {
@@ -70,13 +72,14 @@ final class KeeperChoice {
     // A save costs a keeper much the same however little it holds, so half of the cost is fixed.
     double cost = KEEPING * (loads.get(node) + usualLoad) / 2;
     List<Integer> own = new ArrayList<>();
-    while (own.size() < KEEPERS) {
+    while (own.size() < count) {
       // Of equals it takes the last, since the busiest hubs have the first machines.
       int best =
           eligible.stream()
-              .filter(i -> i != node % machines.size() && !own.contains(i))
+              .filter(i -> !own.contains(i))
               .min(
-                  Comparator.<Integer, Boolean>comparing(i -> served[i] >= mostServed)
+                  Comparator.<Integer, Boolean>comparing(i -> i == node % machines.size())
+                      .thenComparing(i -> served[i] >= mostServed)
                       .thenComparingDouble(i -> workWith(i, cost, own))
                       .thenComparing(Comparator.reverseOrder()))
               .orElseThrow();

@@ -16,15 +16,14 @@ import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
+import org.keelrow.net.KeeperCount;
 
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
- * Nodes are dealt round the others, which are the working machines. Each node uses three keepers on
- * other machines than its own, which {@link KeeperChoice} picks.
+ * Nodes are dealt round the others, which are the working machines. A node's keepers are all on
+ * different machines, which {@link KeeperChoice} picks.
  */
 public final class Placement {
-  /** A node's own machine and those of its three keepers. */
-  private static final int FEWEST_MACHINES = 4;
 
   /**
    * With this many machines for each replica, the replicas have theirs to themselves. On small
@@ -74,26 +73,32 @@ public final class Placement {
 
   /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
   public Placement(
-      List<Machine> all, int replicaCount, List<String> hubNodes, List<String> traderNodes) {
-    this(all, replicaCount, hubNodes, traderNodes, _ -> 1, 0);
+      List<Machine> all,
+      int replicaCount,
+      int keeperCount,
+      List<String> hubNodes,
+      List<String> traderNodes) {
+    this(all, replicaCount, keeperCount, hubNodes, traderNodes, _ -> 1, 0);
   }
 
   /**
    * Deals the hubs' nodes and then the traders' round the working machines, in order.
    *
+   * @param keeperCount how many keepers each node has
    * @param load how much work a node has, in any unit
    * @param updates how many the whole network is to carry in a second
    */
   public Placement(
       List<Machine> all,
       int replicaCount,
+      int keeperCount,
       List<String> hubNodes,
       List<String> traderNodes,
       ToLongFunction<String> load,
       double updates) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
-    List<Machine> working = working(all, replicaCount);
+    List<Machine> working = working(all, replicaCount, keeperCount);
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
@@ -103,7 +108,8 @@ public final class Placement {
       ends[i % working.size()] += 2 * updates / traderNodes.size();
     }
     List<List<Machine>> keeping =
-        new KeeperChoice(working, nodes.stream().map(load::applyAsLong).toList(), ends).choose();
+        new KeeperChoice(working, keeperCount, nodes.stream().map(load::applyAsLong).toList(), ends)
+            .choose();
     Set<Machine> used = keeping.stream().flatMap(List::stream).collect(Collectors.toSet());
     Map<Machine, String> keeperOn = new HashMap<>();
     for (Machine machine : working.stream().filter(used::contains).toList()) {
@@ -117,14 +123,17 @@ public final class Placement {
   }
 
   /** The machines that run keepers and nodes. */
-  public static List<Machine> working(List<Machine> all, int replicas) {
+  public static List<Machine> working(List<Machine> all, int replicas, int keeperCount) {
     if (replicas != 3 && replicas != 5) {
       throw new DeployException("A ledger on several machines has 3 or 5 replicas.");
     }
-    int fewest = Math.max(FEWEST_MACHINES, replicas);
+    if (!KeeperCount.isAllowed(keeperCount)) {
+      throw new DeployException("A node has 4 or 6 keepers.");
+    }
+    int fewest = Math.max(keeperCount, replicas);
     if (all.size() < fewest) {
       throw new DeployException(
-          "It takes %d machines to keep the replicas apart and each party away from its keepers."
+          "It takes %d machines to keep the replicas apart, and each node's keepers."
               .formatted(fewest));
     }
     if (all.stream().map(Machine::name).distinct().count() < all.size()) {
@@ -132,7 +141,7 @@ public final class Placement {
     }
     boolean alone =
         all.size() >= MACHINES_PER_LONE_REPLICA * replicas
-            || (all.size() >= replicas + FEWEST_MACHINES
+            || (all.size() >= replicas + keeperCount
                 && all.subList(0, replicas).stream().anyMatch(Placement::isTooSmallToShare));
     return alone ? all.subList(replicas, all.size()) : all;
   }
@@ -185,8 +194,8 @@ public final class Placement {
       if (!ruledOut.contains(machineOf(keeper))) {
         apart.add(machineOf(keeper));
         keepersOf.values().stream()
-            .filter(three -> three.contains(keeper))
-            .forEach(three -> three.forEach(other -> ruledOut.add(machineOf(other))));
+            .filter(its -> its.contains(keeper))
+            .forEach(its -> its.forEach(other -> ruledOut.add(machineOf(other))));
       }
     }
     return apart;

@@ -22,17 +22,32 @@ import org.keelrow.deploy.Blueprint.Server;
 
 class PlacementTest {
   private static Placement place(int machines, int replicas, int hubs, int traders) {
+    return place(machines, replicas, 4, hubs, traders);
+  }
+
+  private static Placement place(int machines, int replicas, int keepers, int hubs, int traders) {
     return new Placement(
         IntStream.range(0, machines).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList(),
         replicas,
+        keepers,
         IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList(),
         IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList());
   }
 
   @ParameterizedTest
-  @CsvSource({"4,3,2,2", "5,5,4,5", "12,3,3,6", "100,3,29,68", "100,5,30,200", "1000,3,200,797"})
-  void noMachineHoldsTwoCopiesOfAnything(int machines, int replicas, int hubs, int traders) {
-    Placement placement = place(machines, replicas, hubs, traders);
+  @CsvSource({
+    "4,3,4,2,2",
+    "5,5,4,4,5",
+    "6,3,6,3,3",
+    "12,3,4,3,6",
+    "12,3,6,3,6",
+    "100,3,4,29,68",
+    "100,5,4,30,200",
+    "1000,3,4,200,797"
+  })
+  void aMachineHoldsTwoCopiesOnlyOfItsOwnNodeAndIfItMust(
+      int machines, int replicas, int keepers, int hubs, int traders) {
+    Placement placement = place(machines, replicas, keepers, hubs, traders);
     List<Node> nodes = placement.nodes(Map.of());
 
     assertThat(placement.replicas())
@@ -42,8 +57,11 @@ class PlacementTest {
     for (Node node : nodes) {
       assertThat(
               Stream.concat(Stream.of(node.server().name()), node.keepers().stream())
-                  .map(placement::machineOf))
-          .hasSize(4)
+                  .map(placement::machineOf)
+                  .distinct())
+          .hasSize(Math.min(machines, keepers + 1));
+      assertThat(node.keepers().stream().map(placement::machineOf))
+          .hasSize(keepers)
           .doesNotHaveDuplicates();
     }
     // In hundredths of a node. Keepers even the work out, to within the keeping of two nodes.
@@ -52,7 +70,7 @@ class PlacementTest {
       work.merge(placement.machineOf(node.server().name()), 100, Integer::sum);
       node.keepers().forEach(keeper -> work.merge(placement.machineOf(keeper), 15, Integer::sum));
     }
-    int even = Math.ceilDiv(145 * nodes.size(), work.size());
+    int even = Math.ceilDiv((100 + 15 * keepers) * nodes.size(), work.size());
     assertThat(placement.keepers())
         .allMatch(keeper -> work.getOrDefault(placement.machineOf(keeper.name()), 0) < even + 30);
 
@@ -115,7 +133,7 @@ class PlacementTest {
     List<String> nodes = IntStream.range(0, 20).mapToObj(i -> "node-" + i).toList();
     Placement placement =
         new Placement(
-            machines, 3, nodes, List.of(), node -> nodes.indexOf(node) < 2 ? 500 : 100, 0);
+            machines, 3, 4, nodes, List.of(), node -> nodes.indexOf(node) < 2 ? 500 : 100, 0);
 
     assertThat(placement.keepers().stream().map(keeper -> placement.machineOf(keeper.name())))
         .contains(placement.machineOf("node-0"))
@@ -142,6 +160,7 @@ class PlacementTest {
         new Placement(
             machines,
             3,
+            4,
             IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList(),
             IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList(),
             _ -> 1,
@@ -152,9 +171,10 @@ class PlacementTest {
         .isEqualTo(machines.subList(3, 3 + keepers));
     for (Node node : placement.nodes(Map.of())) {
       assertThat(node.keepers().stream().map(placement::machineOf))
-          .hasSize(3)
+          .hasSize(4)
           .doesNotHaveDuplicates()
-          .doesNotContain(placement.machineOf(node.server().name()));
+          .noneMatch(
+              machine -> keepers > 4 && machine.equals(placement.machineOf(node.server().name())));
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxy a SOCKS5 proxy for all its outgoing connections
  * @param threads how many cores it should spread its work over; 0 or absent is 1
  * @param ledger every replica of the ledger, in the same order in every config
- * @param keepers a node's three keepers
+ * @param keepers the keepers that a node is to have. Its log moves to this list by itself.
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
  * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
@@ -48,12 +48,16 @@ public record ProcessConfig(
   }
 
   /**
-   * A node that a keeper serves, with that node's other keepers.
+   * A node that a keeper serves.
    *
+   * @param fingerprint of the node's TLS identity
+   * @param log the id of its log, if that is not the same
+   * @param keepers whom to ask for the log, if the keeper has lost its own list of them
    * @param quotaMb the most disk that its records may take, if there is such a limit
    */
   public record Served(
       @JsonProperty(required = true) Fingerprint fingerprint,
+      @Nullable Fingerprint log,
       List<Endpoint> keepers,
       @JsonProperty("quota_mb") @Nullable Integer quotaMb) {
     public Served {
@@ -62,6 +66,22 @@ public record ProcessConfig(
 
     public Served(Fingerprint fingerprint, List<Endpoint> keepers) {
       this(fingerprint, keepers, null);
+    }
+
+    public Served(Fingerprint fingerprint, List<Endpoint> keepers, @Nullable Integer quotaMb) {
+      this(fingerprint, null, keepers, quotaMb);
+    }
+
+    public Fingerprint logId() {
+      return log == null ? fingerprint : log;
+    }
+
+    public Served withKeepers(List<Endpoint> others) {
+      return new Served(fingerprint, log, others, quotaMb);
+    }
+
+    public Served withQuota(@Nullable Integer megabytes) {
+      return new Served(fingerprint, log, keepers, megabytes);
     }
   }
 
@@ -103,8 +123,8 @@ public record ProcessConfig(
     require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
     require(role != Role.NODE || node != null, "a node needs a [node] table");
     require(
-        role != Role.NODE || keepers.stream().map(Endpoint::fingerprint).distinct().count() == 3,
-        "a node needs three different [[keepers]]");
+        role != Role.NODE || KeeperCount.canRunOn(keepers),
+        "a node needs four or six different [[keepers]]");
     threads = Math.max(threads, 1);
     ledger = List.copyOf(ledger);
     keepers = List.copyOf(keepers);

@@ -78,7 +78,7 @@ class ProcessConfigTest {
         "data = 'data' | data = '' | data: must not be empty",
         "format = 1 | format = 1.9 | reads only format 1",
         "format = 1 | format = 'two' | reads only format 1",
-        "0303 | 0202 | three different [[keepers]]",
+        "0303 | 0202 | four or six different [[keepers]]",
       })
   void aMistakeIsNamed(String good, String bad, String message) throws IOException {
     Path file = folder.resolve("config.toml");

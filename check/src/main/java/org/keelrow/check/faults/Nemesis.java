@@ -89,8 +89,8 @@ final class Nemesis implements Faults {
       }
       Map<String, Fault> faults = round % 5 == everything ? everything() : some();
       if (round % 5 == (everything + 3) % 5) {
-        faults.keySet().removeAll(Testbed.KEEPERS);
-        faults.put(Tasks.pick(random, Testbed.KEEPERS), Fault.REPLACE);
+        faults.keySet().removeAll(network.keepers);
+        faults.put(Tasks.pick(random, network.keepers), Fault.REPLACE);
       }
       keepToOneBadDisk(faults);
       boolean spoils =
@@ -145,7 +145,7 @@ final class Nemesis implements Faults {
   private void keepToOneBadDisk(Map<String, Fault> faults) {
     for (String place : flipped) {
       faults.replace(place, Fault.TWIN, Fault.WIPE);
-      for (String other : Testbed.KEEPERS.contains(place) ? Testbed.KEEPERS : Testbed.REPLICAS) {
+      for (String other : network.keepers.contains(place) ? network.keepers : Testbed.REPLICAS) {
         Fault fault = faults.get(other);
         if (!Testbed.NODES.contains(place) && fault != null && fault.spoilsDisk()) {
           faults.compute(other, (_, _) -> faults.get(place));
@@ -169,7 +169,7 @@ final class Nemesis implements Faults {
     Tasks.sleep(random.nextInt(500, 3000));
     Map<String, Fault> faults = new TreeMap<>();
     boolean allEmpty = random.nextBoolean();
-    Testbed.KEEPERS.forEach(
+    network.keepers.forEach(
         keeper ->
             faults.put(keeper, allEmpty || random.nextInt(4) == 0 ? Fault.WIPE : Fault.ROLL_BACK));
     announce(faults + ", and the nodes restart on their own disks");
@@ -197,7 +197,7 @@ final class Nemesis implements Faults {
     Map<String, Fault> faults = new TreeMap<>();
     faults.put(Tasks.pick(random, Testbed.NODES), draw());
     faults.put(Tasks.pick(random, Testbed.NODES), draw());
-    for (List<String> group : List.of(Testbed.KEEPERS, Testbed.REPLICAS)) {
+    for (List<String> group : List.of(network.keepers, Testbed.REPLICAS)) {
       if (random.nextInt(3) > 0) {
         faults.put(Tasks.pick(random, group), Tasks.pick(random, FOR_ANY_PROCESS));
       }
@@ -210,7 +210,7 @@ final class Nemesis implements Faults {
     Fault fault =
         Tasks.pick(random, List.of(Fault.KILL, Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.CUT));
     network.names().forEach(name -> faults.put(name, fault));
-    for (List<String> group : List.of(Testbed.NODES, Testbed.KEEPERS, Testbed.REPLICAS)) {
+    for (List<String> group : List.of(Testbed.NODES, network.keepers, Testbed.REPLICAS)) {
       faults.put(Tasks.pick(random, group), random.nextBoolean() ? Fault.WIPE : Fault.ROLL_BACK);
     }
     return faults;
@@ -275,7 +275,7 @@ final class Nemesis implements Faults {
       case PAUSE -> member.hold(Hold.PAUSED);
       case CUT -> member.hold(Hold.CUT_OFF);
       case MUTE -> member.mute(Set.copyOf(Testbed.NODES));
-      case STRAND -> member.mute(Set.copyOf(Testbed.KEEPERS));
+      case STRAND -> member.mute(Set.copyOf(network.keepers));
       case WIPE -> member.wipe();
       case ROLL_BACK -> member.rollBack();
       case REPLACE -> network.rig.replaceKeeper(member);

@@ -26,11 +26,13 @@ public final class RemoteNetwork implements Network {
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
 
   private final RemoteRig rig;
+  private final int keepers;
   private final Map<String, KeelrowClient> apis = new HashMap<>();
   private final Map<String, WebClient> monitors = new TreeMap<>();
 
   public RemoteNetwork(Path folder) {
     rig = new RemoteRig(folder);
+    keepers = rig.homes().stream().mapToInt(home -> home.config().keepers().size()).max().orElse(0);
     for (Home home : rig.homes()) {
       monitors.put(
           home.name(),
@@ -49,9 +51,10 @@ public final class RemoteNetwork implements Network {
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
-  public static List<String> layOut(List<Machine> machines, Path folder) {
+  public static List<String> layOut(List<Machine> machines, int keepers, Path folder) {
     var placed =
-        new Reachable(new Placement(machines, Testbed.REPLICAS.size(), List.of(), Cast.NODES));
+        new Reachable(
+            new Placement(machines, Testbed.REPLICAS.size(), keepers, List.of(), Cast.NODES));
     return placed.write(
         Cast.on(placed.replicas(), placed.keepers(), placed.nodes(Map.of())), folder);
   }
@@ -93,7 +96,7 @@ public final class RemoteNetwork implements Network {
 
   private boolean isSound(String process) {
     KeelrowClient api = apis.get(process);
-    return isReady(process) && (api == null || Testbed.hasAllKeepers(api));
+    return isReady(process) && (api == null || Testbed.hasKeepersInStep(api, keepers));
   }
 
   @Override

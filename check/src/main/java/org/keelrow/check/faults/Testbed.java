@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
@@ -21,20 +22,22 @@ import org.keelrow.rig.Member;
 import org.keelrow.rig.Rig;
 import org.keelrow.rig.Wires;
 
-/** Three replicas, three keepers, two nodes of traders and two of hubs, on a fast clock. */
+/** Three replicas, four or six keepers, two nodes of traders and two of hubs, on a fast clock. */
 public final class Testbed implements Network {
   static final List<String> REPLICAS = List.of("ledger-0", "ledger-1", "ledger-2");
-  static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+
   static final List<String> NODES = Cast.NODES;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final Duration ROUND_TRIP = Duration.ofMillis(4);
 
+  final List<String> keepers;
   final Rig rig;
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
-  public Testbed(Path folder) {
-    rig = new Rig(folder, new Wires(ROUND_TRIP, true), Testbed::blueprint, Fleet::start);
+  public Testbed(Path folder, int keeperCount) {
+    keepers = IntStream.range(0, keeperCount).mapToObj(i -> "keeper-" + i).toList();
+    rig = new Rig(folder, new Wires(ROUND_TRIP, true), this::blueprint, Fleet::start);
   }
 
   @Override
@@ -59,7 +62,7 @@ public final class Testbed implements Network {
   /** Whether every process serves and every keeper has caught up. */
   boolean isWhole() {
     return rig.members().stream().allMatch(rig::serves)
-        && NODES.stream().map(rig::api).allMatch(Testbed::hasAllKeepers);
+        && NODES.stream().map(rig::api).allMatch(node -> hasKeepersInStep(node, keepers.size()));
   }
 
   /** Whether a node that answers says that it cannot do its job. */
@@ -67,8 +70,8 @@ public final class Testbed implements Network {
     return status(rig.api(node)).filter(now -> !now.getReady()).isPresent();
   }
 
-  static boolean hasAllKeepers(KeelrowClient node) {
-    return status(node).filter(now -> now.getKeepersInStep() == KEEPERS.size()).isPresent();
+  static boolean hasKeepersInStep(KeelrowClient node, int count) {
+    return status(node).filter(now -> now.getKeepersInStep() == count).isPresent();
   }
 
   private static Optional<NodeStatus> status(KeelrowClient node) {
@@ -79,14 +82,14 @@ public final class Testbed implements Network {
     }
   }
 
-  private static Blueprint blueprint(Addresses addresses) {
+  private Blueprint blueprint(Addresses addresses) {
     Function<String, Blueprint.Server> server = name -> addresses.server(name, Resources.LIGHT);
     return Cast.on(
         REPLICAS.stream().map(server).toList(),
-        KEEPERS.stream().map(server).toList(),
+        keepers.stream().map(server).toList(),
         NODES.stream()
             .map(
-                node -> new Blueprint.Node(server.apply(node), addresses.next(), KEEPERS, Map.of()))
+                node -> new Blueprint.Node(server.apply(node), addresses.next(), keepers, Map.of()))
             .toList());
   }
 

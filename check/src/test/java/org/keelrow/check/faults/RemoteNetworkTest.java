@@ -18,7 +18,7 @@ class RemoteNetworkTest {
 
   @Test
   void twelveMachinesGetAProcessEachAndTheCheckWatchesThemAll(@TempDir Path folder) {
-    RemoteNetwork.layOut(MACHINES, folder);
+    RemoteNetwork.layOut(MACHINES, 4, folder);
 
     assertThat(MACHINES)
         .allSatisfy(
@@ -30,7 +30,7 @@ class RemoteNetworkTest {
 
   @Test
   void refusesAFolderThatLacksANode(@TempDir Path folder) {
-    RemoteNetwork.layOut(MACHINES, folder);
+    RemoteNetwork.layOut(MACHINES, 4, folder);
     Folders.delete(folder.resolve("host-3"));
 
     assertThatThrownBy(() -> new RemoteNetwork(folder)).hasMessageContaining("is not all of what");

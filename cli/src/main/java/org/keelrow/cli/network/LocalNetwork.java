@@ -15,6 +15,7 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.TextFiles;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -80,7 +81,7 @@ public final class LocalNetwork {
     List<Server> replicas =
         IntStream.range(0, 3).mapToObj(i -> server("ledger-" + i, ports)).toList();
     List<Server> keepers =
-        IntStream.range(0, 3).mapToObj(i -> server("keeper-" + i, ports)).toList();
+        IntStream.range(0, KeeperCount.USUAL).mapToObj(i -> server("keeper-" + i, ports)).toList();
     List<String> keeperNames = keepers.stream().map(Server::name).toList();
     List<Node> nodes =
         List.of(HUBS, WEST, EAST).stream()

@@ -18,6 +18,7 @@ import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Market;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,6 +78,12 @@ public final class PlanCommand implements Runnable {
       defaultValue = "3",
       description = "Of the ledger. Default: ${DEFAULT-VALUE}")
   private int replicas;
+
+  @Option(
+      names = "--keepers",
+      paramLabel = "4|6",
+      description = "Of each node. Default: ${DEFAULT-VALUE}")
+  private int keepers = KeeperCount.USUAL;
 
   @Option(
       names = "--cores",
@@ -146,10 +153,16 @@ public final class PlanCommand implements Runnable {
   public void run() {
     try {
       List<Machine> machines = Machine.read(hosts, cores, gib);
-      Market market = market(Placement.working(machines, replicas).size());
+      Market market = market(Placement.working(machines, replicas, keepers).size());
       Placement placement =
           new Placement(
-              machines, replicas, market.nodesOfHubs(), market.nodesOfTraders(), _ -> 1, updates);
+              machines,
+              replicas,
+              keepers,
+              market.nodesOfHubs(),
+              market.nodesOfTraders(),
+              _ -> 1,
+              updates);
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(

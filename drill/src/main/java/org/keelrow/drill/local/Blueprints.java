@@ -42,11 +42,14 @@ final class Blueprints {
 
   private Blueprint.Node node(int number) {
     Scenario.Parties network = market.scenario().network();
+    int each = network.keepersPerNode();
     String name = hosting.nodes().get(number);
     return new Blueprint.Node(
         addresses.server(name, hosting.node(name)),
         addresses.next(),
-        IntStream.range(0, 3).mapToObj(i -> keeper((3 * number + i) % network.keepers())).toList(),
+        IntStream.range(0, each)
+            .mapToObj(i -> keeper((each * number + i) % network.keepers()))
+            .toList(),
         Founders.policy(market));
   }
 }

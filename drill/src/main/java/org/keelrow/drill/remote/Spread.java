@@ -46,7 +46,8 @@ public final class Spread {
   public Spread(Market market, List<Machine> machines, double hubShare) {
     this.market = market;
     int replicas = market.scenario().replicas();
-    int working = Placement.working(machines, replicas).size();
+    int keepers = market.scenario().network().keepersPerNode();
+    int working = Placement.working(machines, replicas, keepers).size();
     int named = market.scenario().namedHubs().size();
     int forHubs = Math.clamp(Math.round(working * hubShare), named + 1, market.roster().hubs() + 1);
     int forTraders = (working - forHubs) / 2 * 2;
@@ -65,7 +66,7 @@ public final class Spread {
     double updates =
         market.scenario().phases().stream().mapToDouble(Phase::updates).max().orElse(0);
     this.placement =
-        new Placement(machines, replicas, hubNodes, traderNodes, this::loadOf, updates);
+        new Placement(machines, replicas, keepers, hubNodes, traderNodes, this::loadOf, updates);
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */

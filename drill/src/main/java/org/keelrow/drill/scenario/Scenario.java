@@ -34,12 +34,14 @@ public record Scenario(
   /**
    * The file's {@code [network]} table.
    *
+   * @param keepers how many there are in all
    * @param silentHubS how long hubs bear a silent hub, or 0 to leave their policy's default
    */
   public record Parties(
       int hubs,
       int traders,
       int keepers,
+      int keepersPerNode,
       long interestPpm,
       List<Integer> hubsPerPath,
       double hubSkew,

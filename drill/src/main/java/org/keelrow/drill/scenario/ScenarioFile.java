@@ -11,6 +11,7 @@ import org.keelrow.drill.scenario.Scenario.Phase;
 import org.keelrow.drill.scenario.Scenario.Range;
 import org.keelrow.drill.scenario.Scenario.SharedDeadline;
 import org.keelrow.drill.scenario.Scenario.ThroughHub;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.doc.LeaseTerms;
 
@@ -32,6 +33,7 @@ public final class ScenarioFile {
   private final Section network;
   private final int replicas;
   private final int keepers;
+  private final int keepersPerNode;
   private final int hubs;
   private final int traders;
 
@@ -51,10 +53,12 @@ public final class ScenarioFile {
         file.section("network")
             .allowing(
                 "hubs traders keepers interest_ppm hubs_per_path hub_skew trader_skew round_trip_ms"
-                    + " silent_hub_s");
+                    + " silent_hub_s keepers_per_node");
     this.replicas = ledger.count("replicas", 3, 5, 3);
     ledger.require(replicas != 4, "replicas", "must be 3 or 5");
-    this.keepers = network.count("keepers", 3, 1000, 3);
+    this.keepersPerNode = network.count("keepers_per_node", 1, 1000, KeeperCount.USUAL);
+    network.require(KeeperCount.isAllowed(keepersPerNode), "keepers_per_node", "must be 4 or 6");
+    this.keepers = Math.max(keepersPerNode, network.count("keepers", 0, 1000, keepersPerNode));
     this.hubs = network.count("hubs", 1, MOST_HUBS, 20);
     this.traders = network.count("traders", 2, MOST_TRADERS, 1000);
   }
@@ -122,6 +126,7 @@ public final class ScenarioFile {
         Math.max(scaled(network, "hubs", hubs, MOST_HUBS), Math.min(hubs, hubsNeeded)),
         Math.max(scaled(network, "traders", traders, MOST_TRADERS), tradersNeeded),
         keepers,
+        keepersPerNode,
         network.count("interest_ppm", 0, 5_000_000, 80_000),
         hubsPerPath,
         network.number("hub_skew", 0, MOST_SKEW, 0.8),

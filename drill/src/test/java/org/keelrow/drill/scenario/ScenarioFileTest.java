@@ -21,7 +21,7 @@ class ScenarioFileTest {
     assertThat(scenario.name()).isEqualTo("empty");
     assertThat(scenario.ledger()).isEqualTo(Params.DEFAULT);
     assertThat(scenario.network())
-        .isEqualTo(new Scenario.Parties(20, 1000, 3, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0));
+        .isEqualTo(new Scenario.Parties(20, 1000, 4, 4, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0));
     assertThat(scenario.book().contracts()).isEqualTo(10_000);
   }
 
@@ -37,6 +37,7 @@ class ScenarioFileTest {
           [ledger];block_ms = "fast"                               | line 2: block_ms must be a whole
           [ledger];window_blocks = 30;lease_blocks = 100           | line 3: lease_blocks must be at
           [network];hubs = 3                                       | line 1: hubs_per_path is [2, 3, 4]
+          [network];keepers_per_node = 5                           | line 2: keepers_per_node must be 4 or 6
           [book];collateral = [9, 1]                               | line 2: collateral must be [least
           [book];through_hub = { hub = 20, contracts = 1 }         | line 2: hub must be from 0 to 19
           [book];shared_deadline = { contracts = 1, at = 9 }       | line 2: at is not a key here
@@ -46,7 +47,7 @@ class ScenarioFileTest {
           [phase];seconds = 1                                      | line 1: phase must be written as
           [[phase]];[[fault]];at_s = 1;do = "wipe";target = "all"  | line 5: target cannot be all
           [[phase]];[[fault]];at_s = 1;do = "kill";target = "hub"  | line 5: target must be hub:N
-          [[phase]];[[fault]];do = "kill";target = "keeper:3"      | line 4: target does not exist
+          [[phase]];[[fault]];do = "kill";target = "keeper:4"      | line 4: target does not exist
           [[phase]];[[fault]];at_s = 60;do = "kill";target = "any" | line 3: at_s must be before
           [[phase]];;[[act]];at_s = 1;do = "dispute_all"           | line 3: hub is missing
           [[phase]];[[act]];at_s = 1;do = "dance"                  | line 4: do must be one of
@@ -55,6 +56,14 @@ class ScenarioFileTest {
     assertThatThrownBy(() -> ScenarioFile.parse(text.replace(';', '\n'), "bad", 1))
         .isInstanceOf(ScenarioException.class)
         .hasMessageStartingWith(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keepers = 3, 4", "keepers = 9, 9", "keepers_per_node = 6;keepers = 4, 6"})
+  void tooFewKeepersAreRaisedToWhatANodeNeeds(String keys, int keepers) {
+    Scenario scenario = ScenarioFile.parse("[network]\n" + keys.replace(';', '\n'), "few", 1);
+
+    assertThat(scenario.network().keepers()).isEqualTo(keepers);
   }
 
   @Test
