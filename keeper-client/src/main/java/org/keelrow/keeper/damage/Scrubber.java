@@ -3,33 +3,35 @@ package org.keelrow.keeper.damage;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import org.rocksdb.ColumnFamilyHandle;
+import java.util.function.BooleanSupplier;
+import org.keelrow.net.DirectReads;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads all of a process's files again and again, so that damage is found before the read that
- * matters. It works in short slices for a fiftieth of the time, however slow the disk is. On damage
- * its thread ends with an exception, which stops the process.
+ * Reads all of a process's files again and again, past the page cache, so that damage is found
+ * before the read that matters. It works in short slices for a fiftieth of the time, however slow
+ * the disk is. On damage its thread ends with an exception, which stops the process.
  */
 public final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int REST_PER_WORK = 49;
+  private static final int READ_BYTES = 256 << 10;
 
-  /** A long pass also pushes useful pages out of the system's cache, so it comes seldom. */
+  /** Saves need the same disk, so a long pass comes seldom. */
   private static final int REST_PER_PASS = 9;
 
   private static final long LEAST_REST_NANOS = Duration.ofSeconds(2).toNanos();
@@ -51,32 +53,30 @@ public final class Scrubber implements AutoCloseable {
   }
 
   /** Reads every block of a database's tables, each of which has a checksum. */
-  public void check(RocksDB db, List<ColumnFamilyHandle> families) throws RocksDBException {
+  public void check(RocksDB db) throws RocksDBException {
     for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
-      checkIndex(db, table);
-      restIfDue();
-    }
-    try (ReadOptions uncached = new ReadOptions().setFillCache(false)) {
-      for (ColumnFamilyHandle family : families) {
-        for (byte[] from = new byte[0]; from != null; restIfDue()) {
-          // A new one for each slice, since an iterator keeps replaced files on the disk.
-          try (RocksIterator records = db.newIterator(family, uncached)) {
-            records.seek(from);
-            for (int read = 0; records.isValid() && (read == 0 || !isRestDue()); read++) {
-              records.next();
-            }
-            records.status();
-            from = records.isValid() ? records.key() : null;
-          }
+      BooleanSupplier isLive =
+          () ->
+              db.getLiveFilesMetaData().stream()
+                  .anyMatch(t -> t.fileName().equals(table.fileName()));
+      try {
+        check(Path.of(table.path(), table.fileName()), isLive);
+      } catch (RocksDBException e) {
+        if (isLive.getAsBoolean()) { // Otherwise a merge has just replaced it.
+          throw e;
         }
       }
+      restIfDue();
     }
   }
 
-  public void restIfDue() {
-    if (isRestDue()) {
-      rest(REST_PER_WORK * Math.min(System.nanoTime() - sliceBegan, 100 * SLICE_NANOS));
+  /** Says whether it has rested. */
+  public boolean restIfDue() {
+    long worked = System.nanoTime() - sliceBegan;
+    if (worked >= SLICE_NANOS) {
+      rest(REST_PER_WORK * Math.min(worked, 100 * SLICE_NANOS));
     }
+    return worked >= SLICE_NANOS;
   }
 
   /** Returns once it reads no more. */
@@ -107,20 +107,20 @@ public final class Scrubber implements AutoCloseable {
     }
   }
 
-  /** A running database has these blocks in memory, so only its next start would read them. */
-  private static void checkIndex(RocksDB db, LiveFileMetaData table) throws RocksDBException {
-    try (Options options = new Options();
+  private void check(Path table, BooleanSupplier isLive) throws RocksDBException {
+    try (Options options = new Options().setUseDirectReads(DirectReads.areOffered(table));
+        ReadOptions scan = new ReadOptions().setFillCache(false).setReadaheadSize(READ_BYTES);
         SstFileReader reader = new SstFileReader(options)) {
-      reader.open(table.path() + table.fileName());
-    } catch (RocksDBException e) {
-      if (db.getLiveFilesMetaData().stream().anyMatch(t -> t.fileName().equals(table.fileName()))) {
-        throw e; // Otherwise a merge has just replaced it.
+      reader.open(table.toString());
+      try (SstFileReaderIterator records = reader.newIterator(scan)) {
+        for (records.seekToFirst(); records.isValid(); records.next()) {
+          if (restIfDue() && !isLive.getAsBoolean()) {
+            return; // An open file would stay on the disk.
+          }
+        }
+        records.status();
       }
     }
-  }
-
-  private boolean isRestDue() {
-    return System.nanoTime() - sliceBegan >= SLICE_NANOS;
   }
 
   /** Also looks for the note, which any other reader may have left. */

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
+import org.keelrow.net.DirectReads;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
 
@@ -164,26 +167,39 @@ final class AppendLog implements AutoCloseable {
   }
 
   /**
-   * Reads every retained record again. Any thread may call it.
+   * Reads every retained record again, from the disk itself. Any thread may call it.
    *
    * @throws Damage.Found if one is not as it was written
    */
   void check(Runnable afterEach) throws IOException {
     for (int segment : List.copyOf(wholeBelow.keySet())) {
-      long at = address(segment);
-      try (FileChannel old = FileChannel.open(path(segment), READ)) {
-        for (long below = wholeBelow.getOrDefault(segment, at); at < below; afterEach.run()) {
-          byte[] record = read(old, at);
-          if (record == null) {
-            throw new Damage.Found(path(segment) + " has a bad record at byte " + (int) at);
-          }
-          at += HEADER + record.length;
-        }
-      } catch (Damage.Found | NoSuchFileException e) {
+      try {
+        Damage.read(path(segment), () -> check(segment, afterEach));
+      } catch (Damage.Found e) {
         if (wholeBelow.containsKey(segment)) { // Otherwise the file has just been reused.
-          throw new Damage.Found(e.toString());
+          throw e;
         }
       }
+    }
+  }
+
+  /** Returns the address that it has reached. */
+  private long check(int segment, Runnable afterEach) throws IOException {
+    long at = address(segment);
+    long below = wholeBelow.getOrDefault(segment, at);
+    try (DataInputStream in = new DataInputStream(DirectReads.open(path(segment)))) {
+      for (; at < below; afterEach.run()) {
+        int length = in.readInt();
+        if (length <= 0
+            || length > below - at - HEADER
+            || in.readInt() != checksum(at, in.readNBytes(length))) {
+          throw new Damage.Found(path(segment) + " has a bad record at byte " + (int) at);
+        }
+        at += HEADER + length;
+      }
+      return at;
+    } catch (EOFException | NoSuchFileException e) {
+      throw new Damage.Found(path(segment) + " is gone or cut short");
     }
   }
 

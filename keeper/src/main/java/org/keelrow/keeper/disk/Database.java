@@ -249,7 +249,7 @@ final class Database implements AutoCloseable {
   }
 
   void check(Scrubber scrubber) throws RocksDBException {
-    scrubber.check(db, handles);
+    scrubber.check(db);
   }
 
   static byte[] prefix(int space) {

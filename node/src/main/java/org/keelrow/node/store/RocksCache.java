@@ -350,7 +350,7 @@ public final class RocksCache implements Cache, AutoCloseable {
         damage,
         pass -> {
           try {
-            pass.check(opened, List.of(opened.getDefaultColumnFamily()));
+            pass.check(opened);
           } catch (RocksDBException e) {
             if (!isReplaced()) {
               throw e;
