@@ -24,12 +24,14 @@
     <module>check</module>
     <module>cli</module>
     <module>sim</module>
+    <module>system</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <native.platform>linux-x86_64</native.platform>
+    <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
     <armeria.version>1.35.0</armeria.version>
     <bouncycastle.version>1.83</bouncycastle.version>
     <grpc.version>1.85.1</grpc.version>

@@ -11,10 +11,6 @@
   <artifactId>keelrow-cli</artifactId>
   <description>The keelrow command</description>
 
-  <properties>
-    <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
@@ -83,24 +79,6 @@
       </activation>
       <build>
         <plugins>
-          <!-- Runs the demo from the archive. -->
-          <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <version>3.5.4</version>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
-                <configuration>
-                  <systemPropertyVariables>
-                    <archive>${project.build.directory}/${archive.name}.tar.gz</archive>
-                  </systemPropertyVariables>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.8.0</version>

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.net.Version;
 
 /** The release archive, unpacked away from the checkout. */
-class ReleaseIT {
+class ReleaseArchiveTest {
   @TempDir Path folder;
 
   @Test

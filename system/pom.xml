@@ -1,0 +1,53 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.keelrow</groupId>
+    <artifactId>keelrow</artifactId>
+    <version>0.7.0</version>
+  </parent>
+
+  <artifactId>keelrow-system</artifactId>
+  <description>The tests on real networks, which run side by side (tests only)</description>
+
+  <properties>
+    <system.forks>0.5C</system.forks>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- These tests need the release archive, which `mvn test` does not make. -->
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+        <configuration>
+          <forkCount>${system.forks}</forkCount>
+          <systemPropertyVariables>
+            <archive>${project.basedir}/../cli/target/${archive.name}.tar.gz</archive>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
