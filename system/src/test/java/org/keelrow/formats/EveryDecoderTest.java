@@ -64,7 +64,7 @@ class EveryDecoderTest {
             "keeper.wire.Packet.decode",
             "keeper.disk.Checkpoint.decode",
             "node.Mail.read",
-            "node.api.TradeNote.of");
+            "node.api.blotter.TradeNote.of");
   }
 
   @ParameterizedTest

@@ -11,6 +11,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.Share;
+import org.keelrow.node.api.common.ApiError;
 
 /** A call with a valid token, and what it holds of that token's share until it has ended. */
 final class ApiCall {

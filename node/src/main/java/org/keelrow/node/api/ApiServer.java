@@ -24,6 +24,17 @@ import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Audit;
+import org.keelrow.node.api.access.AuditLog;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.TokenCalls;
+import org.keelrow.node.api.access.TokenRecords;
+import org.keelrow.node.api.access.Tokens;
+import org.keelrow.node.api.access.TradingLimits;
+import org.keelrow.node.api.blotter.Blotters;
+import org.keelrow.node.api.commands.Commands;
+import org.keelrow.node.api.common.Names;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -19,6 +19,9 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RequestBatch;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.ResultBatch;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.commands.Commands;
+import org.keelrow.node.api.common.ApiError;
 import org.keelrow.protocol.command.Reply;
 
 /**

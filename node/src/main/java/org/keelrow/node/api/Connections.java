@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import org.keelrow.api.SilenceWatch;
+import org.keelrow.node.api.access.Caller;
 
 /** Limits the API's connections, and what those with no token can make the node keep. */
 final class Connections {

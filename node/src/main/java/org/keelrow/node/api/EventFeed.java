@@ -6,6 +6,13 @@ import java.util.function.Predicate;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.books.EventMapping;
+import org.keelrow.node.api.books.EventRange;
+import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.IdPrefix;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.Page;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.party.Views;
 

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.api.common.ApiError;
 
 /** A refusal over plain HTTP: its status, and a JSON body with the code and the detail. */
 final class HttpErrors {

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Inputs;
 
 /**
  * Refuses the JSON that protobuf's parser would have to guess about. That parser has no strict

@@ -5,6 +5,9 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.keelrow.net.Scrape;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.books.DeadlineCalendar;
+import org.keelrow.node.api.books.ViewMapping;
+import org.keelrow.node.api.commands.Commands;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Summary;
 

@@ -3,6 +3,9 @@ package org.keelrow.node.api;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.TradingLimits;
+import org.keelrow.node.api.books.LedgerReport;
 
 /** How the node itself is doing. */
 final class NodeReport {

@@ -5,6 +5,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Semaphore;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.api.common.ApiError;
 
 /** The sending side of a streamed answer, for a thread that may block on a slow client. */
 final class Outlet<T extends MessageLite> {

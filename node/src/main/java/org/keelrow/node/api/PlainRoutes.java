@@ -15,6 +15,12 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.books.Statement;
+import org.keelrow.node.api.commands.Commands;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Inputs;
 
 /** What is served over plain HTTP beside the schema's calls. */
 final class PlainRoutes {

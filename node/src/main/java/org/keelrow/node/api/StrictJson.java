@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Map;
+import org.keelrow.node.api.common.ApiError;
 
 /**
  * Protobuf's own JSON, once {@link JsonShape} has passed it. Armeria's marshallers skip unknown

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Inputs;
 
 /**
  * Reads one call's binary requests. Protobuf would pass over a field that this node does not know,

@@ -1,6 +1,6 @@
 /**
  * The client API's server. {@link org.keelrow.node.api.KeelrowService} lists the calls. Each passes
- * {@link org.keelrow.node.api.Access} before it touches a party.
+ * {@link org.keelrow.node.api.access.Access} before it touches a party.
  */
 @NullMarked
 package org.keelrow.node.api;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import io.grpc.Status;
 import org.junit.jupiter.api.Test;
+import org.keelrow.node.api.common.ApiError;
 
 class GateTest {
   @Test

@@ -27,23 +27,23 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 
 /** A real server on a real port, in front of a {@link ScriptedHost}. */
-abstract class ScriptedApiTestBase {
-  static final String CONTRACT = "ab".repeat(32);
+public abstract class ScriptedApiTestBase {
+  public static final String CONTRACT = "ab".repeat(32);
 
-  @TempDir Path folder;
-  ScriptedHost host;
+  @TempDir public Path folder;
+  public ScriptedHost host;
   ApiServer server;
-  KeelrowClient operator;
+  public KeelrowClient operator;
 
   @BeforeEach
-  void start() {
+  public void start() {
     host = new ScriptedHost(folder);
     server = ApiServer.start(host, limits());
     operator = client(host.operatorToken());
   }
 
   @AfterEach
-  void stop() {
+  public void stop() {
     server.close();
   }
 
@@ -55,18 +55,19 @@ abstract class ScriptedApiTestBase {
     return URI.create("http://127.0.0.1:" + server.port());
   }
 
-  KeelrowClient client(String token) {
+  public KeelrowClient client(String token) {
     return new KeelrowClient(address(), token);
   }
 
-  AccessToken token(String party, AccessToken.Role role) {
+  public AccessToken token(String party, AccessToken.Role role) {
     return operator
         .calls()
         .createToken(AccessToken.newBuilder().setParty(party).setRole(role).build());
   }
 
   /** A GET if there is no body, or else a POST of JSON. */
-  HttpResponse<String> http(String path, String token, @Nullable String json) throws Exception {
+  public HttpResponse<String> http(String path, String token, @Nullable String json)
+      throws Exception {
     HttpRequest.Builder request = HttpRequest.newBuilder(address().resolve(path));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
@@ -81,13 +82,13 @@ abstract class ScriptedApiTestBase {
     }
   }
 
-  static Request.Builder mark(String party) {
+  public static Request.Builder mark(String party) {
     Request.Builder request = Request.newBuilder().setParty(party).setRequestId("r").setAgeMs(0);
     request.getUpdateBuilder().setContract(CONTRACT).getOperationBuilder().setMark(100);
     return request;
   }
 
-  static Request.Builder open() {
+  public static Request.Builder open() {
     Request.Builder request = Request.newBuilder().setParty("alice").setRequestId("r");
     request
         .getOpenBuilder()
@@ -106,7 +107,7 @@ abstract class ScriptedApiTestBase {
     return request;
   }
 
-  static void assertRefused(ErrorCode code, ThrowingCallable call) {
+  public static void assertRefused(ErrorCode code, ThrowingCallable call) {
     assertThatThrownBy(call)
         .isInstanceOf(StatusRuntimeException.class)
         .extracting(Errors::codeOf)
@@ -114,9 +115,9 @@ abstract class ScriptedApiTestBase {
   }
 
   /** Gathers what a stream returns. */
-  static final class Collector implements CommandStream.Listener {
-    final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
-    final CompletableFuture<ErrorCode> end = new CompletableFuture<>();
+  public static final class Collector implements CommandStream.Listener {
+    public final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
+    public final CompletableFuture<ErrorCode> end = new CompletableFuture<>();
 
     @Override
     public void onResults(List<Result> batch) {

@@ -25,6 +25,8 @@ import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Tokens;
+import org.keelrow.node.api.common.Notes;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
@@ -47,28 +49,29 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** A host of alice and bob with no records but events, whose replies and state a test decides. */
-final class ScriptedHost implements Host {
-  static final int ALICE = 0;
-  static final int BOB = 1;
+public final class ScriptedHost implements Host {
+  public static final int ALICE = 0;
+  public static final int BOB = 1;
 
   /** A command that got through the API. */
-  record Submitted(int account, String requestId, Command command, Consumer<Reply> callback) {}
+  public record Submitted(
+      int account, String requestId, Command command, Consumer<Reply> callback) {}
 
-  final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
-  volatile Set<Integer> hosted = Set.of(ALICE, BOB);
-  volatile boolean viewsClosed;
-  volatile State state = State.SERVING;
-  volatile boolean latest = true;
+  public final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
+  public volatile Set<Integer> hosted = Set.of(ALICE, BOB);
+  public volatile boolean viewsClosed;
+  public volatile State state = State.SERVING;
+  public volatile boolean latest = true;
   volatile Duration lag = Duration.ZERO;
-  volatile long height = 1;
-  volatile List<Event> events = List.of();
-  volatile Archive archive = Archive.NONE;
+  public volatile long height = 1;
+  public volatile List<Event> events = List.of();
+  public volatile Archive archive = Archive.NONE;
 
   /** The keys of its other records, in order. Their values are empty. */
-  volatile List<byte[]> keys = List.of();
+  public volatile List<byte[]> keys = List.of();
 
   /** Returns null to leave a command unanswered. */
-  volatile Function<Command, @Nullable Reply> script = this::agree;
+  public volatile Function<Command, @Nullable Reply> script = this::agree;
 
   private final Map<List<?>, Reply> firstReplies = new ConcurrentHashMap<>();
   private final Problems problems = new Problems().watch(() -> health().problem());
@@ -77,7 +80,7 @@ final class ScriptedHost implements Host {
   private final Network network = genesis.network();
   private final Directory directory = new Directory(Ed25519.SCHEME);
 
-  ScriptedHost(Path folder) {
+  public ScriptedHost(Path folder) {
     this(folder, Address.loopback(0), null);
   }
 
@@ -144,7 +147,7 @@ final class ScriptedHost implements Host {
         : Reply.Done.with(1);
   }
 
-  String operatorToken() {
+  public String operatorToken() {
     return PrivateFiles.read(config.nodeSettings().tokens().resolveSibling(Tokens.OPERATOR_FILE))
         .strip();
   }

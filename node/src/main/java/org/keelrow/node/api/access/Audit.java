@@ -1,0 +1,343 @@
+package org.keelrow.node.api.access;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditPage;
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.Page;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records who did what with which token. */
+public final class Audit implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
+  private static final Duration SYNC_GAP = Duration.ofMillis(500);
+  private static final int SYNCS_PER_COUNT = 120;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long MOST_BYTES_A_DAY = 64 << 20;
+  private static final int REMEMBERED = 10_000;
+  private static final String UNWRITABLE = "audit_unwritable";
+
+  /** After a look for outcomes, it rests this many times as long as that took. */
+  private static final int REST = 20;
+
+  private record Actor(Caller caller, int account) {}
+
+  private record Counts(long marks, long payments, long cents) {
+    Counts plus(Counts more) {
+      long sum = cents + more.cents;
+      return new Counts(marks + more.marks, payments + more.payments, sum < 0 ? cents : sum);
+    }
+  }
+
+  private final AuditLog log;
+  private final Host host;
+  private final Tokens tokens;
+  private final LateOutcomes late;
+  private final Names names;
+  private final Problems problems;
+  private final long startedMs = System.currentTimeMillis();
+  private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
+  private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
+
+  /** Whether each recent command has ended. A client repeats a pending one many times. */
+  private final Map<Long, Boolean> recent =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED).<Long, Boolean>build().asMap();
+
+  private volatile boolean closed;
+
+  private boolean resumed;
+
+  public Audit(AuditLog log, Access access, Tokens tokens) {
+    this.log = log;
+    this.tokens = tokens;
+    this.host = access.host();
+    this.names = access.names();
+    this.problems = host.problems();
+    this.late = new LateOutcomes(host);
+  }
+
+  public void start() {
+    Thread.ofPlatform().name("audit").daemon().start(this::keepWriting);
+    Thread.ofPlatform().name("audit-outcomes").daemon().start(this::keepFollowing);
+  }
+
+  /** Marks and payments come by the thousand each second, so they are only counted. */
+  public static boolean isCounted(Request request) {
+    Operation operation = request.getUpdate().getOperation();
+    return operation.hasMark() || operation.hasPay();
+  }
+
+  /** The same for each repeat of a request, and different for any other. */
+  public static long keyOf(int account, Request request) {
+    Request same = request.toBuilder().clearParty().clearTag().clearWaitMs().clearAgeMs().build();
+    return Hash.of(same.toByteArray()).w0() + account;
+  }
+
+  public void count(Caller caller, int account, Request request) {
+    long cents = request.getUpdate().getOperation().getPay();
+    Counts one = cents == 0 ? new Counts(1, 0, 0) : new Counts(0, 1, cents);
+    counts.merge(new Actor(caller, account), one, Counts::plus);
+  }
+
+  /** No token may fill the disk with its trail, nor act without one. */
+  public void requireRoom(Caller caller) {
+    if (caller.token().getRole() == Role.OPERATOR) {
+      return;
+    }
+    if (log.isBehind()) {
+      throw new ApiError(ErrorCode.OVERLOADED, "the audit trail waits for the disk");
+    }
+    if (bytesOf(caller.token().getId()).get() > MOST_BYTES_A_DAY) {
+      throw new ApiError(
+          ErrorCode.OVERLOADED, "this token has filled its 64 MiB of today's audit trail");
+    }
+  }
+
+  public AuditEntry.Builder entryFor(Caller caller, int account, Request request) {
+    return by(caller, AuditEntry.newBuilder())
+        .setParty(names.nameOf(account))
+        .setAction(actionOf(request))
+        .setRequestId(request.getRequestId());
+  }
+
+  public void asked(AuditEntry.Builder entry) {
+    if (recent.putIfAbsent(recentKey(entry), false) == null) {
+      add(entry);
+    }
+  }
+
+  /** Records a command's outcome, or else goes on looking for it. */
+  public void answered(AuditEntry command, Reply reply) {
+    AuditEntry.Builder entry = command.toBuilder().clearDigest().clearContract().clearAtRisk();
+    if (reply instanceof Reply.Done done) {
+      entry.setOutcome(Outcome.DONE).setDetail(TermsMapping.hex(done.subject()));
+      entry.setAtRisk(atRisk(command));
+    } else if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
+      entry.setOutcome(Outcome.FAILED).setDetail(failed.code() + ": " + failed.detail());
+    } else {
+      late.note(command);
+      return;
+    }
+    late.note(entry.build());
+    if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true))) {
+      add(entry);
+    }
+  }
+
+  /** A command that the token was not allowed. */
+  public void forbidden(Caller caller, Request request, String why) {
+    // A flood of these is cut short, so that it leaves room for what the token really does.
+    if (bytesOf(caller.token().getId()).get() <= MOST_BYTES_A_DAY / 4 && !log.isBehind()) {
+      AuditEntry.Builder entry =
+          AuditEntry.newBuilder().setParty(caller.token().getParty()).setAction(actionOf(request));
+      add(caller, entry.setOutcome(Outcome.FAILED).setDetail("FORBIDDEN: " + why));
+    }
+  }
+
+  /** For what is not a command. The entry has the party, the action and the detail. */
+  public void done(Caller caller, AuditEntry.Builder entry) {
+    add(caller, entry.setOutcome(Outcome.DONE));
+  }
+
+  /** The same before it has happened, in case it is cut short. */
+  public void begun(Caller caller, AuditEntry.Builder entry) {
+    add(caller, entry);
+  }
+
+  /** Blocks. With no party, it gives everyone's entries. */
+  AuditPage page(@Nullable String party, AuditQuery query) {
+    if (query.getPageToken().isEmpty()) {
+      findOutcomes();
+    }
+    writeCounts();
+    sync();
+    Page page = new Page(query.getPageSize());
+    AuditPage.Builder found = AuditPage.newBuilder();
+    log.scan(
+        query.getPageToken(),
+        query.getSinceMs(),
+        page.visitor(
+            AuditLog.Found::place,
+            one ->
+                one.entry().getTimeMs() >= query.getSinceMs()
+                    && (party == null || party.equals(one.entry().getParty()))
+                    && (query.getToken().isEmpty()
+                        || query.getToken().equals(one.entry().getToken())),
+            one -> {
+              found.addEntries(one.entry());
+              page.count(one.entry());
+            }));
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  /** Visits the last 24 hours' entries, and perhaps some before. */
+  public void replay(Consumer<AuditEntry> visitor) {
+    replay(System.currentTimeMillis() - DAY_MS, visitor);
+  }
+
+  private void replay(long sinceMs, Consumer<AuditEntry> visitor) {
+    log.scan(
+        "",
+        sinceMs,
+        one -> {
+          visitor.accept(one.entry());
+          return true;
+        });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    writeCounts();
+    sync();
+  }
+
+  /** The party has just written or read its count, so this does not wait for the disk. */
+  private long atRisk(AuditEntry command) {
+    Caller caller = tokens.withId(command.getToken());
+    Integer account = host.directory().accountNamed(command.getParty());
+    if (caller == null || account == null || !TradingLimits.applyTo(caller)) {
+      return 0;
+    }
+    try {
+      return host.views(account).tokenUse(command.getToken(), command.getRequestId());
+    } catch (Refused stopping) {
+      return 0;
+    }
+  }
+
+  private static long recentKey(AuditEntry.Builder entry) {
+    return entry.getKey() + entry.getToken().hashCode();
+  }
+
+  private static String actionOf(Request request) {
+    return request.getCommandCase().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static AuditEntry.Builder by(Caller caller, AuditEntry.Builder entry) {
+    return entry.setToken(caller.token().getId()).setLabel(caller.token().getLabel());
+  }
+
+  private void add(Caller caller, AuditEntry.Builder entry) {
+    add(by(caller, entry));
+  }
+
+  private void add(AuditEntry.Builder entry) {
+    AuditEntry whole = entry.setTimeMs(System.currentTimeMillis()).build();
+    bytesOf(whole.getToken()).addAndGet(whole.getSerializedSize());
+    log.add(whole);
+  }
+
+  private AtomicLong bytesOf(String token) {
+    return bytesToday.computeIfAbsent(token, _ -> new AtomicLong());
+  }
+
+  private void keepFollowing() {
+    while (!closed) {
+      long began = System.nanoTime();
+      findOutcomes();
+      Uninterruptibles.sleepUninterruptibly(SYNC_GAP.plusNanos(REST * (System.nanoTime() - began)));
+    }
+  }
+
+  /** The first time, it also takes up what was pending when the node last stopped. */
+  private synchronized void findOutcomes() {
+    try {
+      if (host.health().state() == Host.State.SERVING) {
+        if (!resumed) {
+          resumed = true;
+          countEarlierBytes();
+          // An ask stands for half a lease length at most.
+          Params params = host.network().params();
+          replay(log.lastBegunMs() - (long) params.lease() * params.blockMs(), late::note);
+        }
+        late.sweep(this::answered);
+      }
+    } catch (Refused stopping) {
+      // The next start goes on from the trail.
+    } catch (RuntimeException e) {
+      LOG.warn("The audit trail may lack the outcomes of some pending commands: {}", e.toString());
+    }
+  }
+
+  /** A restart gives no token a new day. */
+  private void countEarlierBytes() {
+    long today = System.currentTimeMillis() / DAY_MS * DAY_MS;
+    replay(
+        today,
+        entry -> {
+          if (entry.getTimeMs() >= today && entry.getTimeMs() < startedMs) {
+            bytesOf(entry.getToken()).addAndGet(entry.getSerializedSize());
+          }
+        });
+  }
+
+  private void keepWriting() {
+    long day = System.currentTimeMillis() / DAY_MS;
+    for (long round = 1; !closed; round++) {
+      if (round % SYNCS_PER_COUNT == 0) {
+        writeCounts();
+      }
+      sync();
+      if (day != System.currentTimeMillis() / DAY_MS) {
+        day = System.currentTimeMillis() / DAY_MS;
+        bytesToday.clear();
+      }
+      Uninterruptibles.sleepUninterruptibly(SYNC_GAP);
+    }
+  }
+
+  private void writeCounts() {
+    for (Actor actor : List.copyOf(counts.keySet())) {
+      Counts made = counts.remove(actor);
+      if (made != null) {
+        String detail =
+            "asked for %d marks, and %d payments of %d cents in all, repeats included"
+                .formatted(made.marks, made.payments, made.cents);
+        var entry = AuditEntry.newBuilder().setParty(names.nameOf(actor.account));
+        add(actor.caller, entry.setAction("updates").setDetail(detail));
+      }
+    }
+  }
+
+  private void sync() {
+    try {
+      log.sync();
+      problems.clear(UNWRITABLE);
+    } catch (IOException | RuntimeException e) {
+      problems.raise(Problem.warning(UNWRITABLE, "cannot write its audit trail"));
+      return;
+    }
+    long lost = log.takeDropped();
+    if (lost > 0) {
+      var gap = AuditEntry.newBuilder().setTimeMs(System.currentTimeMillis()).setAction("gap");
+      log.add(gap.setDetail(lost + " entries were lost while the disk was behind").build());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.keelrow.node.api.access;
+
+import java.time.Instant;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.api.common.ApiError;
+
+/** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
+public final class Caller {
+  /** The expiry of a token whose revocation is not at the keepers yet, so that a restart knows. */
+  static final String STOPPED = Instant.EPOCH.toString();
+
+  private final EarlierUse earlierUse = new EarlierUse();
+  private final Runnable catchUp;
+  private volatile AccessToken token;
+  private volatile long expiresAtMs;
+  private volatile boolean revoked;
+
+  public Caller(AccessToken token) {
+    this(token, () -> {});
+  }
+
+  /** Before each check of the token, {@code catchUp} may change or revoke it. */
+  Caller(AccessToken token, Runnable catchUp) {
+    this.catchUp = catchUp;
+    this.token = token;
+    this.expiresAtMs = expiryOf(token);
+    this.revoked = token.getExpiresAt().equals(STOPPED);
+  }
+
+  void change(AccessToken next) {
+    token = next;
+    expiresAtMs = expiryOf(next);
+  }
+
+  public EarlierUse earlierUse() {
+    return earlierUse;
+  }
+
+  /** The greatest long if it never does. */
+  long expiresAtMs() {
+    return expiresAtMs;
+  }
+
+  private static long expiryOf(AccessToken token) {
+    String time = token.getExpiresAt();
+    return time.isEmpty() ? Long.MAX_VALUE : Instant.parse(time).toEpochMilli();
+  }
+
+  /** Without its secret. */
+  public AccessToken token() {
+    return token;
+  }
+
+  /** Whether it is for the whole node rather than for one party. */
+  boolean isNodeWide() {
+    return token.getRole() == Role.OPERATOR || token.getRole() == Role.MONITOR;
+  }
+
+  void revoke() {
+    revoked = true;
+  }
+
+  boolean isStopped() {
+    return revoked;
+  }
+
+  public void requireValid() {
+    catchUp.run();
+    if (revoked) {
+      throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+    }
+    if (expiresAtMs != Long.MAX_VALUE && System.currentTimeMillis() >= expiresAtMs) {
+      throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token expired at " + token.getExpiresAt());
+    }
+  }
+
+  void require(Role least) {
+    requireValid();
+    if (token.getRole() == Role.MONITOR || token.getRoleValue() < least.getNumber()) {
+      throw new ApiError(
+          ErrorCode.FORBIDDEN, "this needs the role " + least + ", not " + token.getRole());
+    }
+  }
+}

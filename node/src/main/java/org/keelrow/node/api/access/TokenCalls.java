@@ -1,0 +1,80 @@
+package org.keelrow.node.api.access;
+
+import com.google.protobuf.TextFormat;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditPage;
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.TokenList;
+import org.keelrow.api.v1.TokenQuery;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Inputs;
+
+/** The calls that manage tokens and show what they did. Its methods block. */
+public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Audit audit) {
+  public AccessToken create(Caller operator, AccessToken wanted) {
+    access.requireServing();
+    operator.require(Role.OPERATOR);
+    boolean monitor = wanted.getRole() == Role.MONITOR;
+    Inputs.require(!monitor || wanted.getParty().isEmpty(), "a MONITOR token has no party");
+    String party =
+        monitor
+            ? ""
+            : access.names().nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
+    return recorded(
+        operator, "create_token", tokens.create(wanted.toBuilder().setParty(party).build()));
+  }
+
+  public AccessToken update(Caller operator, AccessToken change) {
+    operator.require(Role.OPERATOR);
+    access.requireServing();
+    return recorded(
+        operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
+  }
+
+  public AccessToken revoke(Caller operator, String id) {
+    operator.require(Role.OPERATOR);
+    return recorded(operator, "revoke_token", ApiError.changing(() -> records.revoke(id)));
+  }
+
+  public TokenList list(Caller operator, TokenQuery query) {
+    operator.require(Role.OPERATOR);
+    Integer only = access.names().optional("party", query.getParty());
+    return TokenList.newBuilder()
+        .addAllTokens(
+            tokens.all().stream()
+                .filter(
+                    token ->
+                        only == null
+                            || token.getRole() == Role.MONITOR
+                            || token.getParty().equals(access.names().nameOf(only)))
+                .map(this::withUse)
+                .toList())
+        .build();
+  }
+
+  public AuditPage trail(Caller caller, AuditQuery query) {
+    caller.require(Role.ADMIN);
+    return caller.isNodeWide() && query.getParty().isEmpty()
+        ? audit.page(null, query)
+        : audit.page(
+            access.names().nameOf(access.reader(caller, query.getParty(), Role.ADMIN)), query);
+  }
+
+  private AccessToken withUse(AccessToken token) {
+    Caller caller = tokens.withId(token.getId());
+    return caller == null ? token : TradingLimits.withUse(access.host(), caller);
+  }
+
+  private AccessToken recorded(Caller operator, String action, AccessToken token) {
+    AccessToken shown = token.toBuilder().clearSecret().clearParty().build();
+    audit.done(
+        operator,
+        AuditEntry.newBuilder()
+            .setParty(token.getParty())
+            .setAction(action)
+            .setDetail(TextFormat.printer().emittingSingleLine(true).printToString(shown).strip()));
+    return token;
+  }
+}

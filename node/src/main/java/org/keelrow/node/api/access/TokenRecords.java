@@ -1,0 +1,207 @@
+package org.keelrow.node.api.access;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Notes;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.store.Records;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves each change to a token among the node's records, which keepers hold, so that an old disk or
+ * a backup cannot undo it. Some tokens have no party, so the notes go to the node's first party,
+ * and are numbered in case that changes.
+ */
+public final class TokenRecords implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(TokenRecords.class);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int FORMAT = 1;
+  private static final int MOST_BYTES = 1024;
+  private static final AccessToken REVOKED = AccessToken.getDefaultInstance();
+  private static final AccessToken OPERATORS =
+      AccessToken.newBuilder().setRole(Role.OPERATOR).build();
+
+  /** A token as it is after so many changes. */
+  private record Change(long number, AccessToken token) {
+    static Change read(In in) {
+      long number = in.format(FORMAT).count();
+      try {
+        return new Change(number, AccessToken.parseFrom(Blob.read(in, MOST_BYTES).bytes()));
+      } catch (InvalidProtocolBufferException damaged) {
+        throw new Malformed("a token's record is damaged: " + damaged.getMessage());
+      }
+    }
+
+    Blob toBlob() {
+      return new Blob(
+          new Out().u8(FORMAT).count(number).put(new Blob(token.toByteArray())).toBytes());
+    }
+  }
+
+  private final Host host;
+  private final Tokens tokens;
+  private final Map<String, Change> latest = new ConcurrentHashMap<>();
+
+  /** The last change of each token that was sent, whether or not it is saved yet. */
+  private final Map<String, Change> sent = new ConcurrentHashMap<>();
+
+  /** Held while a change is saved, which must not hold up the check of a token. */
+  private final Object changing = new Object();
+
+  private volatile boolean caughtUp;
+  private volatile boolean closed;
+
+  public TokenRecords(Host host, Tokens tokens) {
+    this.host = host;
+    this.tokens = tokens;
+  }
+
+  /** Saves which token is the operator's, and revokes any that it has replaced. */
+  public void start() {
+    Thread.startVirtualThread(
+        () -> {
+          while (!closed && !savedOperator()) {
+            Uninterruptibles.sleepUninterruptibly(POLL);
+          }
+        });
+  }
+
+  /**
+   * Applies the records to the node's files, the first time that it is called as the node serves.
+   */
+  public void catchUp() {
+    if (!caughtUp && host.health().state() == Host.State.SERVING) {
+      applyOnce();
+    }
+  }
+
+  /** Blocks. Gives the token as it now is. */
+  AccessToken update(AccessToken change) {
+    synchronized (changing) {
+      requireCaughtUp();
+      AccessToken next = tokens.afterChange(change);
+      save(next.getId(), next);
+      tokens.replace(next);
+      return next;
+    }
+  }
+
+  /** Blocks. The token stops at once, but stays listed until its revocation is saved. */
+  AccessToken revoke(String id) {
+    AccessToken token = tokens.stop(id);
+    synchronized (changing) {
+      requireCaughtUp();
+      save(id, REVOKED);
+      tokens.remove(id);
+      return token;
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void requireCaughtUp() {
+    catchUp();
+    if (!caughtUp) {
+      throw new ApiError(ErrorCode.NOT_READY, "the node cannot save this until it has started");
+    }
+  }
+
+  private synchronized void applyOnce() {
+    if (caughtUp) {
+      return;
+    }
+    for (int account : Records.accounts(host.store())) {
+      new Notes(host, account)
+          .tokens(
+              (id, note) ->
+                  latest.merge(
+                      id,
+                      In.decode(note.bytes(), Change::read),
+                      (one, other) -> one.number > other.number ? one : other));
+    }
+    latest.forEach((id, change) -> apply(id, change.token));
+    caughtUp = true;
+  }
+
+  private void apply(String id, AccessToken saved) {
+    Caller caller = tokens.withId(id);
+    if (id.equals(tokens.operatorId()) && saved.equals(REVOKED)) {
+      LOG.warn(
+          "{} had a token that was replaced before, and now has a new one", Tokens.OPERATOR_FILE);
+      tokens.replaceOperator();
+    } else if (caller != null && saved.equals(REVOKED)) {
+      tokens.remove(id);
+    } else if (caller != null && !saved.equals(caller.token()) && !caller.isStopped()) {
+      tokens.replace(saved);
+    }
+  }
+
+  private boolean savedOperator() {
+    try {
+      catchUp();
+      if (!caughtUp || host.accounts().isEmpty() || !host.health().isReady()) {
+        return false;
+      }
+      String present = tokens.operatorId();
+      synchronized (changing) {
+        Map.copyOf(latest)
+            .forEach(
+                (id, change) -> {
+                  if (change.token.equals(OPERATORS) && !id.equals(present)) {
+                    save(id, REVOKED);
+                  }
+                });
+        if (!latest.containsKey(present)) {
+          save(present, OPERATORS);
+        }
+      }
+      return true;
+    } catch (RuntimeException notNow) {
+      LOG.debug("The operator's token is not on record yet", notNow);
+      return false;
+    }
+  }
+
+  /** A node that has never had a party has no records, and so only its file. */
+  private void save(String id, AccessToken token) {
+    if (!host.accounts().isEmpty()) {
+      Change before = sent.getOrDefault(id, latest.get(id));
+      Change next = new Change(before == null ? 0 : before.number + 1, token);
+      sent.put(id, next);
+      new Notes(host, Collections.min(host.accounts()))
+          .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
+      latest.put(id, next);
+    } else if (!Records.accounts(host.store()).isEmpty()) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
+    }
+  }
+
+  /** A change whose caller gave up waiting must not lie unseen until the next start. */
+  private void applyIfLate(String id, Change saved) {
+    synchronized (changing) {
+      Change known = latest.get(id);
+      if (!closed && (known == null || known.number < saved.number)) {
+        latest.put(id, saved);
+        apply(id, saved.token);
+      }
+    }
+  }
+}

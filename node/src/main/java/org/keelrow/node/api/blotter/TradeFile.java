@@ -1,0 +1,182 @@
+package org.keelrow.node.api.blotter;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Numbers;
+import org.keelrow.api.sheet.Period;
+import org.keelrow.api.sheet.Row;
+import org.keelrow.api.sheet.Sheet;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.sheet.Units;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+
+/** Reads the rows of one desk's blotter. */
+record TradeFile(int account, Names names, BlotterUpload upload) {
+  private static final List<String> NUMERIC =
+      List.of("price", "own_collateral", "their_collateral");
+  private static final List<String> REQUIRED =
+      List.of(
+          "trade_id",
+          "counterparty",
+          "side",
+          "index",
+          "month",
+          "lots",
+          "unit",
+          "price",
+          "own_collateral",
+          "their_collateral");
+
+  private static final List<String> NAMING =
+      List.of("trade_id", "counterparty", "side", "index", "month", "unit");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)\\b((sub)?tota+l[es]?|sum(me)?|(gesamt)?ergebnis|gesamt)\\b");
+
+  List<Row> rows() {
+    names.optional("publisher", upload.getPublisher());
+    try {
+      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC);
+    } catch (SheetException e) {
+      throw ApiError.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Throws a {@link SheetException} that names the line. */
+  TradeNote read(Row row, TradeKind kind) {
+    kind.check(row);
+    Period period = row.read("month", Period::read);
+    String id = row.read("trade_id", TradeFile::id);
+    try {
+      return new TradeNote(
+          Inputs.text("trade_id", id, TradeNote.MAX_LABEL),
+          date(row),
+          Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
+          trade(row, period),
+          kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
+          Hash.ZERO,
+          "",
+          0,
+          0);
+    } catch (ApiError | Refused refused) {
+      throw problem(row, ApiError.of(refused).detail());
+    }
+  }
+
+  static SheetException problem(Row row, String detail) {
+    return new SheetException("line " + row.line() + ": " + detail);
+  }
+
+  /** A line of sums has only figures and perhaps a label, where a trade has its names. */
+  static boolean looksLikeATotal(Row row) {
+    return NAMING.stream()
+        .map(row::optional)
+        .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
+  }
+
+  /** Nothing depends on it, so one that is no clear date is kept as it was written. */
+  private static String date(Row row) {
+    String written = row.optional("trade_time");
+    try {
+      return written.isEmpty() ? "" : row.date("trade_time").toString();
+    } catch (SheetException _) {
+      return Inputs.text("trade_time", written, TradeNote.MAX_LABEL);
+    }
+  }
+
+  /**
+   * The ledger tells the ways to write an accent apart, so both desks take the same of those that
+   * are posted.
+   */
+  private String index(Row row, int publisher) {
+    String index = Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES);
+    if (Labels.spellings(index).size() == 1) {
+      return index;
+    }
+    List<String> posted =
+        names.directory().fixings().series(publisher).stream()
+            .map(Fixings.Series::index)
+            .filter(name -> IndexNames.match(Labels.key(name), Labels.key(index)))
+            .toList();
+    String composed = Labels.key(index);
+    return posted.stream().anyMatch(name -> IndexNames.match(name, composed))
+        ? composed
+        : posted.stream().findFirst().orElse(index);
+  }
+
+  private Trade trade(Row row, Period period) {
+    Forward.Unit quoted = row.read("unit", Units::read);
+    BigDecimal size = row.number("lots");
+    Lots lots = row.read("lots", _ -> Lots.of(size, quoted));
+    LotUnit unit = LotUnit.valueOf(lots.unit().name());
+    long wholeLot = row.cents("price", unit.perLot());
+    int publisher = publisher(row);
+    Trade trade =
+        new Trade(
+            row.read("counterparty", this::party),
+            row.read("side", TradeFile::isBuy),
+            index(row, publisher),
+            publisher,
+            Inputs.period(period.toString()),
+            lots.count(),
+            unit,
+            row.read("price", _ -> Lots.price(wholeLot, lots.unit())),
+            row.cents("own_collateral", 1),
+            row.cents("their_collateral", 1));
+    Inputs.require(trade.peer() != account, "the counterparty is this party itself");
+    trade.terms(1, Params.DEFAULT.lease(), Params.DEFAULT.blockMs());
+    return trade;
+  }
+
+  /** Anyone may post values for an index, so the publisher is never guessed. */
+  private int publisher(Row row) {
+    if (!row.optional("publisher").isEmpty()) {
+      return row.read("publisher", this::party);
+    }
+    Inputs.require(
+        !upload.getPublisher().isEmpty(),
+        "it has no publisher; add that column, or name one for the whole file");
+    return names.account("publisher", upload.getPublisher());
+  }
+
+  /** By name only: a number here is more likely a desk's own code than an account. */
+  private int party(String name) {
+    Integer exact = names.directory().accountNamed(name);
+    Integer party =
+        exact != null ? exact : names.directory().accountNamed(name.toLowerCase(Locale.ROOT));
+    if (party == null) {
+      throw new SheetException("is not a party in the directory");
+    }
+    return party;
+  }
+
+  private static String id(String text) {
+    if (Numbers.hasExponent(text)) {
+      throw new SheetException("was rounded by a spreadsheet; format the column as text");
+    }
+    return Labels.toSave(text);
+  }
+
+  private static boolean isBuy(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "buy", "b", "bought" -> true;
+      case "sell", "s", "sold" -> false;
+      default -> throw new SheetException("is not buy or sell");
+    };
+  }
+}

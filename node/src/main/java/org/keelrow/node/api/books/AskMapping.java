@@ -1,0 +1,67 @@
+package org.keelrow.node.api.books;
+
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.AskEffect;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
+
+/** Shows an ask with all that it would do, so that nobody has to approve it blind. */
+record AskMapping(Names names, Fixings fixings) {
+  ContractAsk show(Ask ask, ContractView view) {
+    Step step = ask.step();
+    ContractAsk.Builder shown =
+        ContractAsk.newBuilder()
+            .setId(step.id())
+            .setBy(TermsMapping.end(step.by()))
+            .setKind(ContractAsk.Kind.valueOf(step.kind().name()))
+            .setStage(ContractAsk.Stage.valueOf(ask.stage().name()))
+            .setGain(step.gain())
+            .setExpiry(ask.expiry())
+            .setSeenVersion(ask.basis())
+            .addAllVia(ask.route().via().stream().map(names::ref).toList())
+            .setNeedsDecision(ViewMapping.needsDecision(ask, view));
+    if (step.operation().size() > 0) {
+      shown.setOperation(TermsMapping.show(view.terms().rules(), step.operation()));
+    }
+    try {
+      return shown.setEffect(effect(step, view)).build();
+    } catch (Refused _) {
+      // A rejected ask stays in the list, whatever has become of the contract since.
+      return shown.build();
+    }
+  }
+
+  private ContractAsk.Effect effect(Step step, ContractView view) {
+    String rules = view.terms().rules();
+    AskEffect effect =
+        AskEffect.of(
+            StandardRules.BOOK.named(rules), view.terms().params(), view.version(), step, fixings);
+    boolean settles = step.kind() == Step.Kind.SETTLE;
+    long gain = settles ? step.gain() : 0;
+    var after = new ContractVersion(view.address(), 0, 0, Hash.ZERO, settles, gain, effect.state());
+    StripTerms forward = TermsMapping.forwardOf(view.terms());
+    if (forward != null && !settles) {
+      long buyers =
+          StripState.of(effect.state()).whole().realised()
+              - StripState.of(TermsMapping.stateOf(view)).whole().realised();
+      gain = forward.first().buyer().pick(buyers, -buyers);
+    }
+    return ContractAsk.Effect.newBuilder()
+        .setState(TermsMapping.show(rules, after))
+        .setStakes(TermsMapping.split(effect.stakes()))
+        .setCollateral(TermsMapping.split(effect.collateral()))
+        .setGain(view.side().pick(gain, -gain))
+        .setAgainstPublished(effect.gainOf(view.side()))
+        .build();
+  }
+}

@@ -1,0 +1,202 @@
+package org.keelrow.node.api.books;
+
+import java.math.BigInteger;
+import java.time.YearMonth;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.Position;
+import org.keelrow.api.v1.Positions;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
+
+/** A desk's open forwards and strips, summed by index and month. */
+public final class PositionBook {
+  private static final long WHOLE_PPM = 1_000_000;
+  private static final long NEAR_CAP_PPM = 800_000;
+  private static final Set<ContractView.Phase> OPEN =
+      Set.of(ContractView.Phase.LIVE, ContractView.Phase.DISPUTED, ContractView.Phase.FROZEN);
+
+  private record Key(String index, YearMonth month, int publisher, LotUnit unit) {}
+
+  private final Map<Key, Sum> sums = new HashMap<>();
+
+  private final Names names;
+
+  PositionBook(Names names) {
+    this.names = names;
+  }
+
+  public static Positions of(Views views, Names names) {
+    PositionBook book = new PositionBook(names);
+    views.contracts(Hash.ZERO, book::add);
+    return book.show();
+  }
+
+  Positions show() {
+    Positions.Builder positions = Positions.newBuilder();
+    sums.entrySet().stream()
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.comparing(Key::index)
+                    .thenComparing(Key::month)
+                    .thenComparingInt(Key::publisher)
+                    .thenComparing(Key::unit)))
+        .forEach(entry -> positions.addPositions(entry.getValue().show(entry.getKey(), names)));
+    return positions.build();
+  }
+
+  boolean add(ContractView view) {
+    StripTerms terms = TermsMapping.forwardOf(view.terms());
+    ContractVersion version = view.version();
+    if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
+      StripState state = StripState.of(version.state());
+      ForwardReport report = new ForwardReport(terms, names.directory().fixings());
+      state.holdings(terms).stream()
+          .filter(month -> month.lots() > 0 || month.realised() != 0)
+          .forEach(month -> add(view, month, report.finalPrice(month, state)));
+    }
+    return true;
+  }
+
+  private void add(ContractView view, StripState.Holding month, OptionalLong finalPrice) {
+    ForwardTerms terms = month.terms();
+    Key key =
+        new Key(
+            IndexNames.key(terms.index()),
+            terms.dates().month(),
+            terms.publisher(),
+            terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
+    sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month, finalPrice);
+  }
+
+  private static final class Sum {
+    private final Position.Builder position = Position.newBuilder().setNearestCapPpm(-1);
+    private BigInteger bought = BigInteger.ZERO;
+    private BigInteger sold = BigInteger.ZERO;
+    private BigInteger marked = BigInteger.ZERO;
+
+    /** The first of its contracts, which gives the index's spelling. */
+    private final ForwardTerms first;
+
+    Sum(ForwardTerms first) {
+      this.first = first;
+    }
+
+    void add(
+        ContractView view, ForwardTerms terms, StripState.Holding state, OptionalLong finalPrice) {
+      // The side that the desk is on, where FIRST stands for the buyer.
+      Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
+      position.setRealised(position.getRealised() + desk.pick(1, -1) * state.realised());
+      if (state.lots() == 0) {
+        return;
+      }
+      Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
+      position
+          .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
+          .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
+      if (finalPrice.isPresent()) {
+        // Its lots wait to be unwound or paid, but the market no longer moves them.
+        long buyersGain = state.openGainAt(finalPrice.getAsLong());
+        position.setRealised(position.getRealised() + desk.pick(1, -1) * buyersGain);
+        return;
+      }
+      long buyersOpenGain = state.openGainAt(state.mark());
+      // Half days net against days, so sizes are summed in halves.
+      long halves = 2 * state.lots() / terms.unit().parts();
+      position
+          .setContracts(position.getContracts() + 1)
+          .setLotsBought(position.getLotsBought() + desk.pick(halves, 0))
+          .setLotsSold(position.getLotsSold() + desk.pick(0, halves))
+          .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain);
+      long priced = terms.price() * state.lots();
+      bought = bought.add(BigInteger.valueOf(desk.pick(priced, 0)));
+      sold = sold.add(BigInteger.valueOf(desk.pick(0, priced)));
+      marked = marked.add(BigInteger.valueOf(state.mark() * state.lots()));
+
+      long behindLoss = collateral.of(state.mark() < terms.price() ? Side.FIRST : Side.SECOND);
+      long usedPpm =
+          state.mark() == terms.price()
+              ? 0
+              : behindLoss == 0 ? WHOLE_PPM : Math.abs(buyersOpenGain) * WHOLE_PPM / behindLoss;
+      position.setNearCap(position.getNearCap() + (usedPpm >= NEAR_CAP_PPM ? 1 : 0));
+      position.setAtCap(position.getAtCap() + (usedPpm == WHOLE_PPM ? 1 : 0));
+      if (usedPpm > position.getNearestCapPpm()) {
+        position.setNearestCapPpm(usedPpm).setNearestCap(view.address().toString());
+      }
+    }
+
+    Position show(Key key, Names names) {
+      boolean whole = position.getLotsBought() % 2 == 0 && position.getLotsSold() % 2 == 0;
+      LotUnit unit = whole ? key.unit() : LotUnit.HALF_DAY;
+      position.setLotsBought(position.getLotsBought() * unit.parts() / 2);
+      position.setLotsSold(position.getLotsSold() * unit.parts() / 2);
+      long lots = position.getLotsBought() + position.getLotsSold();
+      var byDay =
+          Position.DayPrices.newBuilder().setAverageMark(average(marked.shiftLeft(1), lots));
+      if (position.getLotsBought() > 0) {
+        position.setAverageBought(average(bought, position.getLotsBought()));
+        byDay.setAverageBought(average(bought.shiftLeft(1), position.getLotsBought()));
+      }
+      if (position.getLotsSold() > 0) {
+        position.setAverageSold(average(sold, position.getLotsSold()));
+        byDay.setAverageSold(average(sold.shiftLeft(1), position.getLotsSold()));
+      }
+      inWholeLots(first, key.unit())
+          .newestFixing(names.directory().fixings())
+          .ifPresent(
+              value -> {
+                position.setLatestFixing(value / unit.parts());
+                byDay.setLatestFixing(value);
+              });
+      if (!whole) {
+        position.setByDay(byDay);
+      }
+      return position
+          .setNearestCapPpm(Math.max(0, position.getNearestCapPpm()))
+          .setIndex(first.index())
+          .setMonth(key.month().toString())
+          .setPublisher(names.ref(key.publisher()))
+          .setUnit(Forward.Unit.valueOf(unit.name()))
+          .setNetLots(position.getLotsBought() - position.getLotsSold())
+          .setAveragePrice(average(bought.add(sold), lots))
+          .setAverageMark(average(marked, lots))
+          .build();
+    }
+
+    /** Terms that read an index's values as they were posted, and not halved. */
+    private static ForwardTerms inWholeLots(ForwardTerms terms, LotUnit whole) {
+      return new ForwardTerms(
+          terms.buyer(),
+          terms.index(),
+          terms.publisher(),
+          terms.dates(),
+          terms.cutOff(),
+          terms.lots(),
+          whole,
+          terms.price(),
+          terms.step(),
+          terms.buyerCollateral(),
+          terms.sellerCollateral(),
+          terms.waits());
+    }
+
+    private static long average(BigInteger sum, long lots) {
+      return lots == 0 ? 0 : sum.divide(BigInteger.valueOf(lots)).longValueExact();
+    }
+  }
+}

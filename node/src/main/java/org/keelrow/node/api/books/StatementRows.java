@@ -1,0 +1,126 @@
+package org.keelrow.node.api.books;
+
+import java.util.HexFormat;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * Some of a statement's lines. A hub has a million, so fields go straight into the text: only an
+ * event's own text and a reference can need quotes.
+ */
+final class StatementRows {
+  private static final String HEADER =
+      "event,height,time,account,counterparty,kind,subject,change,interest,balance,text,"
+          + "contract,reference,trade_counterparty,principal,gain,reserve,fees,bonds,transfer,"
+          + "or_earlier";
+  private static final String END = "\r\n";
+  private static final int USUAL_LINE = 224;
+  private static final HexFormat HEX = HexFormat.of();
+
+  private final EventTimes times;
+  private final Names names;
+  private final IntFunction<String> neighbour;
+  private final StringBuilder csv;
+
+  /** The function names the other party of a channel. */
+  StatementRows(BlockClock clock, Names names, IntFunction<String> neighbour, int lines) {
+    this.times = new EventTimes(clock);
+    this.names = names;
+    this.neighbour = neighbour;
+    this.csv = new StringBuilder(lines * USUAL_LINE);
+  }
+
+  void addHeader() {
+    csv.append(HEADER).append(END);
+  }
+
+  /**
+   * Adds nothing for an event that books nothing. Parts can cancel, as when a whole stake is lost.
+   */
+  void addEvent(Event event, long balance) {
+    boolean paidToLedger =
+        event.kind() == Event.Kind.PROXY_PAID || event.kind() == Event.Kind.POT_PAID;
+    RowParts parts = RowParts.of(event);
+    if (event.change() == 0 && event.interest() == 0 && parts.isNothing() && !paidToLedger) {
+      return;
+    }
+    csv.append(event.number()).append(',').append(event.height()).append(',');
+    csv.append(times.of(event)).append(',');
+    addAccount(event.channel());
+    csv.append(event.kind().name()).append(',');
+    addId(event.subject());
+    addDollars(event.change());
+    addDollars(event.interest());
+    addDollars(balance);
+    csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(',');
+    addTrade(event.booking());
+    addDollars(parts.principal());
+    addDollars(parts.gain());
+    addDollars(parts.reserve());
+    addDollars(parts.fees());
+    addDollars(parts.bonds());
+    addDollars(parts.transfer());
+    csv.append(event.orEarlier() ? "yes" : "").append(END);
+  }
+
+  void addBalance(String kind, long event, int channel, long balance) {
+    csv.append(event).append(",,,");
+    addAccount(channel);
+    csv.append(kind).append(",,,,");
+    addDollars(balance);
+    csv.append(",,,,,,,,,,").append(END);
+  }
+
+  String text() {
+    return csv.toString();
+  }
+
+  private void addTrade(@Nullable Booking booking) {
+    if (booking == null) {
+      csv.append(",,,");
+    } else {
+      addId(booking.contract());
+      csv.append(asText(booking.reference())).append(',');
+      csv.append(names.nameOf(booking.counterparty())).append(',');
+    }
+  }
+
+  private void addAccount(int channel) {
+    if (channel == Event.LEDGER) {
+      csv.append("ledger,,");
+    } else {
+      csv.append("channel ").append(channel).append(',');
+      csv.append(neighbour.apply(channel)).append(',');
+    }
+  }
+
+  private void addId(Hash id) {
+    if (!id.isZero()) {
+      csv.append(HEX.toHexDigits(id.w0())).append(HEX.toHexDigits(id.w1()));
+      csv.append(HEX.toHexDigits(id.w2())).append(HEX.toHexDigits(id.w3()));
+    }
+    csv.append(',');
+  }
+
+  private void addDollars(long cents) {
+    long part = Math.abs(cents % 100);
+    csv.append(cents < 0 ? "-" : "").append(Math.abs(cents / 100));
+    csv.append(part < 10 ? ".0" : ".").append(part).append(',');
+  }
+
+  /**
+   * A spreadsheet would run a cell that starts like a formula, and the text may be a stranger's.
+   */
+  private static String asText(String text) {
+    String line = text.replaceAll("\\p{Cntrl}", " ");
+    String safe = line.matches("(?s)\\s*[=+\\-@].*") ? "'" + line : line;
+    return safe.contains(",") || safe.contains("\"")
+        ? '"' + safe.replace("\"", "\"\"") + '"'
+        : safe;
+  }
+}

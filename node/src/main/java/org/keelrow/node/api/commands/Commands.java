@@ -1,0 +1,438 @@
+package org.keelrow.node.api.commands;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.Errors;
+import org.keelrow.api.RequestIds;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.Terms;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Audit;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.Share;
+import org.keelrow.node.api.access.TradingLimits;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ContractNames;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.MarkAges;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.PolicyMapping;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.StandardRules;
+
+/** Gives requests to their parties, and words the replies as results. */
+public final class Commands {
+  private static final int QUOTES_A_PARTY = 4096;
+  private static final int COMMAND_BYTES = 512;
+  private static final int DEFAULT_WAIT_MS = 30_000;
+  private static final int MAX_WAIT_MS = 600_000;
+  private static final Duration SUMMARY_LIMIT = Duration.ofSeconds(5);
+
+  private final Host host;
+  private final Access access;
+  private final Names names;
+  private final Audit audit;
+  private final QuotedRates quoted;
+  private final OtherParties others;
+  private final Set<Change> changing = ConcurrentHashMap.newKeySet();
+
+  /** A change that reads a value first. One at a time, so that none undoes another. */
+  private record Change(int account, Request.CommandCase kind) {}
+
+  /**
+   * A request that has passed every check.
+   *
+   * @param id the contract that an open will make; otherwise empty
+   * @param entry what its entries in the audit trail share; null if it is only counted there
+   * @param early whether it came before the node served, and so before its records could revoke the
+   *     token
+   */
+  public record Accepted(
+      Caller caller,
+      Request request,
+      int account,
+      Command command,
+      String id,
+      @Nullable AuditEntry entry,
+      boolean early) {
+    public boolean isBulk() {
+      return request.getBulk() && command instanceof Command.Update;
+    }
+
+    public long waitMs() {
+      return request.getWaitMs() == 0 ? DEFAULT_WAIT_MS : request.getWaitMs();
+    }
+  }
+
+  public Commands(Host host, Access access, Audit audit) {
+    this.audit = audit;
+    this.host = host;
+    this.access = access;
+    this.names = access.names();
+    this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
+    this.others = new OtherParties(access);
+  }
+
+  public OtherParties others() {
+    return others;
+  }
+
+  public QuotedRates quoted() {
+    return quoted;
+  }
+
+  /** Throws for a request that is refused, which {@link #refusal} then words. */
+  public Accepted accept(Caller caller, Request request) {
+    return accept(caller, request, account -> read(request, account));
+  }
+
+  /** The same for a request that names its contract by a reference. It blocks. */
+  public Accepted acceptByReference(Caller caller, Request request) {
+    return accept(
+        caller,
+        request,
+        account -> {
+          Request named;
+          try {
+            named = ContractNames.resolve(request, host, account, one -> read(one, account));
+          } catch (ContractNames.Unclear unclear) {
+            return refuse(request, unclear.why());
+          }
+          return read(named, account);
+        });
+  }
+
+  private Accepted accept(Caller caller, Request request, IntFunction<Command> reader) {
+    others.requireNoneTook(caller, request);
+    Terms terms = request.getOpen().getTerms();
+    if (terms.hasRaw()
+        && !StandardRules.BOOK.has(terms.getRaw().getRules())
+        && isKnown(caller, request)) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "this id is in use, and the node lacks the jar with those rules");
+    }
+    try {
+      return check(caller, request, reader);
+    } catch (ApiError refused) {
+      if (refused.code() == ErrorCode.FORBIDDEN) {
+        audit.forbidden(caller, request, refused.detail());
+        throw isKnown(caller, request) ? refused.withholding("ask with that role") : refused;
+      }
+      throw refused;
+    }
+  }
+
+  /** Whether the party has the request's id. A caller that may not read the party is not told. */
+  private boolean isKnown(Caller caller, Request request) {
+    try {
+      int account = access.reader(caller, request.getParty(), Role.READ_ONLY);
+      return MarkAges.hasRecord(request.getRequestId(), host.views(account));
+    } catch (ApiError refused) {
+      return Errors.isTransient(refused.code());
+    }
+  }
+
+  private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
+    boolean early = !access.isServing();
+    int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
+    String requestId = requestId(request.getRequestId());
+    Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
+    Command asked = reader.apply(account);
+    Command command =
+        asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
+    String id =
+        command instanceof Command.Open open
+            ? open.terms(account, requestId).address().toString()
+            : "";
+    if (Audit.isCounted(request)) {
+      audit.count(caller, account, request);
+      return new Accepted(caller, request, account, command, id, null, early);
+    }
+    audit.requireRoom(caller);
+    long key = Audit.keyOf(account, request);
+    AuditEntry.Builder entry =
+        audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
+    entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
+    Accepted accepted = new Accepted(caller, request, account, command, id, entry.build(), early);
+    audit.asked(entry.setRequest(request));
+    return accepted;
+  }
+
+  static String requestId(String given) {
+    Inputs.require(!given.isEmpty(), "request_id is required, so that a retry is safe");
+    return Inputs.text("request_id", given, RequestIds.MAX_BYTES);
+  }
+
+  /** A change of policy or listing is known by what was asked, whatever comes of it. */
+  private static long digestOf(Request request, Command command) {
+    return Views.digestOf(
+        command instanceof Command.Once once
+            ? once
+            : new Command.SetPolicy(Policy.DEFAULT, CommandMapping.asked(request)));
+  }
+
+  /** A refusal that depends on the directory goes to the party, which makes it final. */
+  private Command read(Request request, int account) {
+    try {
+      return CommandMapping.read(request, account, names, host.network().params());
+    } catch (ApiError | Malformed refused) {
+      if (ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
+        return refuse(request, refused);
+      }
+      throw refused;
+    }
+  }
+
+  private static Command refuse(Request request, RuntimeException refused) {
+    ApiError error = ApiError.of(refused);
+    return new Command.Refuse(
+        new Reply.Failed(Refusal.valueOf(error.code().name()), error.detail()),
+        CommandMapping.asked(request));
+  }
+
+  /**
+   * The callback gets one reply, on any thread. Until then the command counts against the share.
+   */
+  public void submit(Accepted accepted, Share share, Consumer<Reply> callback) {
+    if (accepted.early()) {
+      callback.accept(new Reply.Failed(Refusal.NOT_READY, "the node is starting or stopping"));
+      return;
+    }
+    if (share.commands.isUsedUp()) {
+      callback.accept(
+          new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));
+      return;
+    }
+    long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
+    share.commands.add(bytes);
+    ApprovalWait.start(
+        answer -> submit(accepted, answer),
+        accepted.request().getWaitMs(),
+        reply -> {
+          share.commands.add(-bytes);
+          AuditEntry entry = accepted.entry();
+          if (entry != null) {
+            audit.answered(entry, reply);
+          }
+          callback.accept(reply);
+        });
+  }
+
+  private void submit(Accepted accepted, Consumer<Reply> callback) {
+    Request request = accepted.request();
+    if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
+      new MarkAges(host)
+          .submit(accepted.account(), request.getRequestId(), mark, request.getBulk(), callback);
+      return;
+    }
+    boolean limited = TradingLimits.applyTo(accepted.caller()) && !Audit.isCounted(request);
+    if (accepted.command() instanceof Command.Update update && request.getBulk() && !limited) {
+      host.submitBulk(accepted.account(), request.getRequestId(), update, callback);
+      return;
+    }
+    BiConsumer<Command, Consumer<Reply>> party =
+        (command, reply) ->
+            host.submit(
+                accepted.account(),
+                request.getRequestId(),
+                limited && command instanceof Command.Once once
+                    ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
+                    : command,
+                reply);
+    if (accepted.command() instanceof Command.Open open
+        && request.getOpen().getTerms().hasForward()
+        && ForwardRules.isForward(open.rules())) {
+      EarlierOpens.submit(party, open, callback);
+      return;
+    }
+    if (!request.hasSetPolicy() && !request.hasPublish()) {
+      party.accept(accepted.command(), callback);
+      return;
+    }
+    Change change = new Change(accepted.account(), request.getCommandCase());
+    if (!changing.add(change)) {
+      callback.accept(new Reply.Failed(Refusal.OVERLOADED, "an earlier change is under way"));
+      return;
+    }
+    Consumer<Reply> finish =
+        reply -> {
+          changing.remove(change);
+          callback.accept(reply);
+        };
+    host.submit(
+        accepted.account(),
+        request.getRequestId(),
+        accepted.command(),
+        reply -> {
+          if (reply instanceof Summary summary) {
+            change(accepted, summary, finish);
+          } else {
+            finish.accept(reply);
+          }
+        });
+  }
+
+  public CompletableFuture<Summary> summary(int account) {
+    return summary(account, true);
+  }
+
+  private CompletableFuture<Summary> summary(int account, boolean saved) {
+    CompletableFuture<Summary> summary = new CompletableFuture<>();
+    host.submit(
+        account,
+        "summary",
+        new Command.Summarise(saved),
+        reply -> {
+          switch (reply) {
+            case Summary found -> summary.complete(found);
+            case Reply.Failed failed ->
+                summary.completeExceptionally(failed.code().because(failed.detail()));
+            default -> summary.completeExceptionally(new TimeoutException());
+          }
+        });
+    return summary.orTimeout(SUMMARY_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * For metrics, which must work without keepers. Blocks, and leaves out parties that do not
+   * answer.
+   */
+  public List<Summary> summaries(Collection<Integer> accounts) {
+    List<CompletableFuture<Optional<Summary>>> asked =
+        accounts.stream()
+            .map(
+                account -> summary(account, false).handle((found, _) -> Optional.ofNullable(found)))
+            .toList();
+    return asked.stream().flatMap(one -> one.join().stream()).toList();
+  }
+
+  public Result result(Accepted accepted, Reply reply) {
+    Result.Builder result =
+        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id());
+    return switch (reply) {
+      case Reply.Done done -> {
+        try {
+          yield done(accepted, done, result.clone());
+        } catch (Refused stopping) {
+          // Its state cannot be read without the contract's rules, and a repeat will have them.
+          yield refused(result, new ApiError(ErrorCode.NOT_READY, "the node is stopping"));
+        }
+      }
+      case Reply.Pending pending ->
+          result.setOutcome(Result.Outcome.PENDING).setDetail(pending.waitingFor()).build();
+      case Reply.Failed failed when failed.code().isTransient() ->
+          refused(result, new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
+      case Reply.Failed failed ->
+          result
+              .setOutcome(Result.Outcome.FAILED)
+              .setCode(ApiError.codeOf(failed.code()))
+              .setDetail(failed.detail())
+              .build();
+      case Summary _ -> throw new IllegalStateException("a summary answered " + accepted);
+    };
+  }
+
+  public static Reply waitElapsed() {
+    return new Reply.Pending("no outcome yet; repeat the request under the same id");
+  }
+
+  public Result refusal(Request request, Throwable failure) {
+    return refused(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
+  }
+
+  /**
+   * A node that is busy, starting or at fault cannot tell what became of an earlier try: that is
+   * pending.
+   */
+  private Result refused(Result.Builder result, ApiError error) {
+    ErrorCode code = error.code();
+    if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.OVERLOADED) && !access.isServing()) {
+      return refused(result, new ApiError(ErrorCode.NOT_READY, "the node is starting or stopping"));
+    }
+    boolean unknown = Errors.isTransient(code) || code == ErrorCode.INTERNAL || error.isWithheld();
+    return result
+        .setOutcome(unknown ? Result.Outcome.PENDING : Result.Outcome.FAILED)
+        .setCode(code)
+        .setDetail(error.detail())
+        .build();
+  }
+
+  private Result done(Accepted accepted, Reply.Done done, Result.Builder result) {
+    result.setOutcome(Result.Outcome.DONE).setNumber(done.number());
+    boolean update = accepted.request().hasUpdate();
+    if (!update && !done.subject().isZero()) {
+      result.setId(done.subject().toString());
+    }
+    ContractVersion version = done.version();
+    if (version != null) {
+      ContractState.Builder state = TermsMapping.show(rulesOf(accepted, version), version);
+      result.setState(update ? state : state.setLease(TermsMapping.hex(version.lease())));
+    }
+    return result.build();
+  }
+
+  /** Empty if they are not known, and then the state is shown as bytes. */
+  private String rulesOf(Accepted accepted, ContractVersion version) {
+    if (accepted.command() instanceof Command.Open open) {
+      return open.rules();
+    }
+    if (accepted.request().hasUpdate()) {
+      return TermsMapping.rulesOf(accepted.request().getUpdate().getOperation());
+    }
+    // The record has just been written, so this does not wait for the disk.
+    ContractView view = host.views(accepted.account()).contract(version.contract());
+    return view == null ? "" : view.terms().rules();
+  }
+
+  private void change(Accepted accepted, Summary summary, Consumer<Reply> callback) {
+    Request request = accepted.request();
+    Blob asked = CommandMapping.asked(request);
+    Command command;
+    try {
+      if (request.hasPublish()) {
+        Status.Listing listed = requireNonNull(host.directory().listing(accepted.account()));
+        Profile next = PolicyMapping.change(listed, summary.withdrawnOffer(), request.getPublish());
+        command = new Command.Publish(next, asked, listed.revision());
+      } else {
+        Policy next = PolicyMapping.change(summary.policy(), request.getSetPolicy(), names);
+        command = new Command.SetPolicy(next, asked);
+      }
+    } catch (ApiError | Malformed refused) {
+      command = refuse(request, refused);
+    }
+    host.submit(accepted.account(), request.getRequestId(), command, callback);
+  }
+}

@@ -1,0 +1,76 @@
+package org.keelrow.node.api.commands;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.Request;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ContractNames;
+import org.keelrow.node.api.common.MarkAges;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.Records;
+
+/**
+ * The operator's request that names no party is for the node's only one. Keys come and go, so an
+ * earlier try may have gone to a party that this one would not reach.
+ */
+public final class OtherParties {
+  private final Access access;
+
+  /** Read once, since a party whose records begin later is hosted. */
+  private final Supplier<Set<Integer>> stored;
+
+  OtherParties(Access access) {
+    this.access = access;
+    stored = Suppliers.memoize(() -> Set.copyOf(Records.accounts(access.host().store())));
+  }
+
+  /** Whether one of them has this id. */
+  public boolean know(Caller caller, String named, String requestId) {
+    return any(caller, named, views -> MarkAges.hasRecord(requestId, views));
+  }
+
+  /** Throws, without a final refusal, if one of them may have taken the request. */
+  void requireNoneTook(Caller caller, Request request) {
+    if (any(caller, request.getParty(), views -> mayHaveTaken(request, views))) {
+      throw ApiError.invalid("this node has the records of several parties")
+          .withholding("name the party");
+    }
+  }
+
+  private boolean any(Caller caller, String named, Predicate<Views> test) {
+    if (!named.isEmpty() || caller.token().getRole() != Role.OPERATOR) {
+      return false;
+    }
+    access.requireServing();
+    Host host = access.host();
+    Set<Integer> hosted = Set.copyOf(host.accounts());
+    Set<Integer> others =
+        hosted.size() == 1
+            ? Sets.difference(stored.get(), hosted)
+            : Sets.union(stored.get(), hosted);
+    return others.stream().anyMatch(one -> test.test(new Views(one, host.network(), host.store())));
+  }
+
+  private static boolean mayHaveTaken(Request request, Views views) {
+    String id = request.getRequestId();
+    String contract = request.getUpdate().getContract();
+    return MarkAges.hasRecord(id, views)
+        || ContractNames.hasResolved(id, views)
+        || (MarkAges.mayBeMark(request)
+            && request.hasAgeMs()
+            && ContractNames.isId(contract)
+            && switch (views.traceOf(id, Hash.parse(contract))) {
+              case FOUND -> true;
+              case MAYBE_DROPPED -> MarkAges.mayBeForgotten(request, views);
+              case NONE -> false;
+            });
+  }
+}

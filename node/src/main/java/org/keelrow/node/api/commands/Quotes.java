@@ -1,0 +1,136 @@
+package org.keelrow.node.api.commands;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import org.keelrow.api.v1.OpenContract;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.books.ForwardReport;
+import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.party.contract.Paths;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripRules;
+import org.keelrow.rules.StripTerms;
+
+/** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
+public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) {
+  /** One transaction hands off, one shows the lease's signatures, and one pays the pot. */
+  private static final int HAND_OFF_TRANSACTIONS = 3;
+
+  public Quote quote(int account, Summary summary, QuoteQuery query) {
+    Command.Open open =
+        CommandMapping.open(
+            OpenContract.newBuilder()
+                .setPeer(query.getPeer())
+                .setTerms(query.getTerms())
+                .setRoute(query.getRoute())
+                .build(),
+            Ask.Scope.USUAL,
+            account,
+            names,
+            host.network().params());
+    ContractRules rules = StandardRules.BOOK.named(open.rules());
+    Amounts stakes = TermsMapping.stakesOf(open);
+    Params params = host.network().params();
+    long maturity = rules.maturity(open.params());
+    long life = maturity - summary.height();
+    Inputs.require(life > 0, "the maturity has passed: the height is " + summary.height());
+    long term = Math.min(life, params.lease());
+    Quote.Builder quote =
+        Quote.newBuilder()
+            .setStakes(TermsMapping.split(stakes))
+            .setMaturity(maturity)
+            .setLatestMaturity(rules.latestMaturity(open.params()))
+            .setTermBlocks(term)
+            .setTerms(Math.ceilDiv(life, term))
+            .setHandOffFees(HAND_OFF_TRANSACTIONS * params.fee())
+            .setHandOffBond(params.bond());
+    StripTerms forward =
+        StripRules.isStripOrForward(open.rules()) ? StripTerms.of(open.params()) : null;
+    long lentFor = forward == null ? life : averageLife(forward, summary.height());
+    long maxRatePpm = summary.policy().trading().maxRatePpm();
+    for (int hub : path(account, open, stakes, maxRatePpm)) {
+      long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
+      Quote.Hub.Builder line =
+          quote
+              .addPathBuilder()
+              .setHub(names.ref(hub))
+              .setRatePpm(ratePpm)
+              .setInterestPerTerm(interest(stakes.total(), ratePpm, term))
+              .setInterestForLife(interest(stakes.total(), ratePpm, lentFor));
+      quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
+      quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
+    }
+    long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
+    if (query.getKeepEarlier()) {
+      quote.setAcceptRatePpm(
+          Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow)));
+    } else {
+      quoted.put(caller, account, open, priceNow);
+      quote.setAcceptRatePpm(priceNow);
+    }
+    if (forward != null) {
+      quote.setWarning(
+          new ForwardReport(forward, host.directory().fixings())
+              .warning(account, open.peer(), BlockClock.of(host)));
+      quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
+      quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
+    }
+    return quote.build();
+  }
+
+  /** Each month's equal share of the collateral is freed when it matures. */
+  private static long averageLife(StripTerms terms, long height) {
+    return (long)
+        terms.months().stream()
+            .mapToLong(month -> Math.max(0, month.cutOff() - height))
+            .average()
+            .orElseThrow();
+  }
+
+  private List<Integer> path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
+    List<Integer> hubs =
+        open.route().via().isEmpty()
+            ? Paths.cheapest(host.directory(), account, open.peer(), stakes, maxRatePpm, _ -> false)
+            : open.route().via();
+    Refusal.NO_PATH.unless(!hubs.isEmpty(), "no path of hubs can carry this contract");
+    for (int hop = 0; hop <= hubs.size(); hop++) {
+      int left = hop == 0 ? account : hubs.get(hop - 1);
+      int right = hop == hubs.size() ? open.peer() : hubs.get(hop);
+      Refusal.NO_PATH.unless(
+          host.directory().neighbours(left).containsKey(right),
+          names.nameOf(left) + " has no open channel with " + names.nameOf(right));
+    }
+    return hubs;
+  }
+
+  private long rateOf(int hub, long total, long maxRatePpm) {
+    Profile.Offer offer = host.directory().offer(hub);
+    if (offer == null || !offer.lends(total)) {
+      throw Refusal.NO_PATH.because(names.nameOf(hub) + " does not offer a lease of this size");
+    }
+    Refusal.DECLINED.unless(
+        offer.ratePpm() <= maxRatePpm,
+        names.nameOf(hub) + " asks for more than this party's max_rate_ppm");
+    return offer.ratePpm();
+  }
+
+  private long interest(long total, long ratePpm, long blocks) {
+    return Interest.cents(total, ratePpm, blocks, host.network().params().blockMs());
+  }
+}

@@ -1,0 +1,211 @@
+package org.keelrow.node.api.common;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.HubOffer;
+import org.keelrow.api.v1.PartyListing;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.PublishProfile;
+import org.keelrow.net.Address;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
+
+/** Policies and profiles. A request changes only the fields that it has. */
+public final class PolicyMapping {
+  private static final int MAX_ENTRIES = 10_000;
+  private static final long MAX_BAND_PPM = 1_000_000_000;
+  private static final int MAX_ADDRESS = 260;
+
+  private PolicyMapping() {}
+
+  /** Turns a change's additions and removals into whole lists. */
+  private static PartyPolicy withWholeLists(Policy policy, PartyPolicy edit, Names names) {
+    PartyPolicy.Builder change = edit.toBuilder();
+    if (edit.hasTrust() || edit.hasDistrust()) {
+      Inputs.require(!edit.hasTrusted(), "give trusted, or trust and distrust, but not both");
+      Set<Integer> trusted = new LinkedHashSet<>(policy.trading().trusted());
+      trusted.addAll(names.accounts("trust", edit.getTrust().getPartiesList()));
+      for (String party : edit.getDistrust().getPartiesList()) {
+        Inputs.require(
+            trusted.remove(names.account("distrust", party)),
+            party + " is not among the trusted, so nothing was changed");
+      }
+      change.getTrustedBuilder().addAllParties(trusted.stream().map(names::nameOf).toList());
+    }
+    if (edit.hasCap() || edit.hasUncap()) {
+      Inputs.require(!edit.hasCaps(), "give caps, or cap and uncap, but not both");
+      PartyPolicy.Caps.Builder caps = show(policy, names).getCaps().toBuilder();
+      caps(edit.getCap(), names)
+          .forEach(cap -> caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents()));
+      for (String party : edit.getUncap().getPartiesList()) {
+        String name = names.nameOf(names.account("uncap", party));
+        Inputs.require(
+            caps.containsByNeighbour(name),
+            party + " has no cap of its own, so nothing was changed");
+        caps.removeByNeighbour(name);
+      }
+      change.setCaps(caps);
+    }
+    return change.build();
+  }
+
+  public static Policy change(Policy policy, PartyPolicy edit, Names names) {
+    PartyPolicy change = withWholeLists(policy, edit, names);
+    PartyPolicy next =
+        show(policy, names).toBuilder()
+            .clearTrusted()
+            .clearTrustPublishers()
+            .clearCaps()
+            .mergeFrom(change)
+            .build();
+    Inputs.range("the length of trusted", next.getTrusted().getPartiesCount(), 0, MAX_ENTRIES);
+    Inputs.range(
+        "the length of trust_publishers",
+        next.getTrustPublishers().getPartiesCount(),
+        0,
+        MAX_ENTRIES);
+    Inputs.range("the length of caps", next.getCaps().getByNeighbourCount(), 0, MAX_ENTRIES);
+    return new Policy(
+        new Policy.Trading(
+            next.getTrustAnyone(),
+            change.hasTrusted()
+                ? names.accounts("trusted", change.getTrusted().getPartiesList())
+                : policy.trading().trusted(),
+            Inputs.range("mark_band_ppm", next.getMarkBandPpm(), 0, MAX_BAND_PPM),
+            Inputs.range("max_rate_ppm", next.getMaxRatePpm(), 0, Interest.MAX_RATE_PPM),
+            next.getReroute(),
+            Inputs.range("rate_rise_ppm", next.getRateRisePpm(), 0, Interest.MAX_RATE_PPM)),
+        new Policy.Lending(
+            next.getRenew(),
+            next.getDraining(),
+            Inputs.cents("budget", next.getBudget()),
+            Inputs.cents("neighbour_cap", next.getNeighbourCap()),
+            change.hasCaps() ? caps(change.getCaps(), names) : policy.lending().caps(),
+            Inputs.index("unarmed_cap", next.getUnarmedCap()),
+            Inputs.index("silent_hub_blocks", next.getSilentHubBlocks())),
+        new Policy.Rebalancing(
+            Inputs.cents("rebalance_low", next.getRebalanceLow()),
+            Inputs.cents("rebalance_high", next.getRebalanceHigh())),
+        new Policy.TrustLimits(
+            Inputs.cents("trust_limit", next.getTrustLimit()),
+            change.hasTrustPublishers()
+                ? names.accounts("trust_publishers", change.getTrustPublishers().getPartiesList())
+                : policy.trustLimits().publishers(),
+            Inputs.index("trust_days", next.getTrustDays()),
+            next.getTrustAnyPrice()));
+  }
+
+  public static PartyPolicy show(Policy policy, Names names) {
+    PartyPolicy.Builder shown =
+        PartyPolicy.newBuilder()
+            .setTrustAnyone(policy.trading().trustAnyone())
+            .setTrustLimit(policy.trustLimits().limit())
+            .setTrustDays(policy.trustLimits().days())
+            .setTrustAnyPrice(policy.trustLimits().anyPrice())
+            .setMarkBandPpm(policy.trading().markBandPpm())
+            .setMaxRatePpm(policy.trading().maxRatePpm())
+            .setRateRisePpm(policy.trading().rateRisePpm())
+            .setReroute(policy.trading().reroute())
+            .setRenew(policy.lending().renew())
+            .setDraining(policy.lending().draining())
+            .setBudget(policy.lending().budget())
+            .setNeighbourCap(policy.lending().neighbourCap())
+            .setUnarmedCap(policy.lending().unarmedCap())
+            .setSilentHubBlocks(policy.lending().silentHubBlocks())
+            .setRebalanceLow(policy.rebalancing().low())
+            .setRebalanceHigh(policy.rebalancing().high());
+    shown
+        .getTrustedBuilder()
+        .addAllParties(policy.trading().trusted().stream().map(names::nameOf).toList());
+    shown
+        .getTrustPublishersBuilder()
+        .addAllParties(policy.trustLimits().publishers().stream().map(names::nameOf).toList());
+    PartyPolicy.Caps.Builder caps = shown.getCapsBuilder();
+    for (Policy.Cap cap : policy.lending().caps()) {
+      caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents());
+    }
+    return shown.build();
+  }
+
+  /** An offer that follows a withdrawn one keeps its sizes. */
+  public static Profile change(
+      Status.Listing listed, Profile.@Nullable Offer withdrawn, PublishProfile change) {
+    Profile profile = listed.profile();
+    Inputs.require(
+        !(change.getWithdrawOffer() && change.hasOffer()),
+        "give offer or withdraw_offer, not both");
+    Profile.Offer offer = change.getWithdrawOffer() ? null : profile.offer();
+    if (offer == null && change.hasOffer()) {
+      Inputs.require(change.getOffer().hasRatePpm(), "a new offer needs rate_ppm");
+      // Release 0.4.0 kept nothing of an offer that it withdrew.
+      Inputs.require(
+          withdrawn != null || listed.revision() == 0 || change.getOffer().hasMost(),
+          "this offer needs most (--most), since the sizes of any earlier one are not known");
+      offer = withdrawn;
+    }
+    return new Profile(
+        profile.name(),
+        change.hasAddress() ? address(change.getAddress()) : profile.address(),
+        change.hasNode() ? Inputs.hash("node", change.getNode()) : profile.node(),
+        change.hasOffer() ? change(offer, change.getOffer()) : offer);
+  }
+
+  public static Profile read(PartyListing listing) {
+    return new Profile(
+        listing.getName(),
+        address(listing.getAddress()),
+        listing.getNode().isEmpty() ? Hash.ZERO : Inputs.hash("node", listing.getNode()),
+        listing.hasOffer() ? change(null, listing.getOffer()) : null);
+  }
+
+  public static HubOffer show(Profile.Offer offer) {
+    return HubOffer.newBuilder()
+        .setRatePpm(offer.ratePpm())
+        .setLeast(offer.least())
+        .setMost(offer.most())
+        .build();
+  }
+
+  private static Profile.Offer change(Profile.@Nullable Offer offer, HubOffer change) {
+    Inputs.require(offer != null || change.hasRatePpm(), "a first offer needs rate_ppm");
+    HubOffer next =
+        show(offer != null ? offer : new Profile.Offer(0, 0, LeaseTerms.MAX_TOTAL)).toBuilder()
+            .mergeFrom(change)
+            .build();
+    return new Profile.Offer(
+        Inputs.range("rate_ppm", next.getRatePpm(), 0, Interest.MAX_RATE_PPM),
+        Inputs.range("least", next.getLeast(), 0, Inputs.cents("most", next.getMost())),
+        next.getMost());
+  }
+
+  private static List<Policy.Cap> caps(PartyPolicy.Caps caps, Names names) {
+    List<Policy.Cap> all =
+        caps.getByNeighbourMap().entrySet().stream()
+            .map(
+                cap ->
+                    new Policy.Cap(
+                        names.account("caps", cap.getKey()), Inputs.cents("caps", cap.getValue())))
+            .toList();
+    Inputs.require(
+        all.stream().map(Policy.Cap::neighbour).distinct().count() == all.size(),
+        "caps: a neighbour has one under its name and one under its number");
+    return all;
+  }
+
+  private static String address(String text) {
+    try {
+      if (!Inputs.text("address", text, MAX_ADDRESS).isEmpty()) {
+        Address.parse(text);
+      }
+      return text;
+    } catch (IllegalArgumentException _) {
+      throw ApiError.invalid("address must be host:port");
+    }
+  }
+}

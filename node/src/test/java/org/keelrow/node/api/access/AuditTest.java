@@ -1,0 +1,144 @@
+package org.keelrow.node.api.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditPage;
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.node.api.ScriptedApiTestBase;
+
+/** What tokens did, and when they end. */
+@Timeout(60)
+class AuditTest extends ScriptedApiTestBase {
+  @Test
+  void theTrailSaysWhoDidWhatAndOutlastsATornFile() throws Exception {
+    AccessToken admin = token("alice", Role.ADMIN);
+    Request.Builder policy = Request.newBuilder().setRequestId("p");
+    policy.getSetPolicyBuilder().setMaxRatePpm(90_000);
+    var calls = client(admin.getSecret()).calls();
+    calls.execute(policy.build());
+    calls.execute(policy.setWaitMs(9000).build());
+    calls.execute(mark("").build());
+    operator.calls().execute(policy.setParty("bob").build());
+    stop();
+    try (Stream<Path> files = Files.list(folder.resolve("audit"))) {
+      Path file = files.findAny().orElseThrow();
+      assertThat(Files.readAllBytes(file)).asString().doesNotContain(admin.getSecret());
+      Files.write(file, new byte[] {100, 8}, StandardOpenOption.APPEND);
+    }
+    start();
+    Request.Builder transfer = Request.newBuilder().setRequestId("t");
+    transfer.getTransferBuilder().setTo("bob").setAmount(5);
+    client(admin.getSecret()).calls().execute(transfer.build());
+
+    List<AuditEntry> trail = trail(client(admin.getSecret()));
+    Outcome asked = Outcome.OUTCOME_UNSPECIFIED;
+    assertThat(trail)
+        .extracting(AuditEntry::getToken, AuditEntry::getAction, AuditEntry::getOutcome)
+        .containsExactly(
+            tuple("operator", "create_token", Outcome.DONE),
+            tuple(admin.getId(), "set_policy", asked),
+            tuple(admin.getId(), "set_policy", Outcome.DONE),
+            tuple(admin.getId(), "updates", asked),
+            tuple(admin.getId(), "transfer", asked),
+            tuple(admin.getId(), "transfer", Outcome.DONE));
+    assertThat(trail.get(1).getRequest().getSetPolicy().getMaxRatePpm()).isEqualTo(90_000);
+    assertThat(trail(operator)).hasSize(8);
+    assertRefused(
+        ErrorCode.FORBIDDEN, () -> trail(client(token("alice", Role.TRADING).getSecret())));
+  }
+
+  @Test
+  void aTokenExpiresAlsoOnItsOpenStreamsUntilItIsExtended() throws Exception {
+    AccessToken token = token("alice", Role.TRADING);
+    assertThat(token.getExpiresAt()).isNotEmpty();
+    KeelrowClient trader = client(token.getSecret());
+    Collector stream = new Collector();
+    trader.stream(stream).send(List.of(mark("").build()));
+    stream.results.take();
+
+    var change = AccessToken.newBuilder().setId(token.getId());
+    operator.calls().updateToken(change.setLifetimeMs(1).build());
+    assertThat(stream.end.get()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertRefused(ErrorCode.UNAUTHENTICATED, () -> trader.calls().execute(mark("").build()));
+    operator.calls().updateToken(change.setLifetimeMs(0).build());
+    assertThat(trader.calls().execute(mark("").build()).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  @Timeout(170)
+  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn() {
+    Duration intoTheDay = Duration.ofSeconds(LocalTime.now(ZoneOffset.UTC).toSecondOfDay());
+    assumeThat(intoTheDay.plusMinutes(3)).isLessThan(Duration.ofDays(1));
+    String secret = token("alice", Role.ADMIN).getSecret();
+    var calls = client(secret).calls();
+    int fitting = 0;
+    for (long bytes = 0; bytes <= 63 << 20; bytes += largePost(0).getSerializedSize()) {
+      assertThat(calls.execute(largePost(fitting++)).getOutcome()).isEqualTo(Outcome.DONE);
+      writeTheTrail();
+    }
+    Result result;
+    do {
+      result = calls.execute(largePost(fitting++));
+      writeTheTrail();
+    } while (result.getOutcome() == Outcome.DONE && fitting < 300);
+    assertThat(result.toString()).contains("OVERLOADED", "has filled its 64 MiB");
+
+    stop();
+    start();
+    writeTheTrail();
+    assertThat(client(secret).calls().execute(largePost(1000)).toString())
+        .contains("has filled its 64 MiB");
+    var other = client(token("alice", Role.ADMIN).getSecret()).calls();
+    assertThat(other.execute(largePost(1001)).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  /** A look at the trail first writes it. */
+  private void writeTheTrail() {
+    operator.calls().listAudit(AuditQuery.newBuilder().setPageSize(1).build());
+  }
+
+  private static Request largePost(int number) {
+    Request.Builder request = Request.newBuilder().setRequestId("post" + number);
+    for (int i = 0; i < 5000; i++) {
+      request
+          .getPostFixingsBuilder()
+          .addValuesBuilder()
+          .setIndex("x".repeat(27) + i)
+          .setDate("2020-01-02")
+          .setValue(100);
+    }
+    return request.build();
+  }
+
+  private static List<AuditEntry> trail(KeelrowClient client) {
+    List<AuditEntry> all = new ArrayList<>();
+    AuditQuery.Builder query = AuditQuery.newBuilder().setPageSize(2);
+    do {
+      AuditPage page = client.calls().listAudit(query.build());
+      all.addAll(page.getEntriesList());
+      query.setPageToken(page.getNextPageToken());
+    } while (!query.getPageToken().isEmpty());
+    return all;
+  }
+}

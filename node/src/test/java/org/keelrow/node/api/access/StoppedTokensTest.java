@@ -1,0 +1,91 @@
+package org.keelrow.node.api.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.ScriptedHost;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.store.Records;
+
+class StoppedTokensTest {
+  @Test
+  @Timeout(120)
+  void aChangeThatIsSavedAfterItsCallerGaveUpTakesEffectThen(@TempDir Path folder)
+      throws InterruptedException {
+    ScriptedHost scripted = new ScriptedHost(folder);
+    CompletableFuture<Reply> saved = new CompletableFuture<>();
+    Host slow =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) -> {
+                  if (!method.getName().equals("submit")) {
+                    return method.invoke(scripted, args);
+                  }
+                  @SuppressWarnings("unchecked")
+                  Consumer<Reply> callback = (Consumer<Reply>) args[3];
+                  var _ = saved.thenAccept(callback);
+                  return null;
+                });
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    String id = tokens.create(wanted.build()).getId();
+    try (TokenRecords records = new TokenRecords(slow, tokens)) {
+      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7).build();
+      assertThatThrownBy(() -> records.update(change)).hasCauseInstanceOf(TimeoutException.class);
+      assertThat(tokens.all().getFirst().getDailyLimit()).isNotEqualTo(7);
+      saved.complete(Reply.Done.with(1));
+      while (new Tokens(folder.resolve("tokens")).all().getFirst().getDailyLimit() != 7) {
+        Thread.sleep(10);
+      }
+      assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aNodeWithRecordsButNoKeyConfirmsNoChange(@TempDir Path folder) {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.hosted = Set.of();
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    String id = tokens.create(wanted.build()).getId();
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7);
+      assertThat(records.update(change.build()).getDailyLimit()).isEqualTo(7);
+
+      host.keys = List.of(Records.prefix(ScriptedHost.ALICE, Records.Kind.PARTY));
+      assertThatThrownBy(() -> records.update(change.setDailyLimit(1).build()))
+          .hasMessageContaining("no key");
+      assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("no key");
+      assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
+    }
+  }
+
+  @Test
+  void aRevocationThatNoKeeperHasOutlastsARestart(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    Tokens tokens = new Tokens(file);
+    var wanted = AccessToken.newBuilder().setParty("desk").setRole(AccessToken.Role.ADMIN);
+    String id = tokens.create(wanted.build()).getId();
+    tokens.stop(id);
+
+    Tokens restarted = new Tokens(file);
+    assertThat(restarted.byId().values()).singleElement().matches(Caller::isStopped);
+    var renewal = AccessToken.newBuilder().setId(id).setLifetimeMs(60_000).build();
+    assertThatThrownBy(() -> restarted.afterChange(renewal)).hasMessageContaining("revoked");
+  }
+}

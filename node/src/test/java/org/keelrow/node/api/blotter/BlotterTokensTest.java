@@ -1,0 +1,73 @@
+package org.keelrow.node.api.blotter;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.BlotterRowId;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.api.v1.TokenId;
+import org.keelrow.node.api.ScriptedApiTestBase;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
+
+/** What a trading token may do to a blotter, and what that counts. */
+@Timeout(120)
+class BlotterTokensTest extends ScriptedApiTestBase {
+  private static final String HEADER =
+      "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n";
+
+  @Test
+  void anImportThatIsCutShortCountsOnlyTheRowsThatWereSaved() {
+    AtomicLong counted = new AtomicLong();
+    host.script =
+        command -> {
+          if (command instanceof Command.CountOpens count && !count.notes().isEmpty()) {
+            if (counted.get() > 0) {
+              return new Reply.Failed(Refusal.FORBIDDEN, "another deal took the rest");
+            }
+            counted.set(count.centsAtRate().applyAsLong(0));
+            assertThat(count.notes()).hasSize(2000);
+          }
+          return Reply.Done.with(1);
+        };
+    String csv =
+        IntStream.range(0, 2500)
+            .mapToObj("T%d,bob,sell,C5,2099-03,5,tonne,24.55,10,10\n"::formatted)
+            .collect(joining("", HEADER, ""));
+    var upload =
+        BlotterUpload.newBuilder().setPublisher("carol").setCsv(ByteString.copyFromUtf8(csv));
+    var trader = client(token("alice", AccessToken.Role.TRADING).getSecret()).calls();
+    assertThatThrownBy(() -> trader.importBlotter(upload.build()))
+        .hasMessageContaining("another deal took the rest; it may have taken effect");
+    assertThat(counted).hasValue(2000 * 10_00);
+    assertThat(operator.calls().listAudit(AuditQuery.getDefaultInstance()).getEntriesList())
+        .filteredOn(entry -> entry.getAction().equals("import_blotter"))
+        .map(entry -> entry.getOutcomeValue() + " " + entry.getDetail().replaceAll(":.*", ""))
+        .containsExactly("0 2500 rows to change", Outcome.DONE_VALUE + " 2000 rows changed");
+  }
+
+  @Test
+  void aCancellationIsRefusedIfItsTokenIsRevokedWhileItWaits() {
+    AccessToken token = token("alice", AccessToken.Role.TRADING);
+    host.script =
+        _ -> {
+          host.script = _ -> Reply.Done.with(1);
+          var _ = operator.calls().revokeToken(TokenId.newBuilder().setId(token.getId()).build());
+          return Reply.Done.with(1);
+        };
+    var row = BlotterRowId.newBuilder().setTradeId("T1").build();
+    assertRefused(
+        ErrorCode.UNAUTHENTICATED, () -> client(token.getSecret()).calls().cancelBlotterRow(row));
+  }
+}

@@ -1,0 +1,131 @@
+package org.keelrow.node.api.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelrow.node.api.ScriptedHost.ALICE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.EventQuery;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.node.api.ScriptedApiTestBase;
+import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.store.ArchiveFiles;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Event n is in block n. The archive has 1 to 4 and 5 to 8, and the records have 9 to 12. */
+class LostEventsTest extends ScriptedApiTestBase {
+  @BeforeEach
+  void archive() throws IOException {
+    var archive = new ArchiveFiles(folder);
+    archive.add(ALICE, events(1, 4));
+    archive.add(ALICE, events(5, 8));
+    host.archive = archive;
+    host.events = events(9, 12);
+  }
+
+  @Test
+  void noListStepsOverAGap() throws IOException {
+    lose(8);
+    assertRefused(ErrorCode.EXPIRED, () -> list(query()));
+    assertThat(numbers(query().setPageSize(4))).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(numbers(query().setAfter(8))).containsExactly(9L, 10L, 11L, 12L);
+
+    lose(4);
+    assertRefused(ErrorCode.EXPIRED, () -> list(query()));
+    assertThat(numbers(query().setFromHeight(11))).containsExactly(11L, 12L);
+  }
+
+  @Test
+  void interestIsNotSummedOverAGap() throws IOException {
+    lose(8);
+    PartyQuery alice = PartyQuery.newBuilder().setParty("alice").build();
+    assertRefused(ErrorCode.EXPIRED, () -> operator.calls().getInterest(alice));
+  }
+
+  @Test
+  void theNewestEventsAreMissedToo() {
+    host.events = List.of();
+    assertThatThrownBy(() -> new EventRange(0, 12).read(host.views(ALICE), _ -> true))
+        .hasMessageStartingWith("events 9 to 12 ");
+  }
+
+  @Test
+  void daysThatEndInAGapAreRefused() throws IOException {
+    lose(8);
+    // Block n is on the nth of January.
+    var clock = new BlockClock(12, Instant.parse("2030-01-12T00:00:00Z"), 86_400_000);
+    var all = new EventRange(0, 12);
+    for (String from : List.of("", "2030-01-02", "2030-01-06")) {
+      assertThatThrownBy(() -> all.within(from, "2030-01-06", host.views(ALICE), clock))
+          .hasMessageStartingWith("events 5 to 8 ");
+    }
+    assertThat(all.within("", "2030-01-03", host.views(ALICE), clock).last()).isEqualTo(3);
+    assertThat(all.within("2030-01-10", "", host.views(ALICE), clock).after()).isEqualTo(9);
+  }
+
+  @Test
+  void noOpeningBalanceIsWorkedBackOverAGap() throws Exception {
+    lose(8);
+    assertThat(statementAfter(2)).contains("events 5 to 8 ").doesNotContain("OPENING_BALANCE");
+  }
+
+  @Test
+  void aDamagedFileLosesOnlyItsOwnEvents() throws Exception {
+    byte[] bytes = Files.readAllBytes(file(4));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file(4), bytes);
+
+    assertThat(statementAfter(4)).contains("CLOSING_BALANCE");
+    assertThat(statementAfter(0)).contains("events 1 to 4 ");
+    assertThat(((ArchiveFiles) host.archive).unreadable()).containsExactly(file(4));
+  }
+
+  @Test
+  void nothingComesFromBeforeAHeightThatWasStillAhead() {
+    long cursor = list(query().setFromHeight(15)).getCursor();
+    host.events = events(9, 16);
+    assertThat(numbers(query().setFromHeight(15).setAfter(cursor))).containsExactly(15L, 16L);
+  }
+
+  private String statementAfter(long after) throws Exception {
+    return http("/statement.csv?party=alice&after=" + after, host.operatorToken(), null).body();
+  }
+
+  private void lose(long last) throws IOException {
+    Files.delete(file(last));
+    host.archive = new ArchiveFiles(folder);
+  }
+
+  private Path file(long last) {
+    return folder.resolve("0/%015d.events.gz".formatted(last));
+  }
+
+  private static EventQuery.Builder query() {
+    return EventQuery.newBuilder().setParty("alice");
+  }
+
+  private EventPage list(EventQuery.Builder query) {
+    return operator.calls().listEvents(query.build());
+  }
+
+  private List<Long> numbers(EventQuery.Builder query) {
+    return list(query).getEventsList().stream().map(PartyEvent::getNumber).toList();
+  }
+
+  private static List<Event> events(long first, long last) {
+    return LongStream.rangeClosed(first, last)
+        .mapToObj(n -> new Event(n, n, Event.Kind.INTEREST, Hash.ZERO, Event.LEDGER, 1, 1, 0, ""))
+        .toList();
+  }
+}
