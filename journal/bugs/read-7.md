@@ -19,6 +19,8 @@ failed with the fix undone.
 **Cost.** Any old client that can reach a replica holds up a new edition, and the refusal names it. A follower of 0.5.0 counts as old, though it can
 read edition 2.
 
-**Still open.** A keeper is not listed, so an old one that is down is not seen. Remembering old followers would not close that, since one that went down
-before the replicas were upgraded has followed none that could remember it. Keepers are the first step of an upgrade.
-`UpgradeTest.theRulesStayWhileAKeeperOfAnEarlierReleaseIsDown` is marked as expected to fail.
+**What that left.** A keeper is not listed, so an old one that was down was not seen.
+
+**How it ended.** From 0.7.0 on, releases do not mix. The greeting has a new version, so no old node or keeper can follow a new replica, whatever the
+edition. `Followers`, the refusals and their tests are gone, and `StrangersTest` checks the greeting. The wait for listed nodes had to go anyway, since a
+member may be away through an upgrade. A keeper that is left on an old release now counts as down, and its nodes report it so.

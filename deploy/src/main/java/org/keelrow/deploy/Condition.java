@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.DiskSpace;
@@ -24,10 +23,7 @@ import org.keelrow.node.CleanStop;
 public record Condition(long pid, String version, List<Problem> problems) {
   public static Condition of(Site site, Home home) {
     long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
-    if (home.isPinned() && !Files.isDirectory(home.pinnedJars())) {
-      String detail = "cannot start, since " + home.pinnedJars() + " leads to no folder";
-      return new Condition(pid, "", List.of(Problem.fault("pin_broken", detail)));
-    }
+
     ProcessConfig config;
     try {
       config = readWhatAStartNeeds(home);
@@ -35,21 +31,9 @@ public record Condition(long pid, String version, List<Problem> problems) {
       return new Condition(pid, "", List.of(Problem.cannotStart(e)));
     }
     if (pid != 0) {
-      Optional<Condition> own =
-          Monitor.ask(config)
-              .map(report -> new Condition(pid, report.version(), report.problems()));
-      if (own.isEmpty()
-          && home.isPinned()
-          && !Monitor.hasRunFor(config)
-          && Ports.accepts(config.listen())) {
-        // Release 0.4.0 has no monitor.
-        String detail = "is pinned to another release, whose 'keelrow status' tells how it is";
-        return new Condition(pid, "", List.of(Problem.warning("pinned", detail)));
-      }
-      Condition running = own.orElseGet(() -> silent(pid, config, "silent", "does not answer"));
-      return home.isPinned()
-          ? running.with(Problem.warning("pinned", "is pinned to another release"))
-          : running;
+      return Monitor.ask(config)
+          .map(report -> new Condition(pid, report.version(), report.problems()))
+          .orElseGet(() -> silent(pid, config, "silent", "does not answer"));
     }
     boolean supervised = RunLock.holder(site).isPresent();
     Condition down = silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
@@ -70,7 +54,7 @@ public record Condition(long pid, String version, List<Problem> problems) {
   /** What would keep it down, if it stopped now. */
   public List<Problem> obstaclesToAStart() {
     return problems.stream()
-        .filter(problem -> List.of(Problem.CANNOT_START, "pin_broken").contains(problem.cause()))
+        .filter(problem -> problem.cause().equals(Problem.CANNOT_START))
         .toList();
   }
 

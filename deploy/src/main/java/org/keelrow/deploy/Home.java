@@ -1,7 +1,6 @@
 package org.keelrow.deploy;
 
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.keelrow.net.Endpoint;
@@ -54,16 +53,6 @@ public record Home(Path folder) {
 
   public Path operatorTokenFile() {
     return folder.resolve("operator.token");
-  }
-
-  /** A link to another release's jars, which holds the process back during an upgrade. */
-  public Path pinnedJars() {
-    return folder.resolve("lib");
-  }
-
-  /** A broken link counts, so that a slip in its path does not upgrade the process. */
-  public boolean isPinned() {
-    return Files.exists(pinnedJars(), LinkOption.NOFOLLOW_LINKS);
   }
 
   /** The folder of jars with more kinds of contract, which a machine's processes share. */

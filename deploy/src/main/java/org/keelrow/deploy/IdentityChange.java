@@ -59,7 +59,6 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     ProcessConfig config = node.config();
     Map<Blob, Signer> keys = NodeFiles.signers(config.nodeSettings().keys());
     IdentityFiles files = new IdentityFiles(config.identity());
-    requireThisRelease(node);
     files.recoverChange();
     try {
       endChangeIfBegun(config, files);
@@ -90,16 +89,6 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     }
     files.useNext();
     return new IdentityChange(identity.fingerprint(), files.earlier(), repeated);
-  }
-
-  /** A node of an earlier release would begin the new log without a look at the old one. */
-  private static void requireThisRelease(Home node) {
-    if (node.isPinned()) {
-      throw new DeployException(
-          ("%s is pinned to another release, which may lose records in a change of identity. Remove"
-                  + " %s first, so that it starts on this one.")
-              .formatted(node.name(), node.pinnedJars()));
-    }
   }
 
   /**

@@ -21,18 +21,13 @@ public final class Jvm {
     return command(flags, ownClassPath(), mainClass, List.of(arguments));
   }
 
-  /** Runs a process from the jars that its folder pins, or ours, with its machine's added rules. */
+  /** Runs a process from our jars, with its machine's added rules. */
   static List<String> command(Home home, Optional<Installation> installed, String mainClass) {
     List<String> flags = new ArrayList<>();
-    String program;
-    if (home.isPinned()) {
-      program = jarsIn(home.pinnedJars());
-    } else {
-      program = installed.map(Jvm::classPath).orElseGet(Jvm::ownClassPath);
-      installed
-          .filter(_ -> AotCache.isWanted() && !AotCache.hasJustStopped(home))
-          .ifPresent(own -> flags.addAll(own.cache().use()));
-    }
+    String program = installed.map(Jvm::classPath).orElseGet(Jvm::ownClassPath);
+    installed
+        .filter(_ -> AotCache.isWanted() && !AotCache.hasJustStopped(home))
+        .ifPresent(own -> flags.addAll(own.cache().use()));
     flags.addAll(home.resources().jvmFlags());
     // A JVM finds a cache's jars in a folder that has moved only if it is given no others.
     if (Files.exists(home.addedRules())) {

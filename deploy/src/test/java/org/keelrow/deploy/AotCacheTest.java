@@ -63,15 +63,6 @@ class AotCacheTest {
   }
 
   @Test
-  void aProcessThatIsPinnedToAnotherReleaseDoesNotUseIt() throws IOException {
-    Home home = home();
-    Files.createSymbolicLink(home.pinnedJars(), folder.resolve("old"));
-
-    assertThat(Jvm.command(home, Optional.of(new Installation(lib)), "Main"))
-        .noneMatch(word -> word.contains(lib.toString()));
-  }
-
-  @Test
   void aProcessThatItStoppedStartsWithoutIt() throws IOException {
     Home home = home();
     Files.writeString(home.log(), "Unable to use AOT cache\n");

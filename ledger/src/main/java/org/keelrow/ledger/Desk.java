@@ -82,7 +82,7 @@ final class Desk implements AutoCloseable {
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
       case Request.AskSeats _ -> probe().thenApply(_ -> seats.get());
-      case Request.Upgrade(boolean withoutAbsent) -> upgrades.upgrade(withoutAbsent);
+      case Request.Upgrade _ -> upgrades.upgrade();
       case Request.Probe _ -> probe();
       case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
@@ -97,8 +97,7 @@ final class Desk implements AutoCloseable {
                 Held held = find(ledger, subject);
                 return out -> out.maybe(held);
               });
-      case Request.AskFollowers(int edition) ->
-          CompletableFuture.completedFuture(followers().report(edition));
+
       case Request.Follow _, Request.CheckedFollow _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
@@ -137,10 +136,6 @@ final class Desk implements AutoCloseable {
     Long after = request.after();
     Refusal.WRONG_STATE.unless(
         after == null || after <= feed.height(), "the ledger has gone back to an earlier block");
-  }
-
-  Followers followers() {
-    return upgrades.followers();
   }
 
   private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {

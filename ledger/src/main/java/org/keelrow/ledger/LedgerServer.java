@@ -82,7 +82,7 @@ public final class LedgerServer implements AutoCloseable {
             intake,
             chain,
             feed,
-            new Upgrades(links, log, chain, new Followers()),
+            new Upgrades(links, log, chain),
             links::seats);
     var figures = new Figures(chain, intake);
     problems.watch(this::problem).watch(log::slowness).watch(this::oldEdition);

@@ -93,18 +93,12 @@ final class ReplicaLinks implements Peers {
         .call(new Request.AskEditions(), Editions::read, CALL_LIMIT);
   }
 
-  CompletableFuture<Followers.Report> followersAt(int seat, int edition) {
-    return Objects.requireNonNull(others.get(seat))
-        .call(new Request.AskFollowers(edition), Followers.Report::read, CALL_LIMIT);
-  }
-
   /** Asks what a client asks to learn whether a replica can serve it. */
   CompletableFuture<ReplicaState> probe(int seat, Duration limit) {
     return Objects.requireNonNull(others.get(seat))
         .call(new Request.Probe(), ReplicaState::read, limit);
   }
 
-  /** A replica of release 0.5.0 or earlier refuses. */
   CompletableFuture<Long> timeAt(int seat) {
     return Objects.requireNonNull(others.get(seat))
         .call(new Request.AskTime(), In::i64, CALL_LIMIT);

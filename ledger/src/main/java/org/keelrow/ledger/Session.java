@@ -11,7 +11,6 @@ import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
-import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -68,20 +67,11 @@ final class Session {
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         long stream = id;
-        follow(
-            id,
-            follow,
-            Edition.FIRST.number(),
-            frame.length,
-            () -> desk.subscribe(connection, stream, follow));
+        follow(id, follow, frame.length, () -> desk.subscribe(connection, stream, follow));
       } else if (request instanceof Request.CheckedFollow checked) {
         long stream = id;
         follow(
-            id,
-            checked.follow(),
-            checked.edition(),
-            frame.length,
-            () -> desk.subscribe(connection, stream, checked));
+            id, checked.follow(), frame.length, () -> desk.subscribe(connection, stream, checked));
       } else {
         answer(id, request, frame.length);
       }
@@ -116,14 +106,9 @@ final class Session {
   }
 
   private void follow(
-      long id,
-      Request.Follow request,
-      int edition,
-      int frameBytes,
-      Supplier<Subscription> subscribe) {
+      long id, Request.Follow request, int frameBytes, Supplier<Subscription> subscribe) {
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
-    desk.followers().add(connection, edition);
     CompletableFuture<Void> synced = desk.sync();
     endStream = () -> synced.whenComplete((_, _) -> done.run());
     synced
@@ -170,7 +155,6 @@ final class Session {
 
   void close() {
     relay.close();
-    desk.followers().remove(connection);
     if (subscription != null) {
       subscription.close();
     }

@@ -135,10 +135,6 @@ class ProceduresTest extends OnAMachineTestBase {
     keelrow("policy --trust bob --as alice").done();
     String confirmed = keelrow("policy --as alice").done();
 
-    Files.createSymbolicLink(alice.pinnedJars(), folder);
-    assertThat(keelrow("keys new-identity alice").err()).contains("is pinned to another release");
-    Files.delete(alice.pinnedJars());
-
     keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
     assertThat(Files.readString(alice.identityFile()))
         .as("a file that release 0.5 cannot start with")

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,26 +18,17 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.ledger.wire.BlockPart;
-import org.keelrow.ledger.wire.Caller;
-import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
@@ -76,7 +65,7 @@ class UpgradeTest {
       assertThat(net.client.editions(0).get()).contains(new Editions(Edition.FIRST, FULL.latest()));
       assertThat(problems(net, 0)).map(Problem::cause).contains("old_edition");
 
-      assertThatThrownBy(net.client.upgrade(false)::get).hasMessageContaining("only the operator");
+      assertThatThrownBy(net.client.upgrade()::get).hasMessageContaining("only the operator");
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 2,");
       requireNonNull(servers.remove(2)).close();
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 does not say");
@@ -106,99 +95,6 @@ class UpgradeTest {
             "the transfer",
             () -> TestNetwork.balance(mended, 1).free() == TestNetwork.BALANCE + 110);
       }
-    }
-  }
-
-  @ParameterizedTest(name = "it follows replica {0}")
-  @ValueSource(ints = {0, 2})
-  void theRulesStayWhileAFollowerOfAnEarlierReleaseIsConnected(int followed) throws Exception {
-    try (TestNetwork net = stored()) {
-      for (int seat = 0; seat < 3; seat++) {
-        start(net, seat, FULL);
-      }
-      net.settle();
-      try (var old = new Caller(net.transport, net.seats.get(followed), net.network.id())) {
-        var follow = new Request.Follow(List.of(), null);
-        Await.until("it connects", old::isConnected);
-        old.call(follow, BlockPart::read, Duration.ofMinutes(1)).get();
-
-        assertThatThrownBy(() -> upgrade(net))
-            .hasMessageContaining("earlier release still follow")
-            .hasMessageContaining(net.transport.identity().fingerprint().brief());
-        assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
-      }
-    }
-  }
-
-  @ParameterizedTest(name = "the operator goes on without it: {0}")
-  @ValueSource(booleans = {true, false})
-  void theRulesStayWhileAListedNodeOfAnEarlierReleaseIsDown(boolean without) throws Exception {
-    try (TestNetwork net = stored()) {
-      for (int seat = 0; seat < 3; seat++) {
-        start(net, seat, FULL);
-      }
-      net.settle();
-      Hash node = In.decode(net.transport.identity().fingerprint().bytes(), Hash::read);
-      var listed = new Profile("party-1", "127.0.0.1:1", node, null);
-      var recorder = new Recorder();
-      try (var another = new Transport(Identity.generate(), null, 1);
-          var watching = new LedgerClient(another, net.seats, net.network)) {
-        watching.followAll(recorder);
-        net.client.submit(net.tx(1, new Item.Publish(1, listed))).get();
-        Await.until(
-            "the listing",
-            () ->
-                recorder.statuses(Status.Listing.class).stream()
-                    .anyMatch(listing -> listing.profile().equals(listed)));
-      }
-
-      followOnceAsAnEarlierRelease(net, 0);
-      // While its connection lasts, the refusal is that of a follower which is present.
-      Await.until(
-          "it counts as absent",
-          () ->
-              String.valueOf(catchThrowable(() -> upgrade(net)))
-                  .contains("earlier release: party-1."));
-      assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
-
-      followOnceAsAnEarlierRelease(net, 2);
-      start(net, 2, FULL);
-      net.settle();
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release: party-1.");
-
-      if (!without) {
-        try (LedgerClient upgraded = net.clientOf(2)) {
-          var back = new Recorder();
-          upgraded.followAll(back);
-          back.awaitCurrent();
-        }
-      }
-      assertThat(upgrade(net, without).edition()).isEqualTo(FULL.latest());
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "read-7: the ledger lists no keeper, so it cannot miss one",
-      withExceptions = AssertionError.class)
-  void theRulesStayWhileAKeeperOfAnEarlierReleaseIsDown() throws Exception {
-    try (TestNetwork net = stored()) {
-      for (int seat = 0; seat < 3; seat++) {
-        start(net, seat, FULL);
-      }
-      net.settle();
-      followOnceAsAnEarlierRelease(net, 2);
-      start(net, 2, FULL); // The connection has then ended at the replica's side too.
-      net.settle();
-
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release");
-    }
-  }
-
-  private static void followOnceAsAnEarlierRelease(TestNetwork net, int seat) throws Exception {
-    try (var old = new Caller(net.transport, net.seats.get(seat), net.network.id())) {
-      Await.until("it connects", old::isConnected);
-      old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
     }
   }
 
@@ -232,13 +128,10 @@ class UpgradeTest {
   }
 
   private static Status.Rules upgrade(TestNetwork net) throws Exception {
-    return upgrade(net, false);
-  }
 
-  private static Status.Rules upgrade(TestNetwork net, boolean withoutAbsent) throws Exception {
     try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
         var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
-      return client.upgrade(withoutAbsent).get();
+      return client.upgrade().get();
     }
   }
 

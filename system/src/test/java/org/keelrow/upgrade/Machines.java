@@ -68,35 +68,18 @@ final class Machines implements AutoCloseable {
     return new Site(home.folder().resolve(".."));
   }
 
-  void startOld() {
-    sites.forEach(site -> keelrow(old, "up --dir " + site.folder(), false));
-    sites.forEach(site -> awaitStatus(old, site));
-  }
-
-  /** Moves a machine to the new release, with all but its keepers pinned to the old one. */
-  void upgradeKeepers(Site site) throws IOException {
-    for (Home home : site.homes()) {
-      if (!home.name().startsWith("keeper")) {
-        Files.createSymbolicLink(home.pinnedJars(), old.resolve("lib"));
-      }
-    }
-    done(next, "down --dir " + site.folder());
-    done(next, "up --dir " + site.folder());
-    awaitStatus(old, site);
-  }
-
-  void upgradeNode(Home node) throws IOException {
-    Files.delete(node.pinnedJars());
-    done(next, "restart " + node.name() + " --dir " + siteOf(node).folder());
+  void start(Path release) {
+    sites.forEach(site -> keelrow(release, "up --dir " + site.folder(), false));
+    sites.forEach(site -> awaitStatus(release, site));
   }
 
   /**
-   * What {@code down} does, but at one moment on all machines that have a replica. A machine may
-   * stop its other processes first, so the replicas are told directly.
+   * What {@code down} does, but at one moment on all machines. A machine may stop its other
+   * processes first, so the replicas are told directly.
    */
-  void stopReplicasMachines() {
+  void stop() {
     List<ProcessHandle> supervisors =
-        homes("ledger").stream().map(home -> RunLock.holder(siteOf(home)).orElseThrow()).toList();
+        sites.stream().map(site -> RunLock.holder(site).orElseThrow()).toList();
     List<ProcessHandle> replicas =
         homes("ledger").stream()
             .map(home -> RunLock.process(siteOf(home), home).orElseThrow())
@@ -106,22 +89,17 @@ final class Machines implements AutoCloseable {
     supervisors.forEach(supervisor -> supervisor.onExit().join());
   }
 
-  /** Unpins all that is left on those machines, and starts them. */
-  void startReplicasMachines() throws IOException {
-    for (Home home : homes("")) {
-      Files.deleteIfExists(home.pinnedJars());
-    }
-    sites.forEach(site -> keelrow(next, "up --dir " + site.folder(), false));
-    sites.forEach(site -> awaitStatus(next, site));
+  /** Its machine then runs as if the process were elsewhere, and down. */
+  static void hide(Home home) throws IOException {
+    Files.move(home.configFile(), home.folder().resolve("hidden.toml"));
+  }
+
+  static void bringBack(Home home) throws IOException {
+    Files.move(home.folder().resolve("hidden.toml"), home.configFile());
   }
 
   String upgradeRules() {
     return done(next, "replica upgrade --dir " + sites.getFirst().folder());
-  }
-
-  void signal(String signal, Home home) {
-    long pid = RunLock.process(siteOf(home), home).orElseThrow().pid();
-    assertThat(run(List.of("kill", "-" + signal, Long.toString(pid)), true).exit).isZero();
   }
 
   void awaitStatus(Path release, Site site) {

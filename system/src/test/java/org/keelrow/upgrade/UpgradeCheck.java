@@ -24,7 +24,6 @@ import org.keelrow.api.v1.LedgerAccount;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Readiness;
-import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.ledger.Totals;
@@ -42,7 +41,7 @@ public final class UpgradeCheck {
   /** Few enough that their hand-offs keep the brief form. */
   private static final int FEW = 30;
 
-  /** Enough at once that a new node asks an old one for credit, which drops their connection. */
+  /** Enough at once that a node must ask its peer for credit. */
   private static final int BURST = 200;
 
   private static final List<String> EVERYTHING =
@@ -76,7 +75,7 @@ public final class UpgradeCheck {
     List<Path> paths = Stream.of(arguments).map(path -> Path.of(path).toAbsolutePath()).toList();
     try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2));
         Readiness readiness = new Readiness(machines.sites.getFirst())) {
-      machines.startOld();
+      machines.start(machines.old);
       UpgradeCheck check = new UpgradeCheck(machines, readiness.ledger());
       try {
         check.run();
@@ -96,41 +95,27 @@ public final class UpgradeCheck {
     List<Stale> stale = startTrading();
     List<Deal> burst = openAtOnce();
     tradeIn(EVERYTHING);
+    Runnable claimInTheExit = disputes.prepare(stale.get(0));
+    Runnable claimAgainstTheAbsent = disputes.prepare(stale.get(1));
 
-    trading.stage = "1 keepers";
-    for (Site site : machines.sites) {
-      machines.upgradeKeepers(site);
-    }
-    onlyKeepersAnswer(stale.get(0));
-    tradeIn(EVERYTHING);
+    trading.stage = "1 stopped";
+    long stopped = stopInTheMiddleOfAnExit(claimInTheExit);
+    onlyKeepersAnswer(claimAgainstTheAbsent, stale.get(1));
 
-    // The traders on one node now have an old other end, and one old and one new hub.
-    trading.stage = "2 mixed";
-    disputes.prepare(stale.get(1)).run();
-    machines.upgradeNode(machines.nodeOf(OTHER_HUB));
-    machines.upgradeNode(traders.get(1).node());
-    trading.settle(trading.open(traders.get(6), traders.get(7), false, ""));
-    crowdsCrossOldNodes(burst);
-    tradeIn(
-        isFromFirstEdition
-            ? List.of("mark", "pay at home", "open balance at home", "settle at home")
-            : EVERYTHING);
-    assertThat(trading.hasHeard("upgrade your node")).isEqualTo(isFromFirstEdition);
-
-    trading.stage = "3 replicas";
-    long stopped = stopInTheMiddleOfAnExit(stale.get(2));
-    machines.startReplicasMachines();
+    trading.stage = "2 new";
+    disputes.prepare(stale.get(2)).run();
+    crowdsOpenAndRenew(burst);
     tradeIn(isFromFirstEdition ? List.of("mark", "pay", "open balance", "settle") : EVERYTHING);
     assertThat(trading.hasHeard("until its operator upgrades it")).isEqualTo(isFromFirstEdition);
     assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
 
-    trading.stage = "4 edition 2";
+    trading.stage = "3 new rules";
     disputes.prepare(stale.get(3)).run();
     log(machines.upgradeRules());
     postFixing(", unit: DAY");
     tradeIn(EVERYTHING);
 
-    trading.stage = "5 cash-out";
+    trading.stage = "4 cash-out";
     trading.stop();
     cashOut();
     log("%d stale claims were answered".formatted(disputes.checkAnswers()));
@@ -182,13 +167,13 @@ public final class UpgradeCheck {
     return List.copyOf(opened);
   }
 
-  /** A new node opens a crowd, and renews that and an older one, through old nodes. */
-  private void crowdsCrossOldNodes(List<Deal> older) {
+  /** A node opens a crowd, and renews both that and one that the old release opened. */
+  private void crowdsOpenAndRenew(List<Deal> older) {
     Map<Deal, Lease> then = new HashMap<>();
     older.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
     long from = disputes.height;
     List<Deal> opened = openAtOnce();
-    log("%d opens crossed old nodes in %d blocks".formatted(BURST, disputes.height - from));
+    log("%d opens took %d blocks".formatted(BURST, disputes.height - from));
     opened.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
     then.forEach(
         (deal, first) ->
@@ -200,7 +185,7 @@ public final class UpgradeCheck {
                   assertThat(now.getStage()).as("%s", now).isEqualTo(Lease.Stage.ACTIVE);
                   return now.getDeadline() > first.getDeadline();
                 }));
-    log("%d leases were renewed through old nodes".formatted(then.size()));
+    log("%d leases were renewed".formatted(then.size()));
   }
 
   /** Waits until this stage has done more of these commands, and renewed a lease. */
@@ -218,20 +203,25 @@ public final class UpgradeCheck {
     log(stage + ": trading works at block " + disputes.height);
   }
 
-  /** New keepers must answer from the records that an old node wrote. */
-  private void onlyKeepersAnswer(Stale stale) throws IOException {
-    Runnable claim = disputes.prepare(stale);
-    List<Home> nodes = List.of(stale.cheat().node(), machines.nodeOf(stale.hub()));
-    nodes.forEach(node -> machines.signal("STOP", node));
+  /** Starts all but two nodes, whose keepers must answer from what the old release wrote. */
+  private void onlyKeepersAnswer(Runnable claim, Stale stale) throws IOException {
+    List<Home> away = List.of(stale.cheat().node(), machines.nodeOf(stale.hub()));
+    for (Home node : away) {
+      Machines.hide(node);
+    }
+    machines.start(machines.next);
     claim.run();
     await("the keepers' answer", disputes::isLastDecided);
-    nodes.forEach(node -> machines.signal("CONT", node));
+    for (Home node : away) {
+      Machines.bringBack(node);
+    }
+    machines.start(machines.next);
   }
 
-  /** The last old nodes fill the old ledger with hand-offs. Returns the height of the stop. */
-  private long stopInTheMiddleOfAnExit(Stale stale) throws IOException {
+  /** The old nodes fill the old ledger with hand-offs. Returns the height of the stop. */
+  private long stopInTheMiddleOfAnExit(Runnable claim) {
     long from = disputes.height;
-    disputes.prepare(stale).run();
+    claim.run();
     for (Desk trader : List.of(traders.get(6), traders.get(0))) {
       String close =
           "close_channel: {channel: %d}".formatted(Disputes.channel(trader, HUB).getId());
@@ -244,7 +234,7 @@ public final class UpgradeCheck {
           queued[0] = ledger.overview().join().waiting().get(Lane.HAND_OFFS.ordinal());
           return disputes.handOffs(from, Long.MAX_VALUE) > FEW * 2 && queued[0] > 0;
         });
-    machines.stopReplicasMachines();
+    machines.stop();
     long stopped = disputes.height;
     log(
         "stopped at block %d, with %d hand-offs in their windows and %d transactions of them queued"

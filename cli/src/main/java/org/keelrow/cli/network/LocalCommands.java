@@ -141,7 +141,7 @@ public final class LocalCommands {
     boolean ready = condition.isReady();
     Optional<ReplicaState> replica = Optional.empty();
     Optional<Edition> edition = Optional.empty();
-    if (ready && !home.isPinned() && config.filter(own -> own.role() == Role.LEDGER).isPresent()) {
+    if (ready && config.filter(own -> own.role() == Role.LEDGER).isPresent()) {
       try (Readiness readiness = new Readiness(site, config.get().ledger())) {
         replica = readiness.describe(config.get());
         edition = replica.flatMap(_ -> readiness.edition(config.get()));
@@ -152,7 +152,7 @@ public final class LocalCommands {
             .map(known -> Words.of(known.role()))
             .orElse(
                 ready
-                    ? home.isPinned() ? "pinned" : "ready"
+                    ? "ready"
                     : pid == 0 ? "down" : condition.isSettled() ? "not ready" : "starting");
     return new State(
         home.name(),

@@ -60,16 +60,9 @@ public final class ReplicaCommands {
   @Command(
       description =
           "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
-              + " once every replica and node has this release")
-  void upgrade(
-      @Option(
-              names = "--without-absent",
-              description =
-                  "Do not wait for nodes that are away. One of release 0.4.0 must then be upgraded"
-                      + " before it can follow the ledger")
-          boolean withoutAbsent,
-      @Mixin SiteOption folder,
-      @Mixin Screen screen) {
+              + " once every replica has this release")
+  void upgrade(@Mixin SiteOption folder, @Mixin Screen screen) {
+
     Site site = folder.existing();
     ProcessConfig replica =
         site.homes().stream()
@@ -82,7 +75,7 @@ public final class ReplicaCommands {
     List<Endpoint> itself = List.of(new Endpoint(replica.listen(), identity.fingerprint()));
     try (var transport = new Transport(identity, null, 1);
         var ledger = new LedgerClient(transport, itself, site.genesis().network())) {
-      Status.Rules rules = ledger.upgrade(withoutAbsent).join();
+      Status.Rules rules = ledger.upgrade().join();
       screen.say(
           "The ledger follows %s from block %s on."
               .formatted(rules.edition(), Words.number(rules.from())));

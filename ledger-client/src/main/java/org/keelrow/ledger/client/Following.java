@@ -15,7 +15,6 @@ import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -28,9 +27,8 @@ import org.slf4j.LoggerFactory;
 /** A stream of blocks to one {@link Follower}, which outlives any replica. */
 public final class Following implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
-  private static final long STREAM_ID = 0;
   private static final long PROBE_ID = 1;
-  private static final long CHECKED_STREAM_ID = 2;
+  private static final long STREAM_ID = 2;
   private static final long WAKE_MS = 25;
   private static final long RETRY_MS = 50;
   private static final int PROBES_PER_THIRD = 8;
@@ -167,8 +165,8 @@ public final class Following implements AutoCloseable {
         Long after = covering.isDone() ? height : null;
         this.request = new Request.Follow(wanted, after);
       }
-      var checked = new Request.CheckedFollow(request, Edition.LATEST, bookmark);
-      link.send(Frames.request(CHECKED_STREAM_ID, network.id(), checked));
+      var checked = new Request.CheckedFollow(request, bookmark);
+      link.send(Frames.request(STREAM_ID, network.id(), checked));
     }
 
     void run() throws IOException, InterruptedException {
@@ -210,11 +208,11 @@ public final class Following implements AutoCloseable {
           onProbeAnswered(Frames.readResult(in, ReplicaState::read));
           return;
         }
-        if (id == CHECKED_STREAM_ID && !accepted) {
+        if (id == STREAM_ID && !accepted) {
           onVerdict(in);
           return;
         }
-        part = Frames.readResult(in, id == STREAM_ID ? BlockPart::read : this::readBookmarked);
+        part = Frames.readResult(in, this::readBookmarked);
         for (In encoded = new In(part.statuses()); !encoded.isDone(); ) {
           arrived.add(Status.read(encoded));
         }
@@ -263,10 +261,8 @@ public final class Following implements AutoCloseable {
           LOG.error("No longer following the ledger, since {}", why.detail());
           keep(seen.withDenied(true));
           throw new IOException(why.getMessage(), why);
-        } else if (why.code() != Refusal.INVALID) {
-          throw why;
         }
-        link.send(Frames.request(STREAM_ID, network.id(), request));
+        throw why;
       }
       accepted = true;
     }

@@ -101,10 +101,7 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.AskSizes(), BlockSizes::read);
   }
 
-  /**
-   * The postings of the first few of these accounts, and at least of one. A replica of release
-   * 0.5.0 or earlier refuses.
-   */
+  /** The postings of the first few of these accounts, and at least of one. */
   public CompletableFuture<List<List<Posting>>> postings(List<Request.AskPostings.After> accounts) {
     int count = Math.min(accounts.size(), Request.AskPostings.MAX_COUNT);
     return replicas.call(
@@ -122,7 +119,7 @@ public final class LedgerClient implements AutoCloseable {
     return askOne(replica, new Request.AskEditions(), Editions::read, System.nanoTime());
   }
 
-  /** Who the replicas are now. One of release 0.5.0 or earlier refuses. */
+  /** Who the replicas are now. */
   public CompletableFuture<Seats> seats() {
     return replicas.call(new Request.AskSeats(), Seats::read);
   }
@@ -130,11 +127,9 @@ public final class LedgerClient implements AutoCloseable {
   /**
    * Puts the latest edition of a replica's program in force, if all replicas have it. This client
    * must know only that replica, and have its identity.
-   *
-   * @param withoutAbsent whether to go on although listed nodes have not shown their release
    */
-  public CompletableFuture<Status.Rules> upgrade(boolean withoutAbsent) {
-    return replicas.call(new Request.Upgrade(withoutAbsent), in -> (Status.Rules) Status.read(in));
+  public CompletableFuture<Status.Rules> upgrade() {
+    return replicas.call(new Request.Upgrade(), in -> (Status.Rules) Status.read(in));
   }
 
   private <T> CompletableFuture<Optional<T>> askOne(

@@ -26,16 +26,14 @@ public sealed interface Request extends Writable {
       case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
       case 8 -> new AddUp();
       case 9 -> new AskEditions();
-      case 10 -> new Upgrade(false);
+      case 10 -> new Upgrade();
       case 11 -> new AskSizes();
       case 12 -> new AskTime();
       case 13 -> new Collect();
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
-      case 16 -> new CheckedFollow(Follow.read(in), in.id(), in.maybe(Bookmark::read));
-      case 17 -> new AskFollowers(in.id());
+      case 16 -> new CheckedFollow(Follow.read(in), in.maybe(Bookmark::read));
       case 18 -> new AskPostings(in.list(AskPostings.MAX_COUNT, AskPostings.After::read));
-      case 19 -> new Upgrade(true);
       default -> throw new Malformed("unknown request");
     };
   }
@@ -61,7 +59,7 @@ public sealed interface Request extends Writable {
 
     /**
      * Among the accounts, it leaves out the public statuses that concern none of the others. No
-     * account has this number, so a replica that does not know it merely sends more.
+     * account has this number.
      */
     public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
 
@@ -89,15 +87,13 @@ public sealed interface Request extends Writable {
   /**
    * The same as {@link Follow}, if the ledger has the history that the follower has seen. The first
    * reply is empty, and says that it has. Each later one is a {@link BlockPart} and a bookmark. The
-   * refusal is {@code WRONG_STATE} if it has not, and {@code INVALID} from 0.5.0 or earlier.
-   *
-   * @param edition the latest that the follower's program can read
+   * refusal is {@code WRONG_STATE} if it has not.
    */
-  record CheckedFollow(Follow follow, int edition, @Nullable Bookmark seen) implements Request {
+  record CheckedFollow(Follow follow, @Nullable Bookmark seen) implements Request {
     @Override
     public void write(Out out) {
       follow.writeFields(out.u8(16));
-      out.count(edition).maybe(seen);
+      out.maybe(seen);
     }
   }
 
@@ -149,15 +145,11 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /**
-   * The rules in force after an upgrade. Only the replica's own identity may send it.
-   *
-   * @param withoutAbsent whether to go on although listed nodes have not shown their release
-   */
-  record Upgrade(boolean withoutAbsent) implements Request {
+  /** The rules in force after an upgrade. Only the replica's own identity may send it. */
+  record Upgrade() implements Request {
     @Override
     public void write(Out out) {
-      out.u8(withoutAbsent ? 19 : 10);
+      out.u8(10);
     }
   }
 
@@ -209,14 +201,6 @@ public sealed interface Request extends Writable {
 
   /** Only replicas may send these. */
   sealed interface AmongReplicas extends Request {}
-
-  /** Which of the replica's followers can read this edition, and which cannot. */
-  record AskFollowers(int edition) implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(17).count(edition);
-    }
-  }
 
   /** A call of the replicated log that could not be sent by dialling, if there is one. */
   record Collect() implements AmongReplicas {

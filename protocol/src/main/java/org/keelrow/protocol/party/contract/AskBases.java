@@ -4,7 +4,6 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
@@ -51,15 +50,6 @@ final class AskBases {
 
   static boolean isStale(ContractState contract, Ask ask) {
     return !ask.step().isPathOnly() && !isCurrent(contract, ask.basis());
-  }
-
-  /** An ask with no basis comes from 0.4.0, which drops a connection that brings it STALE. */
-  static ContractMessage.Deny denial(ContractMessage.Request request, Refusal code) {
-    Step step = request.ask().step();
-    return code == Refusal.STALE && request.ask().basis() == 0
-        ? new ContractMessage.Deny(
-            request.contract(), step.by(), step.id(), Refusal.REJECTED, "upgrade your node first")
-        : new ContractMessage.Deny(request.contract(), step.by(), step.id(), code);
   }
 
   static void requireCurrent(boolean current) {

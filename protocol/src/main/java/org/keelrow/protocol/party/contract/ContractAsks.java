@@ -91,7 +91,10 @@ final class ContractAsks {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
-        c.outbox.send(from, AskBases.denial(request, refused.code()));
+        Step denied = request.ask().step();
+        c.outbox.send(
+            from,
+            new ContractMessage.Deny(request.contract(), denied.by(), denied.id(), refused.code()));
       }
     }
   }
