@@ -33,11 +33,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not heard from the ledger for {{ $value }} s"
       - alert: KeelrowKeeperLost
-        expr: keelrow_keepers_in_step < 3
+        expr: keelrow_keepers_in_step < keelrow_keepers
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} of its 3 keepers, and needs 2 to save"
+          summary: "{{ $labels.instance }} has only {{ $value }} keepers in step"
       - alert: KeelrowFeeReserveLow
         expr: keelrow_parties_low_on_fees > 0
         for: 1m

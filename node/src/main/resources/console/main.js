@@ -123,8 +123,8 @@ function start() {
       clock.height = Number(node.height);
       clock.blockMs = node.params.block_ms;
       caller.role = node.caller.role;
-      const state = node.waiting_for || `${node.keepers_in_step} of 3 keepers`;
-      const tone = !node.ready ? 'bad' : node.keepers_in_step < 3 ? 'warn' : 'good';
+      const state = node.waiting_for || `${node.keepers_in_step} of ${node.keepers} keepers`;
+      const tone = !node.ready ? 'bad' : node.keepers_in_step < node.keepers ? 'warn' : 'good';
       say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
       if (caller.role === 'MONITOR') {
         signIn("A monitor's token is only for the node's metrics. The console needs a read-only token at least.");

@@ -24,6 +24,7 @@ import org.keelrow.cli.network.KeeperCommands;
 import org.keelrow.cli.network.KeyCommands;
 import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
+import org.keelrow.cli.network.RecoverCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.text.Effects;
@@ -70,6 +71,7 @@ public final class Keelrow implements Effects.Owner {
           JoinCommands.class,
           KeyCommands.class,
           KeeperCommands.class,
+          RecoverCommand.class,
           ReplicaCommands.class,
           TrainCommand.class,
           DrillCommand.class,

@@ -3,10 +3,15 @@ package org.keelrow.deploy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
 
 /** The folder of one process. Only {@link #data} holds state; the rest is keys and settings. */
@@ -41,6 +46,11 @@ public record Home(Path folder) {
   /** The names of a node's parties, one a line, which the node keeps for the command line. */
   public Path partiesFile() {
     return folder.resolve("parties.txt");
+  }
+
+  /** The id of a node's log, so that commands need not open its keys. */
+  public Path logIdFile() {
+    return folder.resolve("log.id");
   }
 
   public Path pidFile() {
@@ -105,6 +115,33 @@ public record Home(Path folder) {
         .filter(listed -> listed.fingerprint().equals(own.fingerprint()))
         .findFirst()
         .orElse(own);
+  }
+
+  /** Its card, with this host if its own config names none. */
+  Endpoint cardOn(String host) {
+    Endpoint card = card();
+    return EVERY_ADDRESS.contains(card.address().host())
+        ? new Endpoint(new Address(host, card.address().port()), card.fingerprint())
+        : card;
+  }
+
+  public Fingerprint logId() {
+    try {
+      return Fingerprint.parse(PlainFiles.read(logIdFile()).strip());
+    } catch (ConfigException | IllegalArgumentException e) {
+      throw new DeployException(
+          logIdFile()
+              + " is missing or damaged. 'keelrow upgrade' writes it from the node's keys.");
+    }
+  }
+
+  void noteLogId(Fingerprint log) {
+    TextFiles.write(logIdFile(), log.toString());
+  }
+
+  /** What a node's keepers must be told. */
+  public Served asServed() {
+    return new Served(endpoint().fingerprint(), logId(), config().keepers(), null);
   }
 
   /** The token that acts for every party that it hosts. */

@@ -31,6 +31,8 @@ import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.NodeData;
+import org.keelrow.node.PartyKeys;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
@@ -127,10 +129,7 @@ public final class Layout {
     for (Server replica : blueprint.replicas()) {
       writeConfig(siteOf.apply(replica), Role.LEDGER, replica, ledger, List.of(), List.of(), null);
     }
-    for (Server keeper : blueprint.keepers()) {
-      writeConfig(
-          siteOf.apply(keeper), Role.KEEPER, keeper, ledger, List.of(), servedBy(keeper), null);
-    }
+
     Map<String, List<Integer>> hosted =
         accounts()
             .filter(id -> blueprint.parties().get(id).node() != null)
@@ -146,6 +145,10 @@ public final class Layout {
               List<Endpoint> keepers = node.keepers().stream().map(this::endpoint).toList();
               writeNode(siteOf.apply(node.server()), node, ledger, keepers, keys);
             });
+    for (Server keeper : blueprint.keepers()) {
+      writeConfig(
+          siteOf.apply(keeper), Role.KEEPER, keeper, ledger, List.of(), servedBy(keeper), null);
+    }
   }
 
   private List<Served> servedBy(Server keeper) {
@@ -155,10 +158,12 @@ public final class Layout {
             node ->
                 new Served(
                     endpoint(node.server().name()).fingerprint(),
+                    siteOf.apply(node.server()).home(node.server().name()).logId(),
                     node.keepers().stream()
                         .filter(other -> !other.equals(keeper.name()))
                         .map(this::endpoint)
-                        .toList()))
+                        .toList(),
+                    null))
         .toList();
   }
 
@@ -169,11 +174,14 @@ public final class Layout {
       List<Endpoint> keepers,
       SequencedMap<String, byte[]> keys) {
     Home home = site.home(node.server().name());
+    Identity logKey = Identity.generate();
     PrivateFiles.write(
         home.keysFile(),
-        keys.values().stream()
-            .map(seed -> HexFormat.of().formatHex(seed) + "\n")
-            .collect(joining()));
+        keys.values().stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining())
+            + PartyKeys.lineOf(logKey)
+            + "\n");
+    home.noteLogId(logKey.fingerprint());
+    new NodeData(home.data()).beginLog(logKey.fingerprint());
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -49,6 +50,16 @@ public final class Ports implements AutoCloseable {
       claim(blocks.next());
     }
     return Address.loopback(next++);
+  }
+
+  /** The next port of that host on which nothing listens now, and which is not one of these. */
+  static Address firstFreeAfter(Address address, Collection<Integer> taken) {
+    return IntStream.rangeClosed(address.port() + 1, 65_535)
+        .filter(port -> !taken.contains(port) && isFree(port))
+        .mapToObj(port -> new Address(address.host(), port))
+        .filter(free -> !accepts(free))
+        .findFirst()
+        .orElseThrow(() -> new DeployException("No port is free after " + address + "."));
   }
 
   private void claim(int block) {

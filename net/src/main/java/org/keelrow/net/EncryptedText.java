@@ -53,6 +53,16 @@ public final class EncryptedText {
     }
   }
 
+  /** Adds a line in one step. The file stays encrypted, or in clear, as it was. */
+  public static void append(Path file, String line, @Nullable Path passphraseFile) {
+    String text = read(file, passphraseFile).stripTrailing() + "\n" + line + "\n";
+    if (passphraseFile != null && PrivateFiles.read(file).contains(HEADER)) {
+      write(file, text, passphraseFile);
+    } else {
+      PrivateFiles.write(file, text);
+    }
+  }
+
   /** The text of a private file, which needs the passphrase only if it is encrypted. */
   public static String read(Path file, @Nullable Path passphraseFile) {
     String text = PrivateFiles.read(file);

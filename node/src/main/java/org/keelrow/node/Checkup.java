@@ -1,9 +1,6 @@
 package org.keelrow.node;
 
 import java.time.Duration;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.net.Problem;
 import org.keelrow.protocol.store.Store;
 
 /** The checks by which a serving node learns that it, or a party on it, cannot do its job. */
@@ -11,16 +8,16 @@ final class Checkup implements AutoCloseable {
   private static final Duration TURN = Duration.ofSeconds(1);
 
   private final Host host;
-  private final Saver saver;
+  private final KeepersCheck keepers;
   private final PartyChecks parties;
   private final OwnAddress address;
   private final KeysCheck keysCheck;
   private final PartiesFile partiesFile;
   private final Thread thread = Thread.ofPlatform().name("checkup").daemon().unstarted(this::run);
 
-  Checkup(Host host, Submitter submitter, Saver saver, Peers peers, int keys) {
+  Checkup(Host host, Submitter submitter, KeepersCheck keepers, Peers peers, int keys) {
     this.host = host;
-    this.saver = saver;
+    this.keepers = keepers;
     this.parties = new PartyChecks(host, submitter, peers.self(), keys);
     this.address = new OwnAddress(host, submitter, peers);
     this.keysCheck = new KeysCheck(host.config().nodeSettings().keys());
@@ -33,7 +30,8 @@ final class Checkup implements AutoCloseable {
     address.start();
     keysCheck.turn();
     partiesFile.update();
-    host.problems().watch(keysCheck::problem).watch(this::quota).watch(this::keeperAway);
+    host.problems().watch(keysCheck::problem);
+    keepers.reportTo(host.problems());
     thread.start();
   }
 
@@ -54,21 +52,5 @@ final class Checkup implements AutoCloseable {
     } catch (InterruptedException closed) {
       // The node has stopped.
     }
-  }
-
-  private @Nullable Problem quota() {
-    return saver.isOverQuota()
-        ? Problem.fault("quota", "is over its quota at its keepers, and opens nothing")
-        : null;
-  }
-
-  private @Nullable Problem keeperAway() {
-    String away =
-        saver.keepersOutOfStep().stream()
-            .map(keeper -> keeper.address().toString())
-            .collect(Collectors.joining(", "));
-    return away.isEmpty()
-        ? null
-        : Problem.warning("keeper_away", "has a keeper that is not in step, at " + away);
   }
 }

@@ -95,12 +95,11 @@ public interface Host {
    * @param height the latest block that the node has
    * @param ledgerLag how long ago that was last known to be the ledger's latest
    * @param fresh whether the lag is short enough for parties to sign
-   * @param keepersInStep of three; with fewer than two nothing is saved
    */
-  record Health(State state, long height, Duration ledgerLag, boolean fresh, int keepersInStep) {
+  record Health(State state, long height, Duration ledgerLag, boolean fresh, Keepers keepers) {
     /** Whether a command can be carried out now. */
     public boolean isReady() {
-      return state == State.SERVING && fresh && keepersInStep >= 2;
+      return state == State.SERVING && fresh && keepers.hasQuorum();
     }
 
     /** Why no command can be carried out now, or null. */
@@ -114,11 +113,14 @@ public interface Host {
           if (!fresh) {
             yield Problem.waitingFor("ledger", "news from the ledger");
           }
-          yield isReady() ? null : Problem.waitingFor("keepers", "two of its keepers");
+          yield isReady() ? null : Problem.waitingFor("keepers", "a quorum of its keepers");
         }
       };
     }
   }
+
+  /** How many keepers the node has, how many count for saves now, and whether those are enough. */
+  record Keepers(int listed, int inStep, boolean hasQuorum) {}
 
   /** Totals since the process started, except for {@code commandsWaiting}. */
   record Counters(

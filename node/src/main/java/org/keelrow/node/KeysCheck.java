@@ -31,7 +31,7 @@ final class KeysCheck {
     List<Object> stamps = stamps();
     if (!stamps.equals(last.stamps)) {
       try {
-        NodeFiles.signers(keys);
+        var _ = PartyKeys.read(keys).logKey();
         last = new Verdict(stamps, null);
       } catch (ConfigException e) {
         last = new Verdict(stamps, Problem.cannotStart(e));

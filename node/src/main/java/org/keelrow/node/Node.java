@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.KeeperLog;
-import org.keelrow.keeper.client.Succession;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
@@ -74,6 +74,8 @@ public final class Node implements Host, AutoCloseable {
   private final Map<Integer, Long> lastEvents = new ConcurrentHashMap<>();
   private final AtomicReference<State> state = new AtomicReference<>(State.RESTORING);
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
+  private final NodeData data;
+  private final LogKey logKey;
   private final RocksCache cache;
   private final StartAttempts attempts;
   private final WriteBehindStore store;
@@ -105,10 +107,13 @@ public final class Node implements Host, AutoCloseable {
     this.network = genesis.network();
     this.staleAfter = Duration.ofMillis(network.params().staleAfterMs());
     Policy policy = NodeFiles.policy(config.nodeSettings().policy());
-    Map<Blob, Signer> signers = NodeFiles.signers(config.nodeSettings().keys());
+    PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());
+    Map<Blob, Signer> signers = keys.signers();
+    this.logKey = new LogKey(keys.logKey());
     Identity identity = Identity.read(config.identity());
 
-    this.cache = new RocksCache(config.data().resolve("records"));
+    this.data = new NodeData(config.data());
+    this.cache = new RocksCache(data.records());
     this.attempts = new StartAttempts(cache);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.archiver = new Archiver(this);
@@ -128,7 +133,9 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
-    this.checkup = new Checkup(this, this::submitOwn, saver, peers, signers.size());
+    this.checkup =
+        new Checkup(
+            this, this::submitOwn, new KeepersCheck(saver, () -> keepers), peers, signers.size());
     this.bookmarks = new Bookmarks(config.data(), saver::append);
     problems.watch(cache.damage()::problem).watch(bookmarks::problem);
 
@@ -166,15 +173,10 @@ public final class Node implements Host, AutoCloseable {
   /** Catches up from the keepers and the ledger, however long that takes, and starts to serve. */
   public void start() throws InterruptedException, ExecutionException {
     long began = System.nanoTime();
-    var takeover = new IdentityTakeover(config, transport, new Succession(() -> keepers, cache));
+    data.forgetFenced();
     try (var _ = new StartingWatch(cache, ledger, this::toLedger)) {
-      attempts.untilAccepted(
-          () -> {
-            takeover.prepare();
-            saver.open(transport, () -> keepers, cache);
-          });
+      attempts.untilAccepted(() -> saver.open(transport, logKey, () -> keepers, cache));
     }
-    takeover.finish();
     bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
@@ -202,6 +204,11 @@ public final class Node implements Host, AutoCloseable {
   /** Done when a newer copy of this node has started, and this one has stopped for good. */
   public CompletableFuture<Void> fenced() {
     return fenced.copy();
+  }
+
+  /** Done when the keepers have lost its log. A stop in good order and a start refill them. */
+  public CompletableFuture<Void> keepersLost() {
+    return saver.keepersLost();
   }
 
   @Override
@@ -288,7 +295,8 @@ public final class Node implements Host, AutoCloseable {
     State now = Objects.requireNonNull(state.get());
     Duration lag = feed.lag();
     boolean fresh = now == State.SERVING && lag.compareTo(staleAfter) < 0;
-    return new Health(now, feed.height(), lag, fresh, saver.keepersInStep());
+    var kept = new Keepers(keepers.size(), saver.keepersInStep(), saver.hasQuorum());
+    return new Health(now, feed.height(), lag, fresh, kept);
   }
 
   @Override
@@ -312,8 +320,11 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
-  public void close() throws InterruptedException {
+  public synchronized void close() throws InterruptedException {
     State was = state.getAndSet(State.STOPPED);
+    if (was == State.STOPPED) {
+      return;
+    }
     archiver.stop();
     checkup.close();
     ledger.close();
@@ -322,8 +333,7 @@ public final class Node implements Host, AutoCloseable {
     transport.close();
     store.close();
     if (was == State.LOADING || was == State.SERVING) {
-      cache.sync();
-      new CleanStop(config).note(cache.end());
+      saver.noteClosed();
     }
     cache.close();
   }
@@ -376,7 +386,11 @@ public final class Node implements Host, AutoCloseable {
 
   private @Nullable Problem whyNotServing() {
     Problem refusal = attempts.refusal();
-    return refusal != null ? refusal : health().problem();
+    if (refusal != null) {
+      return refusal;
+    }
+    String awaited = saver.waitingFor();
+    return awaited == null ? health().problem() : Problem.waitingFor("keepers", awaited);
   }
 
   private void requireServing() {
@@ -418,17 +432,10 @@ public final class Node implements Host, AutoCloseable {
 
   private void onFenced() {
     LOG.error("A newer copy of this node has started, so this one stops for good");
-    State was = state.getAndSet(State.FENCED);
+    state.set(State.FENCED);
     crew.stop();
     try {
-      // The other copy may be a thief's, and this disk is then the one to go on from.
-      if (was == State.LOADING || was == State.SERVING) {
-        store.close();
-        cache.sync();
-        new CleanStop(config).noteFenced(cache.end());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      data.noteFenced();
     } finally {
       fenced.complete(null);
     }

@@ -9,22 +9,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
-import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.ConfigException;
-import org.keelrow.net.EncryptedText;
 import org.keelrow.net.TomlFiles;
-import org.keelrow.node.store.RocksCache;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Policy;
-import org.keelrow.protocol.crypto.Ed25519;
-import org.keelrow.protocol.crypto.Signer;
 
 /** Reads what a node's config points to. Each mistake is a {@link ConfigException}. */
 public final class NodeFiles {
@@ -35,11 +25,6 @@ public final class NodeFiles {
           .build();
 
   private NodeFiles() {}
-
-  /** Whether a node's data folder holds a state of its log. The node may be running. */
-  public static boolean hasRecords(Path data) {
-    return RocksCache.holdsALog(data.resolve("records"));
-  }
 
   /** A policy as a config's {@code [node.policy]} table. */
   public static Map<String, Object> policyTable(Policy policy) {
@@ -64,35 +49,5 @@ public final class NodeFiles {
     } catch (IOException | IllegalArgumentException | Malformed e) {
       throw new ConfigException("node.policy: " + e.getMessage());
     }
-  }
-
-  /** The keys of a keys file, by public key. Blank lines and those after a # are skipped. */
-  public static Map<Blob, Signer> signers(Path file) {
-    Map<Blob, Signer> signers = new HashMap<>();
-    List<String> lines =
-        EncryptedText.read(file, EncryptedText.passphraseFile())
-            .lines()
-            .map(String::strip)
-            .toList();
-    if (lines.stream().filter(NodeFiles::isKeyLine).count() > Request.Follow.MAX_ACCOUNTS) {
-      throw new ConfigException(
-          file, "a node has at most 200,000 keys, since its keepers defend no more accounts");
-    }
-    for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i);
-      if (!isKeyLine(line)) {
-        continue;
-      }
-      if (line.length() != 64 || !line.chars().allMatch(HexFormat::isHexDigit)) {
-        throw new ConfigException(file, "line " + (i + 1) + " is not a key of 64 hex digits");
-      }
-      Signer signer = Ed25519.SCHEME.signer(HexFormat.of().parseHex(line));
-      signers.put(signer.publicKey(), signer);
-    }
-    return signers;
-  }
-
-  private static boolean isKeyLine(String line) {
-    return !line.isEmpty() && !line.startsWith("#");
   }
 }

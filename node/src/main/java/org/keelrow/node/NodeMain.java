@@ -9,11 +9,15 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.node.api.ApiServer;
 import org.keelrow.protocol.crypto.SignatureLibrary;
+import org.slf4j.LoggerFactory;
 
 /** Runs a node from the config file that is its one argument. */
 public final class NodeMain {
   /** The exit code of a fenced node. Restarting it would fence the copy that is now running. */
   public static final int EXIT_FENCED = 3;
+
+  /** The exit code of a node that has stopped so that its next start can refill its keepers. */
+  public static final int EXIT_TO_REFILL = 4;
 
   private NodeMain() {}
 
@@ -42,6 +46,8 @@ public final class NodeMain {
       throw e.getCause() instanceof Exception cause ? cause : e;
     }
 
+    node.keepersLost()
+        .thenRun(() -> Thread.ofPlatform().name("stop").start(() -> stopToRefill(node)));
     return () -> {
       reloader.close();
       monitor.close();
@@ -49,5 +55,17 @@ public final class NodeMain {
         node.close();
       }
     };
+  }
+
+  private static void stopToRefill(Node node) {
+    LoggerFactory.getLogger(NodeMain.class)
+        .error(
+            "Its keepers have lost its records, so this node stops. Its next start refills them");
+    try {
+      node.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Runtime.getRuntime().halt(EXIT_TO_REFILL);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -11,6 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
@@ -36,6 +39,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   /** The commit that waits for the shards to end their turns. */
   private final AtomicReference<@Nullable Runnable> dueCommit = new AtomicReference<>();
 
+  private final CompletableFuture<Void> keepersLost = new CompletableFuture<>();
+  private volatile @Nullable String waitingFor;
   private volatile long saved;
   private volatile boolean stopped;
 
@@ -59,9 +64,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    * Fences earlier copies of the node, and blocks until the store has caught up and holds no part
    * of a batch without the rest.
    */
-  void open(Transport transport, Supplier<List<Endpoint>> keepers, Cache cache)
+  void open(Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache)
       throws InterruptedException {
-    log = KeeperLog.open(transport, keepers, cache, store, this);
+    log = KeeperLog.open(transport, key, keepers, cache, store, this);
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
     while (saved < ticket[0] && !stopped) {
@@ -133,9 +138,39 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null ? List.of() : open.keepersOutOfStep();
   }
 
+  boolean hasQuorum() {
+    KeeperLog open = log;
+    return open != null && open.hasQuorum();
+  }
+
   int keepersInStep() {
     KeeperLog open = log;
     return open == null ? 0 : open.keepersInStep();
+  }
+
+  /** The list of keepers that is saved in the log. */
+  Membership keepers() {
+    KeeperLog open = log;
+    return open == null ? Membership.NONE : open.keepers();
+  }
+
+  /** What the start waits for, if it has said so. */
+  @Nullable String waitingFor() {
+    return log == null ? waitingFor : null;
+  }
+
+  CompletableFuture<Void> keepersLost() {
+    return keepersLost.copy();
+  }
+
+  @Override
+  public void onWaiting(String why) {
+    waitingFor = why;
+  }
+
+  @Override
+  public void onKeepersLost() {
+    keepersLost.complete(null);
   }
 
   @Override
@@ -153,6 +188,11 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   public void onFenced() {
     whenFenced.run();
     stopped = true;
+  }
+
+  /** Comes after {@link #close}, once the cache has all that is saved. */
+  void noteClosed() {
+    Objects.requireNonNull(log).noteClosed();
   }
 
   @Override

@@ -135,7 +135,7 @@ final class Shard {
    * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room.
    */
   void onTick() {
-    engine.onKeepers(outlets.saver.keepersInStep() >= 2);
+    engine.onKeepers(outlets.saver.hasQuorum());
     if (heldBack) {
       seat.ready();
       crew.call();

@@ -31,7 +31,7 @@ class NodeFilesTest {
         IntStream.rangeClosed(0, 200_000)
             .mapToObj(key -> hex.toHexDigits(key).repeat(8))
             .collect(Collectors.joining("\n")));
-    assertThatThrownBy(() -> NodeFiles.signers(file))
+    assertThatThrownBy(() -> PartyKeys.read(file).signers())
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("at most 200,000 keys");
   }
@@ -96,7 +96,7 @@ class NodeFilesTest {
   void aKeyFileFromAWindowsEditorIsRead(@TempDir Path folder) {
     Path file = folder.resolve("keys");
     PrivateFiles.write(file, "\uFEFF" + "ab".repeat(32) + "\r\n");
-    assertThat(NodeFiles.signers(file)).hasSize(1);
+    assertThat(PartyKeys.read(file).signers()).hasSize(1);
   }
 
   @Test
@@ -112,7 +112,7 @@ class NodeFilesTest {
       mutant[at] = (byte) random.nextInt(256);
       Files.write(file, mutant);
       try {
-        assertThat(NodeFiles.signers(file)).hasSizeLessThanOrEqualTo(2);
+        assertThat(PartyKeys.read(file).signers()).hasSizeLessThanOrEqualTo(2);
       } catch (ConfigException expected) {
         assertThat(expected.getMessage())
             .contains(file.toString())
@@ -128,9 +128,9 @@ class NodeFilesTest {
     Path file = folder.resolve("keys");
     String key = "ab".repeat(32);
     PrivateFiles.write(file, "# desk\n" + key + "\n\n");
-    assertThat(NodeFiles.signers(file)).hasSize(1);
+    assertThat(PartyKeys.read(file).signers()).hasSize(1);
     PrivateFiles.write(file, key + "\n" + key + "0\n");
-    assertThatThrownBy(() -> NodeFiles.signers(file))
+    assertThatThrownBy(() -> PartyKeys.read(file).signers())
         .hasMessageContaining("line 2")
         .hasMessageNotContaining(key);
   }

@@ -13,7 +13,6 @@ import org.keelrow.deploy.Newcomers;
 import org.keelrow.deploy.Registration;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import picocli.CommandLine.Command;
@@ -44,7 +43,7 @@ public final class JoinCommands {
               paramLabel = "CARD",
               split = ",",
               required = true,
-              description = "The cards of its three keepers")
+              description = "The cards of its four or six keepers")
           List<Endpoint> keepers,
       @Option(
               names = "--api-port",
@@ -72,8 +71,7 @@ public final class JoinCommands {
             + home.folder()
             + " now; nobody else has that key.");
     screen.say("1. On the machine of each of its keepers:");
-    screen.say(
-        "     " + KeeperCommands.serveCommand(new Served(home.endpoint().fingerprint(), keepers)));
+    screen.say("     " + KeeperCommands.serveCommand(home.asServed()));
     screen.say("2. A member registers and funds it:");
     screen.say("     keelrow sponsor " + registration + " --funds DOLLARS");
     screen.say("3. Here, unless this machine runs already:");

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Adding and replacing keepers while the network runs. */
-@Command(name = "keeper", description = "Add and replace keepers, and say whom they serve")
+@Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin Screen screen) {
@@ -36,14 +36,13 @@ public final class KeeperCommands {
               paramLabel = "CARD",
               split = ",",
               required = true,
-              description = "The cards of all three of its keepers")
+              description = "The cards of all of its keepers")
           List<Endpoint> keepers,
       @Option(
-              names = "--was",
-              paramLabel = "NODE",
-              split = ",",
-              description = "Its earlier fingerprints, whose quota it keeps")
-          @Nullable List<Fingerprint> was,
+              names = "--log",
+              paramLabel = "ID",
+              description = "The id of its log, which is in log.id in its folder")
+          Optional<Fingerprint> log,
       @Option(
               names = "--quota-mb",
               paramLabel = "KEEPER=MB",
@@ -59,18 +58,57 @@ public final class KeeperCommands {
             throw Failure.refused("--quota-mb takes one of those keepers, and a size above 0.");
           }
         });
-    List<Home> serving =
-        rewiring.serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
+    List<Served> before = rewiring.served();
+    Fingerprint logId = log.or(() -> logOf(node, before)).orElse(node);
+    Served served = new Served(node, logId, keepers, null);
+    List<Home> serving = rewiring.serve(served);
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
     given.forEach(
         (keeper, mb) -> {
-          if (!rewiring.giveQuota(keeper, new Served(node, keepers, mb))) {
+          if (!rewiring.giveQuota(keeper, served.withQuota(mb))) {
             throw Failure.refused("Keeper " + keeper.brief() + " is not here, so it got no quota.");
           }
         });
     serving.forEach(keeper -> screen.say(keeper.name() + " serves node " + node.brief() + "."));
+    before.stream()
+        .filter(old -> old.logId().equals(logId) && !old.fingerprint().equals(node))
+        .map(old -> old.fingerprint().brief())
+        .distinct()
+        .forEach(
+            old -> screen.say("It takes over the log of node " + old + ", which is shut out."));
+    if (log.isEmpty() && logOf(node, before).isEmpty()) {
+      screen.note("Without --log, that suits only a node that was made by 0.6.0 or earlier.");
+    }
+  }
+
+  private static Optional<Fingerprint> logOf(Fingerprint node, List<Served> served) {
+    return served.stream()
+        .filter(one -> one.fingerprint().equals(node))
+        .map(Served::logId)
+        .findAny();
+  }
+
+  @Command(description = "Give a node of this machine another list of keepers, longer or shorter")
+  void use(
+      @Parameters(paramLabel = "NODE", description = "As 'keelrow status' names it") String node,
+      @Option(
+              names = "--keepers",
+              paramLabel = "CARD",
+              split = ",",
+              required = true,
+              description = "The cards of the four or six keepers that it is to have")
+          List<Endpoint> keepers,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    Home home = folder.node(node);
+    if (new Rewiring(folder.existing()).use(home, keepers).size() < keepers.size()) {
+      screen.say("Run on the machine of each of those keepers:");
+      screen.say("  " + serveCommand(home.asServed()));
+    }
+    screen.say(
+        "Keep the old keepers until 'keelrow status' shows no keeper_change for " + node + ".");
   }
 
   @Command(description = "Make this machine's keepers stop serving and defending a node")
@@ -115,7 +153,7 @@ public final class KeeperCommands {
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
     for (Home home : site.homes()) {
       if (home.config().keepers().contains(next)) {
-        Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
+        Served node = home.asServed();
         if (rewiring.serve(node).stream()
             .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
@@ -128,6 +166,8 @@ public final class KeeperCommands {
   static String serveCommand(Served node) {
     return "keelrow keeper serve "
         + node.fingerprint()
+        + " --log "
+        + node.logId()
         + " --keepers "
         + node.keepers().stream().map(Cards::of).collect(joining(","));
   }

@@ -1,6 +1,5 @@
 package org.keelrow.cli.network;
 
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +10,6 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.IdentityChange;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.PrivateFiles;
-import org.keelrow.net.ProcessConfig.Served;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +34,7 @@ public final class KeyCommands {
     @Mixin private SiteOption folder;
 
     Path file() {
-      return nodeNamed(node, folder).config().nodeSettings().keys();
+      return folder.node(node).config().nodeSettings().keys();
     }
 
     /**
@@ -79,43 +77,21 @@ public final class KeyCommands {
     screen.say("Decrypted " + keys.file() + ".");
   }
 
-  @Command(
-      name = "new-identity",
-      description =
-          "Replace a node's lost or leaked identity.pem. If it is lost, the disk must be whole")
+  @Command(name = "new-identity", description = "Replace a node's lost or leaked identity.pem")
   void newIdentity(
       @Parameters(paramLabel = "NODE", description = "Its folder's name") String node,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws InterruptedException {
-    Home home = nodeNamed(node, folder);
-    IdentityChange change =
-        IdentityChange.make(
-            folder.existing(),
-            home,
-            () -> screen.effects().sending("The change has begun. A repeat goes on with it."));
-    if (change.repeated()) {
-      screen.say("Its keepers show no start under the last new identity, so that one is kept.");
-      screen.say("If that one has leaked too, finish these steps and run this command again.");
-    }
+    Home home = folder.node(node);
+    IdentityChange.make(
+        folder.existing(),
+        home,
+        () -> screen.effects().sending("The change has begun. Run this again to finish it."));
     screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
-    screen.say("1. On the machine of each of its keepers:");
-    String was = change.earlier().stream().map(Object::toString).sorted().collect(joining(","));
-    screen.say(
-        "     "
-            + KeeperCommands.serveCommand(new Served(change.next(), home.config().keepers()))
-            + (was.isEmpty() ? "" : " --was " + was));
+    screen.say("1. On the machine of each of its keepers, which shuts the old identity out:");
+    screen.say("     " + KeeperCommands.serveCommand(home.asServed()));
     screen.say("2. Here, if it still runs with the old one:");
     screen.say("     keelrow restart " + node);
-    screen.say("3. Once 'keelrow status' passes here, on the machine of each of its keepers:");
-    change.earlier().forEach(old -> screen.say("     keelrow keeper forget " + old));
-  }
-
-  private static Home nodeNamed(String node, SiteOption folder) {
-    Home home = folder.home(node);
-    if (home.config().node() == null) {
-      throw Failure.refused(node + " is not a node, so it has no signing keys.");
-    }
-    return home;
   }
 }

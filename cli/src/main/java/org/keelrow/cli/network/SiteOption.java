@@ -38,6 +38,14 @@ public final class SiteOption {
     return site;
   }
 
+  Home node(String name) {
+    Home home = home(name);
+    if (home.config().node() == null) {
+      throw Failure.refused(name + " is not a node.");
+    }
+    return home;
+  }
+
   public Home home(String process) {
     return existing().homes().stream()
         .filter(home -> home.name().equals(process))

@@ -3,10 +3,12 @@ package org.keelrow.cli.text;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -71,6 +73,14 @@ public final class Screen {
     PrintWriter err = command.commandLine().getErr();
     err.println(Words.plain(line));
     err.flush();
+  }
+
+  /** Whether a person answers yes. Empty if there is no terminal to ask at. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
+  public Optional<Boolean> confirm(String prompt) {
+    return Optional.ofNullable(System.console())
+        .filter(Console::isTerminal)
+        .map(terminal -> "yes".equalsIgnoreCase(terminal.readLine("%s", prompt)));
   }
 
   /** What the user typed after {@code keelrow}. */

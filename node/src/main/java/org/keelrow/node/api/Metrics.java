@@ -42,7 +42,8 @@ final class Metrics {
         "ledger.stale.seconds",
         "The lag at which parties stop signing",
         host.network().params().staleAfterMs() / 1000.0);
-    gauge("keepers.in.step", "Keepers, of three, that are caught up", health.keepersInStep());
+    gauge("keepers", "Keepers that it is to have", health.keepers().listed());
+    gauge("keepers.in.step", "Keepers that are caught up", health.keepers().inStep());
   }
 
   private void addCounters(Host.Counters counters) {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * A few bytes that are rewritten in place within one sector, which takes the cheapest sync that a
  * disk has. The file is a CRC-32C and then the bytes, which always have the same length.
  */
-final class LastSaveFile implements AutoCloseable {
+public final class LastSaveFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LastSaveFile.class);
 
   private final Path path;
@@ -31,8 +31,13 @@ final class LastSaveFile implements AutoCloseable {
     this.path = path;
   }
 
+  /** That of a node's data folder. It needs closing only after a {@link #write}. */
+  public static LastSaveFile in(Path data) {
+    return new LastSaveFile(data.resolve("last-save"));
+  }
+
   /** Null if there is none. A damaged one is as if this part of the disk were empty. */
-  byte @Nullable [] read() {
+  public byte @Nullable [] read() {
     if (Files.notExists(path)) {
       return null;
     }
@@ -52,9 +57,13 @@ final class LastSaveFile implements AutoCloseable {
     }
   }
 
+  /** Writes a new file in one step, for a node that is not running. */
+  public void replace(byte[] mark) {
+    PlainFiles.write(path, checksummed(mark).array());
+  }
+
   synchronized void write(byte[] mark) {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(Integer.BYTES + mark.length).putInt(checksum(mark)).put(mark).flip();
+    ByteBuffer bytes = checksummed(mark);
     try {
       if (file == null) {
         file = FileChannel.open(path, CREATE, WRITE).truncate(bytes.limit());
@@ -78,6 +87,10 @@ final class LastSaveFile implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close " + path, e);
     }
+  }
+
+  private static ByteBuffer checksummed(byte[] mark) {
+    return ByteBuffer.allocate(Integer.BYTES + mark.length).putInt(checksum(mark)).put(mark).flip();
   }
 
   private static int checksum(byte[] mark) {

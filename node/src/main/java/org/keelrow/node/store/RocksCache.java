@@ -100,20 +100,20 @@ public final class RocksCache implements Cache, AutoCloseable {
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
     this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
-    this.lastSave = new LastSaveFile(folder.resolveSibling("last-save"));
+    this.lastSave = LastSaveFile.in(damage.data());
     RocksDB opened = openUndamaged();
     this.db = opened;
     this.scrubber = scrub(opened);
   }
 
-  /** Whether a folder holds a state of a node's log. The node may be running. */
-  public static boolean holdsALog(Path folder) {
+  /** The watermark in a folder, or null if it has none. The node may be running. */
+  public static byte @Nullable [] watermarkIn(Path folder) {
     if (!Files.exists(folder.resolve("CURRENT"))) {
-      return false;
+      return null;
     }
     try (Options plain = new Options();
         RocksDB db = RocksDB.openReadOnly(plain, folder.toString())) {
-      return db.get(WATERMARK_KEY) != null;
+      return db.get(WATERMARK_KEY);
     } catch (RocksDBException e) {
       throw new UncheckedIOException(
           "cannot read " + folder + ": " + e.getMessage(), new IOException(e));
@@ -267,16 +267,6 @@ public final class RocksCache implements Cache, AutoCloseable {
       lock.writeLock().unlock();
     }
     noteEpoch(epoch);
-  }
-
-  @Override
-  public boolean hasDamagedRecords() {
-    return damage.problem() != null;
-  }
-
-  @Override
-  public boolean acceptsUnsealed() {
-    return Files.exists(folder.resolveSibling("accept-unsealed"));
   }
 
   @Override

@@ -254,7 +254,7 @@ public final class ScriptedHost implements Host {
 
   @Override
   public Health health() {
-    return new Health(state, height, lag, lag.isZero(), 3);
+    return new Health(state, height, lag, lag.isZero(), new Keepers(4, 4, true));
   }
 
   @Override

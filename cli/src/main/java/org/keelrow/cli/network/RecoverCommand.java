@@ -1,0 +1,156 @@
+package org.keelrow.cli.network;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.NodeRecovery;
+import org.keelrow.deploy.Rewiring;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.keeper.client.Recovery;
+import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.net.Endpoint;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The one way on for a node whose keepers cannot say that it has all its saves. */
+@Command(
+    name = "recover",
+    description =
+        "Show what a node's disk and its keepers hold, and let it go on from the best of them. It"
+            + " asks before it accepts any loss")
+public final class RecoverCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "NODE", description = "As 'keelrow status' names it")
+  private String name;
+
+  @Option(names = "--show", description = "Only show, and change nothing")
+  private boolean onlyShow;
+
+  @Option(
+      names = "--without",
+      paramLabel = "CARD",
+      split = ",",
+      description = "Take this keeper's disk to be lost, whatever it says")
+  private List<Endpoint> without = List.of();
+
+  @Option(
+      names = "--lose-after",
+      paramLabel = "ENTRY",
+      description = "In place of a yes: give up any save after this entry, as it was shown")
+  private Optional<Long> loseAfter = Optional.empty();
+
+  @Mixin private SiteOption folder;
+  @Mixin private Screen screen;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Home node = folder.node(name);
+    var recovery = new NodeRecovery(node, without.stream().map(Endpoint::fingerprint).toList());
+    Recovery found = recovery.survey();
+    List<Endpoint> keepers = found.keepers().stream().map(Recovery.Disk::keeper).toList();
+    if (!without.stream().allMatch(keeper -> Rewiring.lists(keepers, keeper))) {
+      throw Failure.refused("--without takes only keepers of " + name + ". See 'keelrow cards'.");
+    }
+    screen.show(table(found));
+    screen.blank();
+    if (!found.isNeeded()) {
+      screen.say("Its keepers have every save, so there is nothing to recover.");
+      return 0;
+    }
+    explain(found);
+    if (!onlyShow) {
+      if (found.mayLoseSaves()) {
+        requireConsent(found.reachable().seq());
+      }
+      apply(recovery, found);
+    }
+    return 0;
+  }
+
+  private Table table(Recovery found) {
+    Table table = Table.of("disk", "state", "holds", "");
+    Position saved = found.lastSave();
+    table.row(
+        name,
+        "the node",
+        holds(found.onDisk()),
+        saved.equals(Position.START) ? "" : "has saved " + holds(saved));
+    for (Recovery.Disk disk : found.keepers()) {
+      Summary summary = disk.summary();
+      String keeper = disk.keeper().fingerprint().brief() + " at " + disk.keeper().address();
+      if (summary == null) {
+        table.row(keeper, "absent", "unknown", "");
+      } else {
+        table.row(
+            keeper,
+            Words.of(summary.status()),
+            holds(summary.head()),
+            summary.filesAside() ? "has set damaged files aside" : "");
+      }
+    }
+    return table;
+  }
+
+  private static String holds(Position last) {
+    return last.equals(Position.START)
+        ? "nothing"
+        : "entry %s of epoch %x".formatted(Words.number(last.seq()), last.epoch());
+  }
+
+  private void explain(Recovery found) {
+    screen.say(name + " can go on from " + holds(found.reachable()) + ".");
+    if (!found.mayLoseSaves()) {
+      screen.say("That loses no save.");
+      return;
+    }
+    screen.say(
+        found.lastSave().isAfter(found.reachable())
+            ? "It has saved more than that, and all of the rest would be lost."
+            : "It may have saved more than that, on disks that are now lost, old or absent.");
+    if (!found.absent().isEmpty()) {
+      screen.say(
+          "Bring these keepers back if you can: "
+              + found.absent().stream()
+                  .map(keeper -> keeper.address().toString())
+                  .collect(joining(", "))
+              + ". Going on declares their disks lost.");
+    }
+    screen.say(
+        "A node that has lost a save may sign from an old version, and lose money or a bond.");
+  }
+
+  private void requireConsent(long entry) {
+    if (!loseAfter
+        .map(given -> given == entry)
+        .or(() -> screen.confirm("Type yes to give up any later save: "))
+        .orElse(false)) {
+      throw Failure.refused(
+          "Nothing was changed. To give up any later save, add --lose-after=" + entry + ".");
+    }
+  }
+
+  private void apply(NodeRecovery recovery, Recovery found) throws InterruptedException {
+    Site site = folder.existing();
+    Home node = recovery.node();
+    List<String> before = RunLock.lastStarted(node);
+    RunLock.process(site, node).ifPresent(RunCommands::end);
+    recovery.accept(found);
+    screen.effects().sending("The decision is saved, and the node goes on from it when it can.");
+    if (RunLock.holder(site).isEmpty()) {
+      screen.say(name + " goes on from there at its next start.");
+    } else {
+      RunLock.hurry(node);
+      RunCommands.awaitRestart(site, node, before, screen);
+    }
+  }
+}

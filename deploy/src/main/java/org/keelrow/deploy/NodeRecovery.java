@@ -1,0 +1,54 @@
+package org.keelrow.deploy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import org.keelrow.keeper.client.Recovery;
+import org.keelrow.net.DataFolder;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.node.NodeData;
+
+/**
+ * Lets a node go on from the best disk that is left, when its keepers cannot vouch for that.
+ *
+ * @param distrusted keepers that are taken to be absent, whatever they say
+ */
+public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
+  /** What each disk holds. It changes nothing, and the node may be running. */
+  public Recovery survey() throws InterruptedException {
+    ProcessConfig config = node.config();
+    NodeData data = new NodeData(config.data());
+    try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
+      Recovery found =
+          Recovery.survey(
+              transport, node.logId(), config.keepers(), data.lastSave(), data.watermark());
+      for (Fingerprint keeper : distrusted) {
+        found = found.without(keeper);
+      }
+      return found;
+    }
+  }
+
+  /**
+   * Lets the node's next start go on as that survey showed. The node must be down, and is kept down
+   * for a second look, since things may have changed while its operator thought.
+   */
+  public void accept(Recovery shown) throws InterruptedException {
+    ProcessConfig config = node.config();
+    try (var _ = DataFolder.claim(config.data())) {
+      Recovery now = survey();
+      if (shown.reachable().isAfter(now.reachable())
+          || (now.mayLoseSaves()
+              && (!shown.mayLoseSaves() || now.lastSave().isAfter(shown.lastSave())))) {
+        throw new DeployException(
+            "The disks have changed meanwhile. Nothing was given up, so run this again.");
+      }
+      new NodeData(config.data()).replaceLastSave(now.decision());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unlock " + config.data(), e);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.keelrow.deploy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.keeper.KeeperUpgrade;
+import org.keelrow.net.Address;
+import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.KeeperCount;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.node.PartyKeys;
+
+/**
+ * Converts a machine's folder of 0.4.0 to 0.6.0. Each step finds out from the files whether it is
+ * done, and ends with one atomic write, so it is safe to interrupt and repeat. It talks to nobody.
+ *
+ * @param report is told of each change
+ */
+public record Upgrade(Site site, Consumer<String> report) {
+  /** Converts every process, and keeps the machine from starting meanwhile. */
+  public void convertAll() {
+    try (var _ = RunLock.take(site)) {
+      for (Home keeper : new Rewiring(site).keepers()) {
+        KeeperUpgrade.convert(keeper.config());
+      }
+      site.homes().stream().filter(Home::isNode).forEach(this::convertNode);
+    }
+  }
+
+  /** Converts a node that is about to start, if need be. A keeper converts itself as it starts. */
+  void beforeStartOf(Home home) {
+    if (home.isNode() && (Files.notExists(home.logIdFile()) || lacksAKeeper(home))) {
+      convertNode(home);
+    }
+  }
+
+  private void convertNode(Home node) {
+    moveSealingKey(node);
+    if (lacksAKeeper(node)) {
+      addKeeper(node);
+    }
+  }
+
+  /** The identity has sealed the records so far, so with that as the log's key none changes. */
+  private void moveSealingKey(Home node) {
+    Path file = node.config().nodeSettings().keys();
+    PartyKeys keys = PartyKeys.read(file);
+    Identity logKey = keys.hasLogKey() ? keys.logKey() : sealingIdentity(node);
+    if (!keys.hasLogKey()) {
+      EncryptedText.append(file, PartyKeys.lineOf(logKey), EncryptedText.passphraseFile());
+      report.accept(file + " now also holds the key to the node's records. Back it up again.");
+    }
+    node.noteLogId(logKey.fingerprint());
+  }
+
+  private static Identity sealingIdentity(Home node) {
+    Path file = node.config().identity();
+    Path next = file.resolveSibling("next-identity.pem");
+    if (Files.exists(next)) {
+      throw new DeployException(
+          ("%s is in the middle of a change of identity. Finish that on the old release. Or put the"
+                  + " identity under which it last served in %s, delete %s, and make the change"
+                  + " again after the upgrade.")
+              .formatted(node.name(), file, next));
+    }
+    Identity identity = Identity.read(file);
+    if (Files.exists(node.logIdFile()) && !node.logId().equals(identity.fingerprint())) {
+      throw new DeployException(
+          node.config().nodeSettings().keys()
+              + " has lost the key to the node's records. Restore it from its latest backup.");
+    }
+    return identity;
+  }
+
+  private static boolean lacksAKeeper(Home node) {
+    return node.config().keepers().size() == KeeperCount.BEFORE_UPGRADE;
+  }
+
+  /** Only on the node's own machine can one command find it a keeper with nobody else's help. */
+  private void addKeeper(Home node) {
+    List<Endpoint> three = node.config().keepers();
+    Rewiring rewiring = new Rewiring(site);
+    Optional<Home> spare =
+        rewiring.keepers().stream()
+            .filter(home -> !Rewiring.lists(three, home.endpoint()))
+            .findFirst();
+    Home keeper = spare.orElseGet(() -> newKeeperBeside(node));
+    Endpoint card = keeper.cardOn(node.card().address().host());
+    rewiring.use(node, Stream.concat(three.stream(), Stream.of(card)).toList());
+    report.accept(
+        "The fourth keeper of %s is %s. Its other keepers must be able to dial %s."
+            .formatted(node.name(), keeper.name(), card.address()));
+  }
+
+  private Home newKeeperBeside(Home node) {
+    ProcessConfig config = node.config();
+    Resources resources =
+        node.resources().equals(Resources.LIGHT)
+            ? Resources.LIGHT
+            : Resources.of(1, Math.min(node.resources().heapMb(), Placement.KEEPER_HEAP_MB));
+    Server server = new Server(freeName(), freeAddress(config.listen()), config.proxy(), resources);
+    Layout.writeIdentity(site, server);
+    Layout.writeConfig(site, Role.KEEPER, server, config.ledger(), List.of(), List.of(), null);
+    return site.home(server.name());
+  }
+
+  /** A folder with no config and no data is what an interrupted run has left. */
+  private String freeName() {
+    return Stream.iterate(KeeperCount.BEFORE_UPGRADE, number -> number + 1)
+        .map(number -> site.home("keeper-" + number))
+        .filter(
+            home ->
+                Stream.of(home.configFile(), home.retiredFile(), home.data())
+                    .noneMatch(Files::exists))
+        .findFirst()
+        .orElseThrow()
+        .name();
+  }
+
+  /** The machine is down, so its own ports look free. */
+  private Address freeAddress(Address beside) {
+    List<Integer> taken =
+        site.homes().stream()
+            .map(Home::config)
+            .flatMap(Upgrade::addresses)
+            .map(Address::port)
+            .toList();
+    return Ports.firstFreeAfter(beside, taken);
+  }
+
+  private static Stream<Address> addresses(ProcessConfig config) {
+    return Stream.of(
+            Stream.of(config.listen()),
+            Stream.ofNullable(config.monitor()),
+            Stream.ofNullable(config.node()).map(ProcessConfig.NodeSettings::api))
+        .flatMap(addresses -> addresses);
+  }
+}

@@ -1,0 +1,59 @@
+package org.keelrow.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.LastSave;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.node.store.LastSaveFile;
+import org.keelrow.node.store.RocksCache;
+
+/** A node's data folder, as an operator's commands use it. They may read while the node runs. */
+public record NodeData(Path folder) {
+  /** Lets the node's first start begin a log on empty keepers. No start does so unasked. */
+  public void beginLog(Fingerprint log) {
+    replaceLastSave(LastSave.ofNewLog(log).encode());
+  }
+
+  public byte @Nullable [] lastSave() {
+    return LastSaveFile.in(folder).read();
+  }
+
+  /** The node must not be running. */
+  public void replaceLastSave(byte[] note) {
+    LastSaveFile.in(folder).replace(note);
+  }
+
+  /** Where its records stand in the log, or null if it has none. */
+  public byte @Nullable [] watermark() {
+    return RocksCache.watermarkIn(records());
+  }
+
+  /** Whether its last run ended because a newer copy had started. Only its status goes by this. */
+  public boolean wasFenced() {
+    return Files.exists(fencedFile());
+  }
+
+  Path records() {
+    return folder.resolve("records");
+  }
+
+  void noteFenced() {
+    PlainFiles.write(fencedFile(), new byte[0]);
+  }
+
+  void forgetFenced() {
+    try {
+      Files.deleteIfExists(fencedFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + fencedFile(), e);
+    }
+  }
+
+  private Path fencedFile() {
+    return folder.resolve("fenced");
+  }
+}

@@ -1,0 +1,102 @@
+package org.keelrow.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Signer;
+
+/** A node's keys file: a signing key for each party, and the key that seals and signs its log. */
+public final class PartyKeys {
+  private static final String LOG = "log ";
+
+  private final Path file;
+  private final Map<Blob, Signer> signers = new HashMap<>();
+  private @Nullable Identity logKey;
+
+  private PartyKeys(Path file) {
+    this.file = file;
+  }
+
+  /** Skips blank lines and those after a #. Each mistake is a {@link ConfigException}. */
+  public static PartyKeys read(Path file) {
+    List<String> lines =
+        EncryptedText.read(file, EncryptedText.passphraseFile())
+            .lines()
+            .map(String::strip)
+            .toList();
+    if (lines.stream().filter(PartyKeys::isSigningKey).count() > Request.Follow.MAX_ACCOUNTS) {
+      throw new ConfigException(
+          file, "a node has at most 200,000 keys, since its keepers defend no more accounts");
+    }
+    PartyKeys keys = new PartyKeys(file);
+    for (int i = 0; i < lines.size(); i++) {
+      if (isSigningKey(lines.get(i))) {
+        keys.addSigner(i + 1, lines.get(i));
+      } else if (lines.get(i).startsWith(LOG)) {
+        keys.setLogKey(i + 1, lines.get(i).substring(LOG.length()));
+      }
+    }
+    return keys;
+  }
+
+  /** The line of the file that holds this key of a log. */
+  public static String lineOf(Identity logKey) {
+    return LOG + Base64.getEncoder().encodeToString(logKey.text().getBytes(US_ASCII));
+  }
+
+  /** By public key. */
+  public Map<Blob, Signer> signers() {
+    return signers;
+  }
+
+  public boolean hasLogKey() {
+    return logKey != null;
+  }
+
+  /** Throws {@link ConfigException} if the file has none. */
+  public Identity logKey() {
+    if (logKey == null) {
+      throw new ConfigException(
+          file,
+          "has no line that starts with 'log', which is the key to the node's records. Restore it"
+              + " from the backup. If it is of 0.6.0 or earlier, run 'keelrow upgrade'");
+    }
+    return logKey;
+  }
+
+  private void addSigner(int number, String line) {
+    if (line.length() != 64 || !line.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new ConfigException(file, "line " + number + " is not a key of 64 hex digits");
+    }
+    Signer signer = Ed25519.SCHEME.signer(HexFormat.of().parseHex(line));
+    signers.put(signer.publicKey(), signer);
+  }
+
+  private void setLogKey(int number, String base64) {
+    if (logKey != null) {
+      throw new ConfigException(
+          file, "line " + number + " is a second key of a log, and a node has one");
+    }
+    try {
+      logKey = Identity.parse(new String(Base64.getDecoder().decode(base64), US_ASCII));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(file, "line " + number + " is not the key of a log");
+    }
+  }
+
+  private static boolean isSigningKey(String line) {
+    return !line.isEmpty() && !line.startsWith("#") && !line.startsWith(LOG);
+  }
+}
