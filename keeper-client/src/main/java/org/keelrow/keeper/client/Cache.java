@@ -1,5 +1,6 @@
 package org.keelrow.keeper.client;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,23 @@ public interface Cache extends Store {
   /** Where a full copy may wait, on the same disk and as private as the records. */
   Path spareFile();
 
+  /** A full copy that waits beside the records. Closing drops it, unless it has replaced them. */
+  interface Staged extends AutoCloseable {
+    void add(List<Write> writes) throws IOException;
+
+    /**
+     * @param beforeClearing is run once the copy is whole on disk, while the cache is as it was
+     */
+    void replaceCache(byte[] watermark, Runnable beforeClearing) throws IOException;
+
+    @Override
+    void close() throws IOException;
+  }
+
+  default Staged stage() throws IOException {
+    return new Spool(this);
+  }
+
   /** Removes the watermark and all records. A full copy follows. */
   void clear();
 
@@ -38,21 +56,13 @@ public interface Cache extends Store {
    */
   void setAside(@Nullable String damage);
 
-  /** Whether records that were set aside as damaged are still there. */
-  boolean hasDamagedRecords();
-
-  /** Whether the operator has said that the keepers hold this node's records of release 0.4. */
-  default boolean acceptsUnsealed() {
-    return false;
-  }
-
   /** The last epoch that was noted, or 0. */
   long lastEpoch();
 
   /** Returns once a power cut cannot make it forget this epoch. */
   void noteEpoch(long epoch);
 
-  /** What {@link #noteLastSave} was last given, or null. It outlasts the records. */
+  /** The {@link LastSave} that is on disk now, or null. It outlasts the records. */
   byte @Nullable [] lastSave();
 
   /** Returns once a power cut cannot make it forget these few bytes. It need sync nothing else. */

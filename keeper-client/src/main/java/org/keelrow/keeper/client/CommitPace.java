@@ -3,8 +3,8 @@ package org.keelrow.keeper.client;
 import java.time.Duration;
 
 /**
- * How often a log commits. A commit costs a signature, six frames, three syncs and the wake-ups for
- * all of them, whatever is in it. So commits are one and a half usual saves apart: a write then
+ * How often a log commits. A commit costs a signature, eight frames, four syncs and the wake-ups
+ * for all of them, whatever is in it. So commits are one and a half usual saves apart: a write then
  * waits less for company than for the disks, and a network that is short of time commits less
  * often. A log that has been quiet has a few in hand, and a lone request does not wait at all.
  */

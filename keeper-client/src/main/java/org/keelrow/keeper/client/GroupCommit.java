@@ -24,7 +24,7 @@ final class GroupCommit {
   private static final int ENTRY_BYTES = 1 << 20;
 
   /** The batches of one entry. */
-  record Group(List<Sealer.Batch> batches, int bytes, long lastTicket) {}
+  record Group(List<Sealer.Batch> batches, long lastTicket) {}
 
   private final ScheduledExecutorService scheduler;
   private final Consumer<Runnable> gather;
@@ -41,6 +41,7 @@ final class GroupCommit {
   private final Queue<Sealer.Batch> waiting = new ArrayDeque<>();
   private long lastTicket;
   private boolean underWay;
+  private boolean forced;
 
   /**
    * @param gather has the node add its batches, and then run the argument
@@ -68,6 +69,12 @@ final class GroupCommit {
         beginIfIdle();
       }
     }
+  }
+
+  /** Makes sure of an entry, even if no batch comes. */
+  synchronized void force() {
+    forced = true;
+    expect();
   }
 
   long waitingBytes() {
@@ -131,8 +138,12 @@ final class GroupCommit {
         bytes += waiting.element().run().length;
         batches.add(waiting.remove());
       } while (!waiting.isEmpty() && bytes + waiting.element().run().length <= ENTRY_BYTES);
-      groups.add(new Group(batches, bytes, lastTicket - waiting.size()));
+      groups.add(new Group(batches, lastTicket - waiting.size()));
     }
+    if (forced && groups.isEmpty()) {
+      groups.add(new Group(List.of(), lastTicket));
+    }
+    forced = false;
     waitingBytes = 0;
     return groups;
   }

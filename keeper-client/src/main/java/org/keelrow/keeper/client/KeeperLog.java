@@ -2,7 +2,8 @@ package org.keelrow.keeper.client;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
@@ -11,7 +12,7 @@ import org.keelrow.protocol.store.Write;
 
 /**
  * The one log of a node process. A batch is <em>saved</em> once it and every earlier batch are
- * synced to disk at two of the node's three keepers. All methods may be called from any thread, and
+ * synced to disk at a quorum of the node's keepers. All methods may be called from any thread, and
  * none waits for a keeper unless it says so.
  */
 public interface KeeperLog extends AutoCloseable {
@@ -23,35 +24,37 @@ public interface KeeperLog extends AutoCloseable {
 
   /**
    * Fences earlier copies of this node and brings the cache up to date. Blocks for as long as that
-   * takes, which needs two keepers that have caught up. The node is known to its keepers by the
-   * transport's identity, from which its records' keys are derived.
+   * takes, which needs a quorum of current keepers. They admit the node by the transport's
+   * identity.
    *
    * @throws IllegalStateException if a newer copy of the node starts meanwhile
    * @throws StartRefused if an operator must choose which records to go on from
    */
-  static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
+  static KeeperLog open(
+      Transport transport, LogKey key, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, () -> keepers, cache, cache, listener);
+    return open(transport, key, () -> keepers, cache, cache, listener);
   }
 
   /**
    * The same, for a node that keeps its newest records in front of its cache.
    *
-   * @param keepers is asked again and again, also during the start. A keeper that is dropped counts
-   *     as a lost disk until the new one is in step.
+   * @param keepers is asked again and again, also during the start. The log moves to those keepers
+   *     once they have caught up.
    * @param saved the cache's records and every batch that the listener has been told of
    */
   static KeeperLog open(
       Transport transport,
+      LogKey key,
       Supplier<List<Endpoint>> keepers,
       Cache cache,
       Store saved,
       Listener listener)
       throws InterruptedException {
-    Restore restore = new Restore(transport.identity(), cache);
-    ReplicatedLog log = new ReplicatedLog(transport, keepers, cache, restore, saved, listener);
+
+    ReplicatedLog log = new ReplicatedLog(transport, key, keepers, cache, saved, listener);
     try {
-      log.start(restore);
+      log.start();
       return log;
     } catch (InterruptedException | RuntimeException e) {
       log.close();
@@ -61,9 +64,10 @@ public interface KeeperLog extends AutoCloseable {
 
   /** Returns its argument, or throws {@link IllegalArgumentException}. */
   static List<Endpoint> checked(List<Endpoint> keepers) {
-    if (keepers.size() != Writer.KEEPERS
-        || keepers.stream().map(Endpoint::fingerprint).distinct().count() != Writer.KEEPERS) {
-      throw new IllegalArgumentException("a node needs three different keepers");
+    if (keepers.size() < Membership.FEWEST
+        || keepers.size() > Membership.MOST
+        || Membership.union(keepers, List.of()).size() < keepers.size()) {
+      throw new IllegalArgumentException("a node needs three to six different keepers");
     }
     return keepers;
   }
@@ -104,7 +108,13 @@ public interface KeeperLog extends AutoCloseable {
   /** How many more bytes it can store before two keepers say so. Unlimited until they have told. */
   long room();
 
-  /** How many of the three keepers count for saves now. With fewer than two nothing is saved. */
+  /** The keepers that the last saved entry names. */
+  Membership keepers();
+
+  /** Whether enough keepers are in step for a save. */
+  boolean hasQuorum();
+
+  /** How many keepers answer, are current and keep up. */
   int keepersInStep();
 
   /** The keepers that are away, behind, or say what cannot be true. */
@@ -119,10 +129,17 @@ public interface KeeperLog extends AutoCloseable {
   @Override
   void close();
 
+  /**
+   * Notes a stop in good order. It comes after {@link #close}, once the cache has every saved
+   * batch.
+   */
+  void noteClosed();
+
   /** Called on a network thread, so none of these may take long. */
   interface Listener {
     /**
-     * Every batch up to {@code ticket} is saved. The saved records must show them on return.
+     * Every batch up to {@code ticket} is saved. The saved records must show them on return. An
+     * entry that only changes the keepers repeats the last ticket, or has 0.
      *
      * @param watermark for the {@link Cache} to store once it holds all those batches
      */
@@ -138,5 +155,11 @@ public interface KeeperLog extends AutoCloseable {
 
     /** A newer copy of this node has started. Nothing more will be saved, so this one must stop. */
     void onFenced();
+
+    /** The keepers have lost the log. A stop in good order and a new start will refill them. */
+    default void onKeepersLost() {}
+
+    /** Says what a start that is taking long waits for. */
+    default void onWaiting(String needed) {}
   }
 }

@@ -1,93 +1,79 @@
 package org.keelrow.keeper.client;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 
 /**
- * Notes on the node's own disk how far its log is saved. One of the two keepers that hold a save
- * may lie, and the other may be away at the next start. So a save is confirmed only once the third
- * keeper has it too, or this note is synced.
+ * A node's note of how far its log was saved, which outlasts its records. No start goes on from
+ * less. A running node writes it in the background, so after a crash it may lag.
+ *
+ * @param isFinal whether nothing later was confirmed: the log is new, or was closed in good order,
+ *     or an operator has given up the rest. Only then may the node's disk refill blank keepers.
+ * @param attempt the last epoch that tried to go on from a final position, or 0
+ * @param lost the keepers whose disks that operator declared lost
  */
-final class LastSave {
-  private static final byte FORMAT = 1;
-  private static final int POSITION_AT = 1 + Fingerprint.BYTES;
+public record LastSave(
+    Fingerprint log, Position position, boolean isFinal, long attempt, List<Fingerprint> lost) {
+  /** Format 1 ended after the position. */
+  private static final int FORMAT = 2;
 
-  private final Cache cache;
-  private final Fingerprint node;
-  private final Consumer<Position> whenNoted;
-  private final Semaphore news = new Semaphore(0);
-  private final Object noting = new Object();
-  private volatile Position wanted = Position.START;
-  private volatile boolean stopped;
+  /** It is rewritten in place, within one sector. */
+  private static final int BYTES = 480;
 
-  /**
-   * @param whenNoted is called on a thread of its own
-   */
-  LastSave(Cache cache, Fingerprint node, Consumer<Position> whenNoted) {
-    this.cache = cache;
-    this.node = node;
-    this.whenNoted = whenNoted;
+  static final int MOST_LOST = 2 * Membership.MOST;
+
+  /** Lets a node begin its log on blank keepers. */
+  public static LastSave ofNewLog(Fingerprint log) {
+    return closed(log, Position.START);
   }
 
-  /** The start of the log, unless this identity has left a note. */
-  static Position read(Cache cache, Fingerprint node) {
-    byte[] mark = cache.lastSave();
-    if (mark == null || mark.length != mark(node, Position.START).length) {
-      return Position.START;
+  public static LastSave closed(Fingerprint log, Position end) {
+    return new LastSave(log, end, true, 0, List.of());
+  }
+
+  public static LastSave running(Fingerprint log, Position saved) {
+    return new LastSave(log, saved, false, 0, List.of());
+  }
+
+  /** A note that is missing, or is of another log, says nothing. */
+  public static LastSave decode(Fingerprint log, byte @Nullable [] stored) {
+    if (stored == null) {
+      return running(log, Position.START);
     }
-    ByteBuffer in = ByteBuffer.wrap(mark).position(POSITION_AT);
-    Position noted = new Position(in.getLong(), in.getLong());
-    return in.rewind().equals(ByteBuffer.wrap(mark(node, noted))) ? noted : Position.START;
-  }
-
-  void start() {
-    Thread.ofPlatform().name("last-save").daemon().start(this::run);
-  }
-
-  /** Returns at once. One thread calls it at a time. */
-  void note(Position saved) {
-    if (saved.isAfter(wanted)) {
-      wanted = saved;
-      news.release();
+    In in = new In(stored);
+    int format = in.formatUpTo(FORMAT);
+    if (!Packet.readNode(in).equals(log)) {
+      return running(log, Position.START);
     }
+    Position position = new Position(in.i64(), in.i64());
+    return format < FORMAT
+        ? running(log, position)
+        : new LastSave(log, position, in.flag(), in.i64(), in.list(MOST_LOST, Packet::readNode));
   }
 
-  /** Begins no further note. */
-  void stop() {
-    stopped = true;
-    news.release();
+  public byte[] encode() {
+    Out out = new Out().u8(FORMAT).raw(log.bytes()).i64(position.epoch()).i64(position.seq());
+    out.flag(isFinal).i64(attempt).count(lost.size());
+    lost.forEach(keeper -> out.raw(keeper.bytes()));
+    return Arrays.copyOf(out.toBytes(), BYTES);
   }
 
-  /** Also waits until a note under way is passed on, so that a clean stop keeps all it names. */
-  void finish() {
-    synchronized (noting) {
-      stop();
-    }
+  /** Whether a log that ends here has all that was confirmed, and shows no run on another disk. */
+  boolean isFinalFor(Position end) {
+    return isFinal
+        && !position.isAfter(end)
+        && (end.epoch() == position.epoch()
+            || end.equals(new Position(attempt, position.seq() + 1)));
   }
 
-  private void run() {
-    while (!stopped) {
-      news.acquireUninterruptibly();
-      news.drainPermits();
-      synchronized (noting) {
-        if (!stopped) {
-          Position saved = wanted;
-          cache.noteLastSave(mark(node, saved));
-          whenNoted.accept(saved);
-        }
-      }
-    }
-  }
-
-  private static byte[] mark(Fingerprint node, Position saved) {
-    return ByteBuffer.allocate(POSITION_AT + 2 * Long.BYTES)
-        .put(FORMAT)
-        .put(node.bytes())
-        .putLong(saved.epoch())
-        .putLong(saved.seq())
-        .array();
+  LastSave movedTo(Position end, long nextAttempt) {
+    return new LastSave(log, end, isFinal, nextAttempt, lost);
   }
 }

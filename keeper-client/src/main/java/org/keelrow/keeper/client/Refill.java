@@ -5,11 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Copy;
-import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
-import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
-import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
@@ -17,7 +16,7 @@ import org.keelrow.protocol.store.Write;
 final class Refill {
   private static final int PART_BYTES = 512 << 10;
 
-  private final Download keeper;
+  private final Source keeper;
   private final Watermark state;
   private final RecordCipher cipher;
   private final List<Write> part = new ArrayList<>();
@@ -25,11 +24,11 @@ final class Refill {
   private int parts;
   private @Nullable IOException failure;
 
-  Refill(Identity node, Download keeper, Watermark state) {
+  Refill(LogKey key, Source keeper, Watermark state) {
     this.keeper = keeper;
     this.state = state;
-    this.cipher = new RecordCipher(node);
-    part.add(new Notary(node).copy(state.position(), state.origin(), state.digest()));
+    this.cipher = key.cipher();
+    part.add(key.notary().copy(state.position(), state.members(), state.origin(), state.digest()));
   }
 
   void send(Store records) throws IOException {

@@ -1,43 +1,38 @@
 package org.keelrow.keeper.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Draft;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.quorum.Writer.Phase;
-import org.keelrow.keeper.seal.Junction;
-import org.keelrow.keeper.seal.Notary;
-import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.Sealer;
-import org.keelrow.keeper.seal.StateDigest;
-import org.keelrow.keeper.wire.Packet;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
-import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.net.FrameHandler;
-import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
-import org.keelrow.net.Warnings;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
@@ -46,101 +41,105 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Writer} on real connections, and makes an entry of each {@link GroupCommit}. */
 final class ReplicatedLog implements KeeperLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
-  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final SecureRandom RANDOM = new SecureRandom();
-
   private static final long TICK_MILLIS = 100;
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int FULL_BYTES = 32 << 20;
 
-  /** About how long the slowest keeper's entries are gathered, while the others save. */
-  private static final Duration HOLD = Duration.ofMillis(50);
-
-  /** How long two keepers get to save an entry before the third is sent it too. */
-  private static final long HEDGE_MILLIS = 8;
-
-  /** A keeper repeats its notice every second or two. */
-  private static final long NOTICE_NANOS = 4_000_000_000L;
-
-  /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
-  private static final long ERA_MILLIS = 1_700_000_000_000L;
-
-  /** A start that has lasted this long gives way to a copy that began meanwhile and still runs. */
+  /** After this long a start is late, and says again and again what it waits for. */
   private static final long LATE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** How long keepers that answer, but slowly, may hold up a query. */
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
-  private record Unsaved(
-      long lastTicket, Watermark after, List<Sealer.Batch> batches, int bytes, long sentNanos) {}
+  private record Unsaved(GroupCommit.Group group, Watermark after, int bytes, long sentNanos) {}
 
   private final Transport transport;
+  private final LogKey key;
   private final Supplier<List<Endpoint>> wanted;
   private final Cache cache;
-  private final long beganNanos = System.nanoTime();
+  private final long beganNanos;
+  private final Ports ports = new Ports();
   private final Listener listener;
   private final GroupCommit commits;
-  private final Notary notary;
   private final Sealer sealer;
-  private final LastSave lastSave;
+  private final LastSaveWriter lastSave;
+  private final Start start;
+  private final AtomicLong unsavedBytes = new AtomicLong();
+  private volatile boolean fenced;
 
   // All that follows is guarded by this.
   private final Writer writer;
-  private final Thrift thrift;
-  private final List<KeeperLink> keepers = new ArrayList<>();
-
+  private final KeeperLinks links;
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
-
   private @Nullable Future<?> ticker;
   private boolean closed;
+  private boolean stranded;
+  private boolean hasNews;
 
-  /** The writes of this epoch's first entry. */
-  private List<Write> opening = List.of();
+  /** Null until the log is open. One commit uses it at a time, without the lock. */
+  private @Nullable Appender appender;
+
+  /** The end of the last entry with batches that the listener was told of. */
+  private Position confirmed = Position.START;
 
   /** For the readers that came after the roll call under way began. */
   private @Nullable CompletableFuture<Boolean> nextRollCall;
 
   private @Nullable CompletableFuture<Boolean> rollCall;
 
-  // Once the log is open, used by one commit at a time.
-  private StateDigest digest = new StateDigest();
-  private long origin;
-  private final AtomicLong unsavedBytes = new AtomicLong();
-  private volatile boolean fenced;
-
   ReplicatedLog(
       Transport transport,
+      LogKey key,
       Supplier<List<Endpoint>> wanted,
       Cache cache,
-      Restore restore,
       Store saved,
       Listener listener) {
+    this.transport = transport;
+    this.key = key;
     this.wanted = wanted;
     this.cache = cache;
-    this.transport = transport;
     this.listener = listener;
     this.commits = new GroupCommit(transport.scheduler(), listener::gather, this::commit);
-    this.thrift = new Thrift(HOLD, System.nanoTime());
-    this.notary = new Notary(transport.identity());
-    this.sealer = new Sealer(transport.identity(), saved);
-    this.lastSave = new LastSave(cache, transport.identity().fingerprint(), this::confirm);
-    this.writer =
-        new Writer(
-            this::send,
-            this::promiseAbove,
-            new Proofs(transport.identity().fingerprint()),
-            WINDOW_BYTES,
-            restore.reached());
+    this.sealer = new Sealer(key, saved);
+    this.lastSave = new LastSaveWriter(cache, key.id());
+    this.start = new Start(this, ports, key, cache, KeeperLog.checked(wanted.get()), WINDOW_BYTES);
+    this.writer = start.writer();
+    this.links = new KeeperLinks(this, transport, key.id(), writer, this::onState);
+    this.beganNanos = System.nanoTime();
   }
 
-  void start(Restore restore) throws InterruptedException {
-    connect(KeeperLog.checked(wanted.get()));
-    new Start(this, writer, transport, this::endpoints, cache, restore).run(this::adopt);
+  void start() throws InterruptedException {
     synchronized (this) {
-      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy(), true), opening);
+      links.use(writer.keepers());
+      ticker =
+          transport
+              .scheduler()
+              .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
     }
-    cache.sync(); // It may have read saves from the only honest keeper that holds them.
+    try {
+      stepUntilWriting();
+    } finally {
+      ports.endRefills();
+    }
+    Appender opened = start.finish();
+    synchronized (this) {
+      appender = opened;
+      confirmed = writer.saved();
+    }
     lastSave.start();
+  }
+
+  private void stepUntilWriting() throws InterruptedException {
+    long complainAt = System.nanoTime() + LATE_NANOS;
+    for (boolean gotFurther = true; isStarting(gotFurther); gotFurther = start.step()) {
+      if (System.nanoTime() - complainAt >= 0) {
+        complainAt = System.nanoTime() + LATE_NANOS;
+        String needed = start.waitsFor();
+        LOG.warn("This node is waiting for {}", needed);
+        listener.onWaiting(needed);
+      }
+    }
   }
 
   @Override
@@ -155,32 +154,48 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public long append(Sealer.Batch batch) {
+    return commits.add(batch);
+  }
+
+  @Override
+  public void expectWrites() {
+    commits.expect();
+  }
+
+  @Override
   public boolean isFull() {
     return fenced || unsavedBytes.get() + commits.waitingBytes() > FULL_BYTES;
   }
 
   @Override
   public synchronized boolean isOverQuota() {
-    long now = System.nanoTime();
-    return keepers.stream().filter(keeper -> keeper.overQuotaUntil - now > 0).count() > 1;
+    return links.isOverQuota();
   }
 
   @Override
   public synchronized long room() {
-    return keepers.stream().mapToLong(keeper -> keeper.room).sorted().toArray()[1];
+    return links.room();
+  }
+
+  @Override
+  public synchronized Membership keepers() {
+    return writer.members();
+  }
+
+  @Override
+  public synchronized boolean hasQuorum() {
+    return writer.canSave();
   }
 
   @Override
   public synchronized int keepersInStep() {
-    return (int) IntStream.range(0, Writer.KEEPERS).filter(writer::isInStep).count();
+    return writer.inStep().size();
   }
 
   @Override
   public synchronized List<Endpoint> keepersOutOfStep() {
-    return keepers.stream()
-        .filter(keeper -> !writer.isInStep(keeper.index))
-        .map(keeper -> keeper.link.endpoint())
-        .toList();
+    return writer.keepers().stream().filter(Predicate.not(writer.inStep()::contains)).toList();
   }
 
   @Override
@@ -205,17 +220,37 @@ final class ReplicatedLog implements KeeperLog {
 
   @Override
   public void close() {
-    lastSave.finish();
     stop();
+    lastSave.stop();
+  }
+
+  @Override
+  public synchronized void noteClosed() {
+    if (closed && !fenced && appender != null && !confirmed.isAfter(cache.end())) {
+      cache.sync();
+      cache.noteLastSave(LastSave.closed(key.id(), cache.end()).encode());
+    }
   }
 
   private synchronized void stop() {
     closed = true;
-    lastSave.stop();
-    keepers.forEach(keeper -> keeper.link.close());
+    links.use(List.of());
     if (ticker != null) {
       ticker.cancel(false);
     }
+  }
+
+  /** Waits a moment for a keeper's answer, unless the start can go on at once. */
+  @SuppressWarnings("WaitNotInLoop") // Its caller is the loop.
+  private synchronized boolean isStarting(boolean gotFurther) throws InterruptedException {
+    if (!gotFurther && !hasNews) {
+      wait(TICK_MILLIS);
+    }
+    hasNews = false;
+    if (fenced) {
+      throw new IllegalStateException("a newer copy of this node has started");
+    }
+    return writer.phase() != Writer.Phase.WRITING;
   }
 
   /** One at a time, however many read. */
@@ -231,257 +266,139 @@ final class ReplicatedLog implements KeeperLog {
     }
   }
 
-  /** Of several new keepers it takes one at a time, and drops none that saves may still need. */
-  private void followWanted() {
-    List<Endpoint> target = wanted.get();
-    List<Endpoint> added = new ArrayList<>(target);
-    added.removeAll(endpoints());
-    for (KeeperLink old : List.copyOf(keepers)) {
-      // One that has only moved keeps its place, or it would count twice meanwhile.
-      Optional<Endpoint> next =
-          added.stream()
-              .filter(each -> each.fingerprint().equals(old.link.endpoint().fingerprint()))
-              .findFirst()
-              .or(() -> successor(old, target, added));
-      if (next.isPresent()) {
-        LOG.info("Keeper {} replaces {}", next.get(), old.link.endpoint());
-        old.link.close();
-        writer.onDisconnected(old.index);
-        keepers.set(old.index, new KeeperLink(old.index, next.get()));
-        return;
-      }
-    }
-  }
-
-  private Optional<Endpoint> successor(
-      KeeperLink old, List<Endpoint> target, List<Endpoint> added) {
-    boolean mayGo =
-        added.size() == 1 || !writer.isInStep(old.index) || keepersInStep() == Writer.KEEPERS;
-    return mayGo && !isAmong(old.link.endpoint(), target)
-        ? added.stream().filter(each -> !isAmong(each, endpoints())).findFirst()
-        : Optional.empty();
-  }
-
-  private static boolean isAmong(Endpoint keeper, List<Endpoint> others) {
-    return others.stream().anyMatch(other -> other.fingerprint().equals(keeper.fingerprint()));
-  }
-
-  private synchronized List<Endpoint> endpoints() {
-    return keepers.stream().map(keeper -> keeper.link.endpoint()).toList();
-  }
-
-  /** The disk hears of an epoch before any keeper does, so no later start on it can be below. */
-  private Promise promiseAbove(long floor) {
-    long epoch = epochAbove(Math.max(floor, cache.lastEpoch()));
-    cache.noteEpoch(epoch);
-    return notary.promise(epoch);
-  }
-
-  /**
-   * The clock only makes it likely that a new epoch is above one that a copy on another disk
-   * promised at a single keeper before it died. The random bits keep two copies from choosing the
-   * same one.
-   */
-  private static long epochAbove(long floor) {
-    int randomBits = 20;
-    long byClock =
-        (Position.FIRST_SEALED_EPOCH >> randomBits) + System.currentTimeMillis() - ERA_MILLIS;
-    long base = Math.max((Math.max(floor, Position.FIRST_SEALED_EPOCH) >> randomBits) + 1, byClock);
-    return base << randomBits | RANDOM.nextInt(1 << randomBits);
-  }
-
-  private synchronized void connect(List<Endpoint> endpoints) {
-    for (Endpoint endpoint : endpoints) {
-      keepers.add(new KeeperLink(keepers.size(), endpoint));
-    }
-    ticker =
-        transport
-            .scheduler()
-            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
-  }
-
-  private void adopt(Restore restore) {
-    digest = restore.digest();
-    origin = restore.originOr(writer.epoch());
-    opening =
-        writer.head().equals(Position.START)
-            ? List.of()
-            : List.of(new Junction(writer.head(), writer.epoch()).write());
-    Sealer.Batch sealed = new Sealer(transport.identity(), cache).seal(opening);
-    digest.add(sealed.change());
-    writer.adopt(notary.entry(writer, origin, sealed.run(), digest));
-  }
-
-  private Fingerprint self() {
-    return transport.identity().fingerprint();
-  }
-
-  @Override
-  public long append(Sealer.Batch batch) {
-    return commits.add(batch);
-  }
-
-  @Override
-  public void expectWrites() {
-    commits.expect();
-  }
-
   /** Only this moves the head of a log that is open, so it can hash and sign without the lock. */
   private void commit(GroupCommit.Group group) {
-    Position head;
-    long epoch;
-    long saved;
+    Draft draft;
+    Appender signing;
     synchronized (this) {
       if (closed) {
         return;
       }
-      head = writer.head();
-      epoch = writer.epoch();
-      saved = writer.saved().seq();
+      draft = writer.draft();
+      signing = requireNonNull(appender);
     }
-    ByteBuffer writes = ByteBuffer.allocate(group.bytes());
-    for (Sealer.Batch batch : group.batches()) {
-      writes.put(batch.run());
-      digest.add(batch.change());
-    }
-    write(notary.entry(head, epoch, saved, origin, writes.array(), digest), group, digest.copy());
-  }
-
-  private synchronized void write(byte[] entry, GroupCommit.Group group, StateDigest after) {
-    if (closed) {
-      return;
-    }
-    long now = System.nanoTime();
-    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
-    long seq = writer.append(entry, spared);
-    unsaved.add(
-        new Unsaved(
-            group.lastTicket(),
-            new Watermark(self(), writer.head(), origin, after, true),
-            group.batches(),
-            entry.length,
-            now));
-    unsavedBytes.addAndGet(entry.length);
-    if (spared != Writer.NOBODY) {
-      var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
-    }
-  }
-
-  private synchronized void hedge(long seq) {
-    if (writer.saved().seq() < seq) {
-      writer.spareNobody();
+    Appender.Signed entry = signing.sign(draft, group.batches());
+    synchronized (this) {
+      if (!closed) {
+        unsaved.add(new Unsaved(group, entry.after(), entry.writes().length, System.nanoTime()));
+        unsavedBytes.addAndGet(entry.writes().length);
+        writer.append(draft, entry.writes());
+      }
     }
   }
 
   private synchronized void tick() {
-    if (!closed) {
-      followWanted();
+    if (closed) {
+      return;
     }
+    writer.want(wanted.get());
     writer.tick();
-  }
-
-  private void send(int index, Message message) {
-    Connection connection = keepers.get(index).connection;
-    // A dropped frame would leave a gap, so the stream starts afresh on a new connection.
-    if (connection != null && !connection.send(new Packet(self(), message).encode())) {
-      connection.close();
+    if (appender != null && writer.isChangeDue()) {
+      commits.force();
+    }
+    if (appender != null && writer.isStranded() && !stranded) {
+      stranded = true;
+      LOG.error(
+          "This node's keepers have lost its records. It must stop in good order and start again to refill them");
+      listener.onKeepersLost();
     }
   }
 
-  private void onState(int index, Message.State state) {
-    Phase before = writer.phase();
-    if (before != Phase.WRITING && System.nanoTime() - beganNanos > LATE_NANOS) {
-      writer.onLate();
-    }
-    writer.onState(index, state);
-    thrift.onMatched(index, state.matched(), System.nanoTime());
-    if (before != Phase.WRITING) {
+  private void onState(Endpoint keeper, State state) {
+    if (writer.phase() != Writer.Phase.WRITING) {
+      if (System.nanoTime() - beganNanos > LATE_NANOS) {
+        writer.onLate();
+      }
+      hasNews = true;
       notifyAll();
     }
-    if (writer.phase() == Phase.FENCED) {
+    Membership before = writer.members();
+    writer.onState(keeper, state);
+    if (writer.phase() == Writer.Phase.FENCED) {
       stop();
       fenced = true;
       listener.onFenced();
       return;
     }
-    confirm(writer.heldByAll());
-    if (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
-      lastSave.note(writer.saved());
+    if (!writer.members().equals(before) && !writer.members().isJoint()) {
+      LOG.info("This node's keepers are now {}", writer.members().keepers());
     }
+    confirm();
     goOnWithRollCalls();
   }
 
-  /** Tells the listener of saves that no one keeper can hide any more. */
-  private synchronized void confirm(Position upTo) {
+  private void confirm() {
     List<Unsaved> done = new ArrayList<>();
-    while (!closed && !unsaved.isEmpty() && !unsaved.element().after().position().isAfter(upTo)) {
+    while (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
       done.add(unsaved.remove());
     }
-    if (!done.isEmpty()) {
-      done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
-      commits.onSaved(System.nanoTime() - done.getLast().sentNanos());
-      listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
-      done.forEach(entry -> entry.batches().forEach(sealer::onStored));
+    if (done.isEmpty()) {
+      return;
     }
+    Unsaved last = done.getLast();
+    done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
+    commits.onSaved(System.nanoTime() - last.sentNanos());
+    lastSave.note(last.after().position());
+    if (done.stream().anyMatch(entry -> !entry.group().batches().isEmpty())) {
+      confirmed = last.after().position();
+    }
+    listener.onSaved(last.group().lastTicket(), last.after().encode());
+    done.forEach(entry -> entry.group().batches().forEach(sealer::onStored));
   }
 
-  private final class KeeperLink implements FrameHandler {
-    final int index;
-    final Link link;
-    @Nullable Connection connection;
-    volatile long overQuotaUntil = System.nanoTime();
-    volatile long room = Long.MAX_VALUE;
-
-    KeeperLink(int index, Endpoint endpoint) {
-      this.index = index;
-      this.link = transport.connect(endpoint, this);
-    }
+  private final class Ports implements Start.Host {
+    private final Map<Endpoint, Thread> refills = new HashMap<>();
 
     @Override
-    public void onOpen(Connection opened) {
-      synchronized (ReplicatedLog.this) {
-        if (isInUse()) {
-          connection = opened;
-          writer.onConnected(index);
-        }
+    public void use(List<Endpoint> keepers) {
+      if (!closed) {
+        links.use(keepers);
       }
     }
 
     @Override
-    public void onFrame(Connection from, byte[] frame) {
-      Message message = Packet.decode(frame).message();
-      if (message instanceof Message.Room(long bytes)) {
-        room = bytes;
-      } else if (message instanceof Message.OverQuota notice) {
-        overQuotaUntil = System.nanoTime() + NOTICE_NANOS;
-        WARNINGS.warn(
-            "Keeper {} holds too much of this node: {}", link.endpoint(), notice.reason());
+    public void send(Endpoint keeper, Message message) {
+      links.send(keeper, message);
+    }
+
+    @Override
+    public Source connect(Endpoint keeper) {
+      return new Download(transport, keeper, key.id());
+    }
+
+    /** Each has a thread, so that a keeper that stalls holds up no other. */
+    @Override
+    public void inBackground(Endpoint keeper, Runnable refill) {
+      Thread running = refills.get(keeper);
+      if (running == null || !running.isAlive()) {
+        refills.put(keeper, Thread.ofPlatform().name("refill").start(() -> runAndRest(refill)));
       }
-      synchronized (ReplicatedLog.this) {
-        if (isInUse() && from.equals(connection) && message instanceof Message.State state) {
-          onState(index, state);
-        }
+    }
+
+    void endRefills() throws InterruptedException {
+      refills.values().forEach(Thread::interrupt);
+      for (Thread refill : refills.values()) {
+        refill.join();
       }
     }
 
     @Override
-    public void onClose(Connection lost) {
-      synchronized (ReplicatedLog.this) {
-        if (isInUse() && lost.equals(connection)) {
-          LOG.warn("Lost the connection to keeper {}", link.endpoint());
-          connection = null;
-          writer.onDisconnected(index);
-        }
-      }
+    public long millis() {
+      return System.currentTimeMillis();
     }
 
     @Override
-    public int maxFrameBytes(Fingerprint peer) {
-      return Packet.MAX_BRIEF_BYTES;
+    public int random(int bound) {
+      return RANDOM.nextInt(bound);
     }
 
-    private boolean isInUse() {
-      return !closed && keepers.contains(this);
+    private static void runAndRest(Runnable refill) {
+      refill.run();
+      try {
+        Thread.sleep(10 * TICK_MILLIS); // Until the keeper has said where it stands now.
+      } catch (InterruptedException started) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 }

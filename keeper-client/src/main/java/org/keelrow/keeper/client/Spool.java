@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * on disk. The file is runs of writes, each after its length, then -2, the watermark after its
  * length, and a CRC-32C of it all. Release 0.5 ended it with -1 and the bare watermark.
  */
-final class Spool implements AutoCloseable {
+final class Spool implements Cache.Staged {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
   private static final int UNCHECKED_END = -1;
   private static final int END = -2;
@@ -67,11 +67,12 @@ final class Spool implements AutoCloseable {
   }
 
   /** Where a copy is kept that could not be installed. */
-  static Path givenUp(Cache cache) {
+  private static Path givenUp(Cache cache) {
     return Path.of(cache.spareFile() + ".damaged");
   }
 
-  void add(List<Write> writes) throws IOException {
+  @Override
+  public void add(List<Write> writes) throws IOException {
     byte[] run = Writes.encode(writes);
     out.writeInt(run.length);
     out.write(run);
@@ -82,11 +83,8 @@ final class Spool implements AutoCloseable {
     read(partial, visitor);
   }
 
-  /**
-   * @param beforeClearing is run once the copy is whole on disk, while the cache is as it was
-   */
-  void replaceCache(Watermark watermark, Runnable beforeClearing) throws IOException {
-    byte[] encoded = watermark.encode();
+  @Override
+  public void replaceCache(byte[] encoded, Runnable beforeClearing) throws IOException {
     out.writeInt(END);
     out.writeInt(encoded.length);
     out.write(encoded);

@@ -1,219 +1,245 @@
 package org.keelrow.keeper.client;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Adoption;
+import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Restored;
 import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.quorum.Writer.Phase;
-import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.seal.Junction;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.Sealer;
+import org.keelrow.keeper.wire.Source;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Transport;
 import org.keelrow.net.Warnings;
+import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The slow work that a {@link Writer} needs before it can write: reading from keepers that are
- * ahead of the node's disk, and refilling those that are behind it.
+ * A node's start: the slow work that its {@link Writer} needs before it can write. It reads from
+ * keepers that are ahead of the node's disk, and refills those that are behind it.
  */
-final class Start {
+public final class Start {
   private static final Logger LOG = LoggerFactory.getLogger(Start.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
-  private static final long PAUSE_MILLIS = 100;
-  private static final long COMPLAIN_NANOS = SECONDS.toNanos(5);
 
-  /** Bulk work, done without the lock. */
-  private interface Job {
-    void run() throws InterruptedException;
+  /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
+  private static final long ERA_MILLIS = 1_700_000_000_000L;
+
+  static final int EPOCH_RANDOM_BITS = 20;
+
+  /** The network, the clock and the threads. */
+  public interface Host extends Writer.Network {
+    /** A connection of its own, for bulk data. */
+    Source connect(Endpoint keeper);
+
+    /** Runs a refill beside the start, unless one of this keeper is under way or has just ended. */
+    void inBackground(Endpoint keeper, Runnable refill);
+
+    long millis();
+
+    int random(int bound);
   }
 
   private final Object lock;
-  private final Writer writer;
-  private final Transport transport;
-  private final Supplier<List<Endpoint>> keepers;
+  private final Host host;
+  private final LogKey key;
   private final Cache cache;
   private final Restore restore;
-  private final Unsealed unsealed;
-  private final Position confirmed;
-  private final Position found;
-  private final Map<Integer, Thread> refills = new HashMap<>();
-  private long complainAt = System.nanoTime() + COMPLAIN_NANOS;
-  private int pairings;
+  private final Writer writer;
+
+  private LastSave note;
+  private @Nullable Opening opening;
+
+  /** An epoch's first entry. */
+  private record Opening(Appender appender, List<Write> writes, Watermark after) {}
 
   /**
-   * @param lock guards the writer, and is notified when a keeper answers
-   * @param keepers as the writer numbers them now
-   */
-  Start(
-      Object lock,
-      Writer writer,
-      Transport transport,
-      Supplier<List<Endpoint>> keepers,
-      Cache cache,
-      Restore restore) {
-    this.lock = lock;
-    this.writer = writer;
-    this.transport = transport;
-    this.keepers = keepers;
-    this.cache = cache;
-    this.restore = restore;
-    this.unsealed = new Unsealed(transport.identity(), cache, restore);
-    this.confirmed = LastSave.read(cache, transport.identity().fingerprint());
-    this.found = restore.reached();
-    synchronized (lock) {
-      writer.expect(confirmed);
-    }
-  }
-
-  /**
-   * Returns when the writer writes.
+   * Checks the cache, and begins to fence.
    *
-   * @param adopt has the writer adopt the cache's log; it is called with the lock
+   * @param lock guards the writer. The start takes it, but never while it reads from a keeper.
    */
-  void run(Consumer<Restore> adopt) throws InterruptedException {
-    if (restore.watermark().position().equals(Position.START)) {
+  public Start(
+      Object lock, Host host, LogKey key, Cache cache, List<Endpoint> wanted, long windowBytes) {
+    this.lock = lock;
+    this.host = host;
+    this.key = key;
+    this.cache = cache;
+    this.restore = new Restore(key, cache);
+    this.note = LastSave.decode(key.id(), cache.lastSave());
+    this.writer =
+        new Writer(host, this::promiseAbove, key.proofs(), windowBytes, restored(), wanted);
+    if (restore.reached().equals(Position.START)) {
       LOG.info("This node's disk is empty, so it will copy all that its keepers hold");
     }
-    try {
-      for (Job job; (job = nextJob(adopt)) != null; ) {
-        job.run();
-      }
-    } finally {
-      refills.values().forEach(Thread::interrupt);
-      for (Thread refill : refills.values()) {
-        refill.join();
-      }
-    }
   }
 
-  private @Nullable Job nextJob(Consumer<Restore> adopt) throws InterruptedException {
+  public Writer writer() {
+    return writer;
+  }
+
+  /**
+   * Does what can be done now. It is to be called until the writer writes or is fenced.
+   *
+   * @return whether it got further, so that the next call need not wait for news
+   * @throws StartRefused if an operator must choose which records to go on from
+   */
+  public boolean step() throws InterruptedException {
+    note = LastSave.decode(key.id(), cache.lastSave()); // An operator may have decided something.
+    Optional<Endpoint> source;
+    Map<Endpoint, Position> heads;
+    boolean heardAll;
     synchronized (lock) {
-      while (writer.phase() != Phase.WRITING) {
-        if (writer.phase() == Phase.FENCED) {
-          throw new IllegalStateException("a newer copy of this node has started");
-        }
-        List<Position> claims =
-            IntStream.range(0, Writer.KEEPERS)
-                .mapToObj(writer::claimOf)
-                .filter(Objects::nonNull)
-                .toList();
-        if (found.equals(Position.START)
-            || claims.stream().anyMatch(claim -> claim.epoch() > found.epoch())) {
-          writer.doubtDisk();
-        }
-        if (writer.mayAdopt()) {
-          if (unsealed.isInCache()) {
-            return () -> seal(claims);
-          }
-          restore.requireAdoptable(claims);
-          adopt.accept(restore);
-        }
-        OptionalInt source = writer.nextSource();
-        if (source.isPresent()) {
-          int keeper = source.getAsInt();
-          Position claim = Objects.requireNonNull(writer.claimOf(keeper));
-          int second = claim.isSealed() ? keeper : secondFor(keeper, claim);
-          return () -> read(keeper, second, claim);
-        }
-        IntStream.range(0, Writer.KEEPERS).filter(writer::needsRefill).forEach(this::refill);
-        complain();
-        lock.wait(PAUSE_MILLIS);
+      if (writer.phase() != Writer.Phase.FENCING) {
+        Watermark state = restore.watermark();
+        writer.toRefill().forEach(keeper -> host.inBackground(keeper, () -> refill(keeper, state)));
+        return false;
       }
-      return null;
-    }
-  }
-
-  /** Another keeper that claims the same, or {@link Writer#NOBODY}. They take turns. */
-  private int secondFor(int keeper, Position claim) {
-    int[] alike =
-        IntStream.range(0, Writer.KEEPERS)
-            .filter(other -> other != keeper && claim.equals(writer.claimOf(other)))
-            .toArray();
-    return alike.length == 0 ? Writer.NOBODY : alike[pairings++ % alike.length];
-  }
-
-  private void read(int keeper, int second, Position claim) throws InterruptedException {
-    try (Download from = connect(keeper)) {
-      if (claim.isSealed()) {
-        restore.from(from, claim);
-      } else if (second == Writer.NOBODY) {
-        throw new IOException("no other keeper has its records of an earlier release yet");
-      } else {
-        try (Download other = connect(second)) {
-          unsealed.from(from, other, claim);
-        }
+      writer.onRestored(restored());
+      if (!Unsealed.isLog(restore.reached()) && adoptIfDue()) {
+        return true;
       }
-    } catch (IOException e) {
-      WARNINGS.warn("Cannot restore from keeper {}: {}", endpoint(keeper), e.getMessage());
-      Thread.sleep(PAUSE_MILLIS);
+      source = writer.adoption().nextSource();
+      heads = writer.adoption().heads();
+      heardAll = writer.adoption().hasHeardAll();
     }
-    onRead(keeper);
+    if (source.isPresent()) {
+      return read(source.get(), requireNonNull(heads.get(source.get())));
+    }
+    return heardAll && !restore.reached().isSealed() && convert(heads);
   }
 
-  private void seal(List<Position> claims) {
-    unsealed.seal(claims);
-    onRead(Writer.NOBODY);
+  /**
+   * Once the writer writes and no refill runs: brings the cache to its first entry, and returns
+   * what makes the rest.
+   */
+  public Appender finish() {
+
+    Opening saved = requireNonNull(opening);
+    restore.reach(saved.after(), saved.writes());
+    cache.sync();
+    // From now on saves are confirmed that the note may lack, so it must not be final.
+    cache.noteLastSave(LastSave.running(key.id(), saved.after().position()).encode());
+    return saved.appender();
   }
 
-  private void onRead(int keeper) {
+  /** What the start needs, for an operator. */
+  public String waitsFor() {
     synchronized (lock) {
-      writer.onRead(keeper, restore.reached());
-    }
-  }
-
-  /** Each has a thread, so that a keeper that stalls holds up no other. */
-  private void refill(int keeper) {
-    Thread running = refills.get(keeper);
-    if (running == null || !running.isAlive()) {
-      Watermark state = restore.watermark();
-      refills.put(keeper, Thread.ofPlatform().name("refill").start(() -> refill(keeper, state)));
-    }
-  }
-
-  private void refill(int keeper, Watermark state) {
-    WARNINGS.warn("Refilling keeper {} from this node's disk, which has more", endpoint(keeper));
-    try {
-      try (Download to = connect(keeper)) {
-        new Refill(transport.identity(), to, state).send(cache);
-      } catch (IOException e) {
-        WARNINGS.warn(
-            "Keeper {} was not refilled, and its log says why: {}",
-            endpoint(keeper),
-            e.getMessage());
-      }
-      Thread.sleep(10 * PAUSE_MILLIS); // Until it has said where it stands now.
-    } catch (InterruptedException started) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void complain() {
-    if (System.nanoTime() - complainAt >= 0) {
-      complainAt = System.nanoTime() + COMPLAIN_NANOS;
-      LOG.warn(
-          "Waiting for two keepers that are up and have caught up{}, of {}",
-          confirmed.isAfter(restore.reached())
+      Map<Endpoint, Position> heads = writer.adoption().heads();
+      List<Endpoint> silent =
+          writer.keepers().stream().filter(each -> !heads.containsKey(each)).toList();
+      boolean needsAll =
+          writer.phase() == Writer.Phase.FENCING
+              && !heads.isEmpty()
+              && writer.adoption().verdict() == Adoption.Verdict.AWAIT_ALL;
+      return (needsAll
+              ? "all of its keepers"
+              : "a quorum of its keepers that are up and have caught up")
+          + (note.position().isAfter(restore.reached())
               ? ", and for one with this node's last saves"
-              : ", and then up to 10 s for the third",
-          keepers.get());
+              : "")
+          + (silent.isEmpty()
+              ? ""
+              : ". It has no answer from "
+                  + silent
+                  + ". If a keeper is gone for good, run keelrow recover");
     }
   }
 
-  private Download connect(int keeper) {
-    return new Download(transport, endpoint(keeper), transport.identity().fingerprint());
+  private Restored restored() {
+    Watermark at = restore.watermark();
+    boolean isFinal = note.isFinalFor(at.position());
+    return new Restored(
+        at.position(),
+        at.members(),
+        at.savedOr(note),
+        isFinal,
+        isFinal || (note.isFinal() && !at.position().isSealed())
+            ? Set.copyOf(note.lost())
+            : Set.of());
   }
 
-  private Endpoint endpoint(int keeper) {
-    return keepers.get().get(keeper);
+  private boolean adoptIfDue() {
+    return switch (writer.adoption().verdict()) {
+      case AWAIT_QUORUM, AWAIT_ALL -> false;
+      case ADOPT, REINSTATE -> {
+        adopt();
+        yield true;
+      }
+      case REFUSE ->
+          throw new StartRefused(
+              "this node's keepers have lost records, and its own disk may lack its last confirmed"
+                  + " saves. Nothing was changed. Restore the keepers' disks, or run keelrow recover"
+                  + " to see what each holds and go on from that");
+    };
+  }
+
+  private void adopt() {
+    Draft draft = writer.draft();
+    if (note.isFinalFor(draft.previous())) {
+      cache.sync();
+      cache.noteLastSave(note.movedTo(draft.previous(), draft.epoch()).encode());
+    }
+    List<Write> writes =
+        draft.previous().equals(Position.START)
+            ? List.of()
+            : List.of(new Junction(draft.previous(), draft.epoch()).write());
+    Appender appender = new Appender(key, restore.watermark(), draft.epoch());
+    Appender.Signed first = appender.sign(draft, List.of(Sealer.brief(key, cache).seal(writes)));
+    opening = new Opening(appender, writes, first.after());
+    writer.adopt(draft, first.writes());
+  }
+
+  private boolean read(Endpoint keeper, Position head) throws InterruptedException {
+    Position before = restore.reached();
+    try (Source from = host.connect(keeper)) {
+      restore.from(from, head);
+    } catch (IOException e) {
+      WARNINGS.warn("Cannot restore from keeper {}: {}", keeper, e.getMessage());
+    }
+    return restore.reached().isAfter(before);
+  }
+
+  private boolean convert(Map<Endpoint, Position> heads) throws InterruptedException {
+    try {
+      return new Unsealed(key, cache, restore, note).convert(heads, host::connect);
+    } catch (IOException e) {
+      WARNINGS.warn("Cannot restore the records of release 0.4: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void refill(Endpoint keeper, Watermark state) {
+    WARNINGS.warn("Refilling keeper {} from this node's disk, which has more", keeper);
+    try (Source to = host.connect(keeper)) {
+      new Refill(key, to, state).send(cache);
+    } catch (IOException e) {
+      WARNINGS.warn("Keeper {} was not refilled, and its log says why: {}", keeper, e.getMessage());
+    }
+  }
+
+  /**
+   * The disk hears of an epoch before any keeper does, so no later start on it can be below. The
+   * clock only makes it likely that it is above one that a copy on another disk promised at a
+   * single keeper before it died. The random bits keep two copies from choosing the same one.
+   */
+  private Promise promiseAbove(long floor) {
+    long least = Math.max(Math.max(floor, cache.lastEpoch()), Position.FIRST_SEALED_EPOCH);
+    long byClock = (Position.FIRST_SEALED_EPOCH >> EPOCH_RANDOM_BITS) + host.millis() - ERA_MILLIS;
+    long epoch =
+        Math.max((least >> EPOCH_RANDOM_BITS) + 1, byClock) << EPOCH_RANDOM_BITS
+            | host.random(1 << EPOCH_RANDOM_BITS);
+    cache.noteEpoch(epoch);
+    return key.notary().promise(epoch);
   }
 }

@@ -3,17 +3,23 @@ package org.keelrow.keeper.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
-import org.keelrow.net.Identity;
+import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
@@ -24,19 +30,66 @@ import org.slf4j.LoggerFactory;
  * two keepers send alike is believed, and only if the node's disk or its operator says that there
  * is such a log. It cannot be used to go back: every sealed position is after every unsealed one.
  */
-record Unsealed(Identity node, Cache cache, Restore restore) {
+record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
   private static final Logger LOG = LoggerFactory.getLogger(Unsealed.class);
 
-  /** An unsealed epoch is a time in milliseconds and this many random bits. */
-  private static final int RANDOM_BITS = 20;
+  /** Whether a log that ends here has records and no seal. */
+  static boolean isLog(Position end) {
+    return !end.isSealed() && !end.equals(Position.START);
+  }
 
-  /** Reads up to where both keepers say that the log ends. */
-  void from(Source one, Source other, Position head) throws IOException, InterruptedException {
-    if (!isInCache() && !cache.acceptsUnsealed()) {
-      throw new IOException(
-          "it offers unsigned records of release 0.4, and this disk has none. Only if this node last"
-              + " ran 0.4, create the file data/accept-unsealed");
+  /** How far two of the unsealed logs that end at these positions reach. */
+  static Position heldByTwo(Collection<Position> heads) {
+    return heads.stream()
+        .filter(Unsealed::isLog)
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(Position.START);
+  }
+
+  /**
+   * Reads what was saved, and makes it the first state of a sealed log, which no keeper holds yet.
+   *
+   * @param heads of all the keepers
+   * @return false if there is no such log
+   */
+  boolean convert(Map<Endpoint, Position> heads, Function<Endpoint, Source> connect)
+      throws IOException, InterruptedException {
+    List<Map.Entry<Endpoint, Position>> holders =
+        heads.entrySet().stream()
+            .filter(each -> isLog(each.getValue()))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .toList();
+    if (holders.isEmpty() && !isLog(restore.reached())) {
+      return false;
     }
+    Position saved = heldByTwo(heads.values());
+    Position end = saved.isAfter(restore.reached()) ? saved : restore.reached();
+    boolean accepted = note.isFinalFor(end);
+    // Of three keepers two held each save. With one of them blank, the other two must both have it.
+    boolean proven =
+        isLog(restore.reached())
+            && holders.size() >= 2
+            && !end.isAfter(holders.getFirst().getValue())
+            && (holders.size() > 2 || end.equals(holders.getFirst().getValue()));
+    if (!isLog(end) || !(proven || accepted)) {
+      throw new StartRefused(
+          "the records of release 0.4 are not signed, and this node's disk and its keepers do not bear each other out. Nothing was changed."
+              + " Run keelrow recover to see what each holds. Go on from that only if this node last ran 0.4");
+    }
+    if (saved.isAfter(restore.reached())) {
+      try (Source one = connect.apply(holders.get(0).getKey());
+          Source other = connect.apply(holders.get(1).getKey())) {
+        read(one, other, saved);
+      }
+    }
+    seal(accepted);
+    return true;
+  }
+
+  private void read(Source one, Source other, Position head)
+      throws IOException, InterruptedException {
     if (head.seq() < restore.reached().seq()) {
       throw new IOException("the keepers' log is shorter than the one on this node's disk");
     }
@@ -52,27 +105,18 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     }
   }
 
-  /** Whether the cache holds a log that has yet to be sealed. */
-  boolean isInCache() {
-    return !restore.reached().isSealed() && !restore.reached().equals(Position.START);
-  }
-
-  /**
-   * Makes the cache's records the first state of a sealed log, which no keeper holds yet.
-   *
-   * @param claims where the keepers' logs end
-   */
-  void seal(List<Position> claims) {
-    if (claims.stream().allMatch(restore.reached()::isAfter)
-        && claims.stream().filter(claim -> !claim.equals(Position.START)).count() > 1) {
-      throw new StartRefused(
-          "this disk is of an earlier release and is ahead of its keepers, so it may be another"
-              + " node's. Nothing was changed. If it is this node's, empty all three keepers");
-    }
+  private void seal(boolean accepted) {
     LOG.info("Sealing the records of an earlier release, which is done once");
     Position old = restore.reached();
-    long epoch = Position.FIRST_SEALED_EPOCH + (old.epoch() >> RANDOM_BITS);
-    restore.sealAs(new Position(epoch, old.seq()), 0);
+    Position first =
+        new Position(
+            Position.FIRST_SEALED_EPOCH + (old.epoch() >> Start.EPOCH_RANDOM_BITS), old.seq());
+    StateDigest digest = Sealer.brief(key, cache).digestOfStore();
+    restore.reach(new Watermark(key.id(), first, 0, digest, Membership.NONE, false), List.of());
+    if (accepted) {
+      cache.sync();
+      cache.noteLastSave(note.movedTo(first, 0).encode());
+    }
   }
 
   private void applyCommon(List<Entry> these, List<Entry> those) throws IOException {
@@ -88,7 +132,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
       writes.addAll(Writes.decode(entry.writes()));
     }
     requireAlike(last.isAfter(restore.reached()) && !last.isSealed());
-    restore.reach(Watermark.unsealed(node.fingerprint(), last), writes);
+    restore.reach(Watermark.unsealed(key.id(), last), writes);
   }
 
   private void copy(Source one, Source other, Position head)
@@ -99,7 +143,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     }
     try (Spool spool = new Spool(cache)) {
       requireAlike(download(one, head, spool).equals(expected));
-      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head), true);
+      restore.replace(spool, Watermark.unsealed(key.id(), head), true);
     }
   }
 
@@ -113,6 +157,9 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     Map<Blob, Write> later = new HashMap<>();
     Position last = first.position();
     for (Entry entry : keeper.entriesAfter(first, head)) {
+      if (entry.position().isAfter(head)) {
+        break;
+      }
       Writes.decode(entry.writes()).forEach(write -> later.put(new Blob(write.key()), write));
       last = entry.position();
     }

@@ -1,5 +1,7 @@
 package org.keelrow.keeper.client;
 
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Packet;
@@ -11,24 +13,35 @@ import org.keelrow.protocol.codec.Out;
 /**
  * What a {@link Cache} stores of its place in the log. Before sealing that was only the position.
  *
- * @param node whose keys the digest was made with
+ * @param log whose key the digest was made with
  * @param origin tells this log from one that another disk began on empty keepers
  * @param digest of the cache's records, were they sealed
  * @param saved whether the position is known to be saved, and was not only read from a keeper
  */
-record Watermark(
-    Fingerprint node, Position position, long origin, StateDigest digest, boolean saved) {
+public record Watermark(
+    Fingerprint log,
+    Position position,
+    long origin,
+    StateDigest digest,
+    Membership members,
+    boolean saved) {
   private static final int UNSEALED = 1;
   private static final int SAVED = 2;
   private static final int READ = 3;
 
-  static Watermark unsealed(Fingerprint node, Position position) {
-    return new Watermark(node, position, 0, new StateDigest(), false);
+  /** Added to the last two when the log's keepers follow. */
+  private static final int LISTED = 2;
+
+  static Watermark unsealed(Fingerprint log, Position position) {
+    return new Watermark(log, position, 0, new StateDigest(), Membership.NONE, false);
   }
 
-  /** One from before sealing names no node, and is taken to be this one's. */
-  static Watermark decode(Fingerprint node, byte[] stored) {
-    return In.decode(stored, in -> read(node, in));
+  /**
+   * None is the start of the log. One from before sealing names no log, and is taken to be this
+   * one's.
+   */
+  static Watermark decode(Fingerprint log, byte @Nullable [] stored) {
+    return stored == null ? unsealed(log, Position.START) : In.decode(stored, in -> read(log, in));
   }
 
   static Position positionIn(byte[] stored) {
@@ -37,28 +50,33 @@ record Watermark(
     return Packet.readPosition(in);
   }
 
-  Watermark movedTo(Position next, long nextOrigin, StateDigest nextDigest) {
-    return new Watermark(node, next, nextOrigin, nextDigest, false);
+  /** The later of this position, if it is known to be saved, and the note's. */
+  Position savedOr(LastSave note) {
+    return saved && position.isAfter(note.position()) ? position : note.position();
   }
 
-  private static Watermark read(Fingerprint node, In in) {
-    int format = in.u8();
-    Position position = Packet.readPosition(in);
-    return switch (format) {
-      case UNSEALED -> unsealed(node, position);
-      case SAVED, READ ->
-          new Watermark(
-              Packet.readNode(in), position, in.count(), StateDigest.read(in), format == SAVED);
-      default -> throw new Malformed("a later release wrote this node's records");
-    };
-  }
-
-  byte[] encode() {
-    Out out =
-        Packet.put(new Out().u8(!position.isSealed() ? UNSEALED : saved ? SAVED : READ), position);
-    if (position.isSealed()) {
-      digest.write(out.raw(node.bytes()).count(origin));
+  public byte[] encode() {
+    if (!position.isSealed()) {
+      return Packet.put(new Out().u8(UNSEALED), position).toBytes();
     }
-    return out.toBytes();
+    Out out = new Out().u8((saved ? SAVED : READ) + (members.isNone() ? 0 : LISTED));
+    digest.write(Packet.put(out, position).raw(log.bytes()).count(origin));
+    return (members.isNone() ? out : out.put(members)).toBytes();
+  }
+
+  private static Watermark read(Fingerprint log, In in) {
+    int format = in.u8();
+    Malformed.unless(
+        format >= UNSEALED && format <= READ + LISTED, "a later release wrote this node's records");
+    Position position = Packet.readPosition(in);
+    return format == UNSEALED
+        ? unsealed(log, position)
+        : new Watermark(
+            Packet.readNode(in),
+            position,
+            in.count(),
+            StateDigest.read(in),
+            format > READ ? Membership.read(in) : Membership.NONE,
+            format == SAVED || format == SAVED + LISTED);
   }
 }

@@ -1,4 +1,4 @@
-/** A node's log, replicated on its three keepers. Start at {@link KeeperLog}. */
+/** A node's log, replicated on its keepers. Start at {@link KeeperLog}. */
 @NullMarked
 package org.keelrow.keeper.client;
 

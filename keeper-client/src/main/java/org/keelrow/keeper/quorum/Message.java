@@ -1,36 +1,49 @@
 package org.keelrow.keeper.quorum;
 
 import java.util.List;
+import org.keelrow.net.Endpoint;
 
 /**
  * What a node and its keepers say about the node's log. A keeper sends nothing before all that it
  * has taken in is on its disk.
  */
 public sealed interface Message {
-  /** Node to keeper: take nothing more from an epoch below this one. First on a connection. */
-  record Fence(long round, Promise promise) implements Message {}
+  /**
+   * Node to keeper: take nothing more from an epoch below this one. First on a connection.
+   *
+   * @param keepers all that the node talks to, so that a new one can copy from the others
+   */
+  record Fence(long stamp, Promise promise, List<Endpoint> keepers) implements Message {}
 
   /**
    * Node to keeper: more of the log. With no entries it only asks for a {@link State}.
    *
    * @param adopted the end of the log that this epoch continues
    * @param oldest the first entry that the node can still send
-   * @param saved the last entry known to be on two keepers
+   * @param saved the last entry known to be on a quorum
+   * @param reinstate whether the keeper is current once it has an entry of this epoch. The node has
+   *     then heard all its keepers, and this one on this connection.
    */
   record Append(
-      long round, long epoch, Position adopted, long oldest, long saved, List<Entry> entries)
+      long stamp,
+      long epoch,
+      Position adopted,
+      long oldest,
+      long saved,
+      boolean reinstate,
+      List<Entry> entries)
       implements Message {}
 
   /**
    * Keeper to node, in answer to a {@link Fence} or an {@link Append}.
    *
-   * @param round the round of the request
-   * @param view changes when this keeper restarts or learns that another has
-   * @param counts whether this keeper has caught up since it started
+   * @param stamp that of the request
+   * @param session changes when this keeper restarts, or helps another to become current
    * @param promise has its proof only if it is above the sender's epoch
    * @param matched the last entry that it shares with the sender, or {@link #NO_MATCH}
    */
-  record State(long round, long view, boolean counts, Promise promise, Position head, long matched)
+  record State(
+      long stamp, long session, Status status, Promise promise, Position head, long matched)
       implements Message {
     public static final long NO_MATCH = -1;
 
@@ -38,56 +51,31 @@ public sealed interface Message {
     public static final long RIVAL_RUNS = -2;
   }
 
-  /** What a probe does to its sender's pledge, which {@link Peer} explains. */
-  enum Pledge {
-    KEEP,
-    GIVE,
-    TAKE_BACK,
-    /** Adds to it that the sender takes no more entries. */
-    IDLE
+  /**
+   * Keeper or node to keeper: asks for a {@link Summary}.
+   *
+   * @param incarnation new at each start of a keeper, if it wants an answer by which it can become
+   *     current; else {@link #CASUAL}
+   */
+  record Probe(long incarnation) implements Message {
+    public static final long CASUAL = 0;
   }
 
   /**
-   * Keeper to keeper: asks for a {@link Summary}. The incarnation is new at each start.
+   * How far a keeper's copy has come.
    *
-   * @param view a pledge is given only if this is still the receiver's view
-   */
-  record Probe(long incarnation, Position head, Pledge pledge, long view) implements Message {}
-
-  /**
-   * Keeper to keeper: how far its copy has come.
-   *
-   * @param confirmed the head in the probe, if this keeper held it before it promised a later
-   *     epoch; else the start
-   * @param holdsPledge whether this keeper holds a pledge that the one that asked gave, in this
-   *     life or the one before
-   * @param covers whether that is an idle pledge, so that this keeper holds every save
-   * @param waitsForThird whether this keeper still has a pledge out to the third, or has set its
-   *     files aside and not caught up since. Its head then proves nothing.
-   * @param view this keeper's view, or 0 if no pledge is in question
+   * @param incarnation the probe's, if the keeper began a new session before this answer
+   * @param members those of its head. Like the next, it is only for showing to an operator.
+   * @param filesAside whether the keeper has set damaged files aside
    */
   record Summary(
+      long incarnation,
+      Status status,
       Promise promise,
       Position head,
-      Position confirmed,
-      boolean holdsPledge,
-      boolean covers,
-      boolean waitsForThird,
-      long view)
-      implements Message {
-    public Summary {
-      covers &= holdsPledge;
-    }
-  }
-
-  /** Node to a keeper that does not count, when it needs it: the last entry sent to any keeper. */
-  record Sent(Position last) implements Message {}
-
-  /**
-   * Node to keeper, about an identity that it has lost: asks for a {@link Fence} with the last
-   * promise to that one. To know the origin of its log shows that the asker has its disk.
-   */
-  record LastEpoch(long origin) implements Message {}
+      Membership members,
+      boolean filesAside)
+      implements Message {}
 
   /** Keeper to node: once a second while the node has stored too much. */
   record OverQuota(String reason) implements Message {}

@@ -17,6 +17,11 @@ public record Position(long epoch, long seq) implements Comparable<Position> {
     return new Position(0, seq);
   }
 
+  /** The least position that is after this one. */
+  public Position next() {
+    return new Position(epoch, seq + 1);
+  }
+
   public boolean isSealed() {
     return epoch >= FIRST_SEALED_EPOCH;
   }

@@ -2,6 +2,7 @@ package org.keelrow.keeper.quorum;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An unbroken run of entries after a position. */
 final class Tail {
@@ -28,7 +29,11 @@ final class Tail {
     return entries.isEmpty() ? base : entries.getLast().position();
   }
 
-  List<Entry> upTo(long seq) {
+  @Nullable Entry last() {
+    return entries.isEmpty() ? null : entries.getLast();
+  }
+
+  private List<Entry> upTo(long seq) {
     return List.copyOf(entries.subList(0, (int) (seq - base.seq())));
   }
 

@@ -18,7 +18,7 @@ public interface Witness {
       if (signed.isEmpty()) {
         return Entries.NONE;
       }
-      saved = signed.getAsLong();
+      saved = Math.max(saved, signed.getAsLong());
     }
     return new Entries(claimed.head(), Math.min(claimed.committed(), saved), claimed.entries());
   }

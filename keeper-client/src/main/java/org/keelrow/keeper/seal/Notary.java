@@ -1,13 +1,13 @@
 package org.keelrow.keeper.seal;
 
 import java.nio.ByteBuffer;
-import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
+import java.util.function.Function;
+import org.keelrow.keeper.quorum.Draft;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
-import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.seal.Signatures.Purpose;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
@@ -17,13 +17,13 @@ import org.keelrow.protocol.store.Write;
 
 /** Signs a node's epochs, entries and copies, for {@link Proofs} to check. For any thread. */
 public final class Notary {
-  private final PrivateKey key;
+  private final Function<byte[], Blob> key;
   private final byte[] certificate;
 
-  public Notary(Identity node) {
-    this.key = Signatures.prepared(node.privateKey(), PrivateKey.class);
+  Notary(Identity identity, Signatures signatures) {
+    this.key = signatures.signing(identity);
     try {
-      this.certificate = node.certificate().getEncoded();
+      this.certificate = identity.certificate().getEncoded();
     } catch (CertificateEncodingException e) {
       throw new IllegalArgumentException("the certificate cannot be encoded", e);
     }
@@ -31,33 +31,33 @@ public final class Notary {
 
   /** The proof carries the certificate, of which keepers know only the fingerprint. */
   public Promise promise(long epoch) {
-    Blob signature = Signatures.sign(key, Purpose.EPOCH, new Out().count(epoch).toBytes());
+    Blob signature = key.apply(Purpose.ofEpoch(epoch));
     return new Promise(epoch, new Blob(new Out().bytes(certificate).put(signature).toBytes()));
   }
 
-  /** The writes of a writer's next entry: these sealed ones, then the seal of the state after. */
-  public byte[] entry(Writer writer, long origin, byte[] run, StateDigest after) {
-    long saved = writer.phase() == Writer.Phase.WRITING ? writer.saved().seq() : 0;
-    return entry(writer.head(), writer.epoch(), saved, origin, run, after);
-  }
-
-  /** The same from what the writer says, for a caller that must not hold the writer meanwhile. */
-  public byte[] entry(
-      Position head, long epoch, long saved, long origin, byte[] run, StateDigest after) {
-    Write seal =
-        sign(new Seal(head, epoch, saved, origin, Hash.of(run), after.total(), Blob.EMPTY));
-    byte[] last = Writes.encode(List.of(seal));
+  /** The writes of an entry: these sealed ones, then the seal of the state after. */
+  public byte[] entry(Draft draft, long origin, byte[] run, StateDigest after) {
+    byte[] last = Writes.encode(List.of(sign(draft, origin, Hash.of(run), after)));
     return ByteBuffer.allocate(run.length + last.length).put(run).put(last).array();
   }
 
   /** The first write of a full copy. */
-  public Write copy(Position position, long origin, StateDigest state) {
+  public Write copy(Position position, Membership members, long origin, StateDigest state) {
     Position previous = new Position(position.epoch(), position.seq() - 1);
-    return sign(
-        new Seal(previous, position.epoch(), 0, origin, Hash.ZERO, state.total(), Blob.EMPTY));
+    return sign(new Draft(previous, position.epoch(), 0, members), origin, Hash.ZERO, state);
   }
 
-  private Write sign(Seal unsigned) {
-    return unsigned.signedWith(Signatures.sign(key, Purpose.SEAL, unsigned.body()));
+  private Write sign(Draft draft, long origin, Hash writes, StateDigest state) {
+    Seal unsigned =
+        new Seal(
+            draft.previous(),
+            draft.epoch(),
+            draft.saved(),
+            origin,
+            writes,
+            state.total(),
+            draft.members(),
+            Blob.EMPTY);
+    return unsigned.signedWith(key.apply(Purpose.SEAL.of(unsigned.body())));
   }
 }

@@ -1,27 +1,23 @@
 package org.keelrow.keeper.seal;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.security.PublicKey;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Witness;
-import org.keelrow.keeper.seal.Signatures.Purpose;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Write;
 
@@ -32,36 +28,43 @@ public final class Proofs implements Witness {
     void accept(List<Write> records) throws IOException, InterruptedException;
   }
 
-  private final Fingerprint node;
-  private final @Nullable PublicKey key;
-  private final boolean takesUnsealed;
+  private final Fingerprint log;
+  private final Signatures signatures;
+  private final @Nullable BiPredicate<byte[], Blob> key;
 
-  /** Can check only promises. */
-  public Proofs(Fingerprint node) {
-    this(node, Promise.NONE, false);
+  /** Can check only promises, until it is {@link #knowing} one. */
+  public Proofs(Fingerprint log) {
+    this(log, Signatures.ECDSA);
   }
 
-  /**
-   * @param known a promise of the node, whose proof has its public key
-   * @param takesUnsealed whether entries from before sealing pass, with nothing to prove them
-   */
-  public Proofs(Fingerprint node, Promise known, boolean takesUnsealed) {
-    this.node = node;
-    this.key = signerOf(node, known);
-    this.takesUnsealed = takesUnsealed;
+  public Proofs(Fingerprint log, Signatures signatures) {
+    this(log, signatures, null);
+  }
+
+  private Proofs(Fingerprint log, Signatures signatures, @Nullable BiPredicate<byte[], Blob> key) {
+    this.log = log;
+    this.signatures = signatures;
+    this.key = key;
+  }
+
+  /** Proofs that can check seals too, by the public key in a promise of the node. */
+  public Proofs knowing(Promise promise) {
+    return new Proofs(log, signatures, keyOf(promise));
+  }
+
+  public Fingerprint log() {
+    return log;
   }
 
   /** An epoch from before sealing needs no proof, since it is below every sealed one. */
   @Override
   public boolean isGenuine(Promise promise) {
-    return promise.epoch() < Position.FIRST_SEALED_EPOCH || signerOf(node, promise) != null;
+    return promise.epoch() < Position.FIRST_SEALED_EPOCH || keyOf(promise) != null;
   }
 
   @Override
   public OptionalLong savedBefore(Entry entry) {
-    if (!entry.position().isSealed()) {
-      return takesUnsealed ? OptionalLong.of(entry.seq()) : OptionalLong.empty();
-    }
+
     Seal seal = sealOf(entry);
     return seal == null ? OptionalLong.empty() : OptionalLong.of(seal.saved());
   }
@@ -134,10 +137,10 @@ public final class Proofs implements Witness {
   }
 
   private boolean isSigned(Seal seal) {
-    return key != null && Signatures.verifies(key, Purpose.SEAL, seal.body(), seal.signature());
+    return key != null && key.test(Purpose.SEAL.of(seal.body()), seal.signature());
   }
 
-  private static @Nullable PublicKey signerOf(Fingerprint node, Promise promise) {
+  private @Nullable BiPredicate<byte[], Blob> keyOf(Promise promise) {
     if (promise.proof().size() == 0) {
       return null;
     }
@@ -145,17 +148,11 @@ public final class Proofs implements Witness {
       In in = new In(promise.proof().bytes());
       byte[] certificate = in.bytes(promise.proof().size());
       Blob signature = in.rest(rest -> Blob.read(rest, Signatures.MAX_BYTES));
-      if (!node.matches(Hash.of(certificate).encode())) {
+      if (!log.matches(Hash.of(certificate).encode())) {
         return null;
       }
-      PublicKey key =
-          Signatures.prepared(
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(new ByteArrayInputStream(certificate))
-                  .getPublicKey(),
-              PublicKey.class);
-      byte[] epoch = new Out().count(promise.epoch()).toBytes();
-      return Signatures.verifies(key, Purpose.EPOCH, epoch, signature) ? key : null;
+      BiPredicate<byte[], Blob> named = signatures.checking(certificate);
+      return named.test(Purpose.ofEpoch(promise.epoch()), signature) ? named : null;
     } catch (CertificateException | Malformed | IllegalArgumentException forged) {
       return null;
     }

@@ -20,8 +20,8 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
- * Encrypts a node's records for its keepers, with keys derived from its identity. One thread uses
- * it at a time.
+ * Encrypts a node's records for its keepers, with keys derived from its {@link LogKey}. One thread
+ * uses it at a time.
  *
  * <p>A sealed value is the answer in clear if there is one, the rest under AES-CTR, a tag, and the
  * length of the clear part. The tag is an HMAC of the whole record, and is also where the counter

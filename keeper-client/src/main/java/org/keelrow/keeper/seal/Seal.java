@@ -2,8 +2,11 @@ package org.keelrow.keeper.seal;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Packet;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -18,6 +21,7 @@ import org.keelrow.protocol.store.Write;
  * @param saved the last entry up to this one that the node knew to be saved
  * @param origin the epoch that began this log, or 0 if it began before sealing
  * @param writes the hash of the entry's other writes; zero in a copy that the node made itself
+ * @param members the keepers that vote from this entry on
  */
 public record Seal(
     Position previous,
@@ -26,8 +30,11 @@ public record Seal(
     long origin,
     Hash writes,
     StateDigest.Total state,
+    Membership members,
     Blob signature) {
-  private static final int FORMAT = 1;
+  /** Format 1 names no keepers. */
+  private static final int FORMAT = 2;
+
   private static final byte[] KEY = {-1, -1, -1, -1, -1};
 
   /** No account is negative, so no record has this key. */
@@ -49,17 +56,38 @@ public record Seal(
   }
 
   public static Seal decode(byte[] value) {
-    return In.decode(
-        value,
-        in ->
-            new Seal(
-                Packet.readPosition(in.format(FORMAT)),
-                in.count(),
-                in.count(),
-                in.count(),
-                Hash.read(in),
-                StateDigest.Total.read(in),
-                Blob.read(in, Signatures.MAX_BYTES)));
+    return In.decode(value, Seal::read);
+  }
+
+  /** The keepers that an entry's seal names, unchecked. */
+  public static Membership membersIn(Entry entry) {
+    try {
+      Writes writes = new Writes(entry.writes());
+      while (writes.next()) {
+        if (writes.account() < 0) {
+          return of(new Write(writes.key(), writes.value())).members();
+        }
+      }
+      return Membership.NONE;
+    } catch (Malformed notASeal) {
+      return Membership.NONE;
+    }
+  }
+
+  private static Seal read(In in) {
+    int format = in.formatUpTo(FORMAT);
+    Seal seal =
+        new Seal(
+            Packet.readPosition(in),
+            in.count(),
+            in.count(),
+            in.count(),
+            Hash.read(in),
+            StateDigest.Total.read(in),
+            format == FORMAT ? Membership.read(in) : Membership.NONE,
+            Blob.read(in, Signatures.MAX_BYTES));
+    Malformed.unless(seal.members.isNone() == (format < FORMAT), "a seal's list is empty");
+    return seal;
   }
 
   /**
@@ -74,7 +102,7 @@ public record Seal(
     }
   }
 
-  Position position() {
+  public Position position() {
     return new Position(epoch, previous.seq() + 1);
   }
 
@@ -88,7 +116,8 @@ public record Seal(
   }
 
   private Out putBody(Out out) {
-    Packet.put(out.u8(FORMAT), previous).count(epoch).count(saved);
-    return out.count(origin).put(writes).put(state);
+    Packet.put(out.u8(members.isNone() ? 1 : FORMAT), previous).count(epoch).count(saved);
+    out.count(origin).put(writes).put(state);
+    return members.isNone() ? out : out.put(members);
   }
 }

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.StateDigest.Member;
 import org.keelrow.keeper.wire.Writes;
-import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -55,25 +54,33 @@ public final class Sealer {
 
   private static final int PART_BYTES = 1 << 20;
 
-  private final ThreadLocal<RecordCipher> ciphers;
+  private final LogKey logKey;
   private final Store store;
   private final Map<Blob, Latest> unstored = new ConcurrentHashMap<>();
 
   /** Records that were rewritten lately, by hash. It saves sealing their old values again. */
-  private final AtomicReferenceArray<@Nullable Latest> recent =
-      new AtomicReferenceArray<>(RECENT_SLOTS);
+  private final AtomicReferenceArray<@Nullable Latest> recent;
 
   /**
    * @param store the node's records in clear, as of the batches passed to {@link #onStored}
    */
-  @SuppressWarnings("ThreadLocalUsage") // The keys are this node's, and a process has one node.
-  public Sealer(Identity node, Store store) {
-    this.ciphers = ThreadLocal.withInitial(() -> new RecordCipher(node));
+  public Sealer(LogKey logKey, Store store) {
+    this(logKey, store, RECENT_SLOTS);
+  }
+
+  private Sealer(LogKey logKey, Store store, int recentSlots) {
+    this.logKey = logKey;
     this.store = store;
+    this.recent = new AtomicReferenceArray<>(recentSlots);
+  }
+
+  /** One for a few batches, which takes no room to remember recent records. */
+  public static Sealer brief(LogKey logKey, Store store) {
+    return new Sealer(logKey, store, 1);
   }
 
   public Batch seal(List<Write> batch) {
-    RecordCipher cipher = ciphers.get();
+    RecordCipher cipher = logKey.cipher();
     List<Write> sealed = batch.stream().map(cipher::seal).toList();
     List<Latest> written = new ArrayList<>(batch.size());
     StateDigest change = new StateDigest();
@@ -118,7 +125,7 @@ public final class Sealer {
     return records.parallelStream()
         .collect(
             StateDigest::new,
-            (digest, record) -> digest.add(ciphers.get().seal(record)),
+            (digest, record) -> digest.add(logKey.cipher().seal(record)),
             StateDigest::add);
   }
 
@@ -129,7 +136,7 @@ public final class Sealer {
 
   /** Notes a write, and returns the record that it replaces. */
   private @Nullable Member replace(Latest latest, RecordCipher cipher, byte[] key) {
-    int slot = latest.key.hashCode() & (RECENT_SLOTS - 1);
+    int slot = latest.key.hashCode() & (recent.length() - 1);
     Latest before = unstored.put(latest.key, latest);
     Latest remembered = recent.get(slot);
     if (remembered != null && remembered.key.equals(latest.key)) {

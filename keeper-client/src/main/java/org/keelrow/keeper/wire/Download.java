@@ -50,8 +50,8 @@ public final class Download implements Source, AutoCloseable {
   }
 
   /** Reads from a node that has connected. Its messages are to be passed to {@link #onMessage}. */
-  public Download(Connection fromNode) {
-    this.node = fromNode.peer();
+  public Download(Connection fromNode, Fingerprint node) {
+    this.node = node;
     this.other = "node " + node.brief();
     this.sender = fromNode::send;
     this.closer = fromNode::close;
@@ -88,7 +88,7 @@ public final class Download implements Source, AutoCloseable {
     sink.accept(part.writes());
   }
 
-  /** Sends a part of a copy to a keeper, and returns when it wants the next or has them all. */
+  @Override
   public void push(Copy part) throws IOException, InterruptedException {
     send(part);
     patienceNanos += bytesIn(part) * NANOS_PER_BYTE;

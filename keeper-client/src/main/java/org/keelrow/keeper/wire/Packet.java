@@ -2,6 +2,7 @@ package org.keelrow.keeper.wire;
 
 import java.util.List;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Copy;
@@ -10,13 +11,13 @@ import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Fetch;
 import org.keelrow.keeper.quorum.Message.NextPart;
 import org.keelrow.keeper.quorum.Message.OverQuota;
-import org.keelrow.keeper.quorum.Message.Pledge;
 import org.keelrow.keeper.quorum.Message.Probe;
-import org.keelrow.keeper.quorum.Message.Sent;
+import org.keelrow.keeper.quorum.Message.Room;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Status;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -24,12 +25,16 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
-/** One frame: a message about one node's log. */
+/**
+ * One frame: a message about one node's log.
+ *
+ * @param node the fingerprint of the log's key
+ */
 public record Packet(Fingerprint node, Message message) implements Writable {
   /** Room for any message but those with entries or records. */
   public static final int MAX_BRIEF_BYTES = 8 << 10;
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int MAX_RUN_BYTES = 16 << 20;
 
   /** More than fit in a keeper's reply. A small entry takes far more heap than it has bytes. */
@@ -66,7 +71,10 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     return new Promise(epoch, proof);
   }
 
-  /** Comes last and may be absent, so that what has no proof reads as it did in release 0.4. */
+  /**
+   * For a disk. It comes last and may be absent, so that what has no proof reads as it did in
+   * release 0.4.
+   */
   public static Out putProof(Out out, Promise promise) {
     return promise.proof().size() == 0 ? out : out.put(promise.proof());
   }
@@ -96,40 +104,21 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     out.u8(FORMAT).raw(node.bytes());
     switch (message) {
       case Fence fence ->
-          putProof(out.u8(1).count(fence.round()).count(fence.promise().epoch()), fence.promise());
+          Membership.putList(put(out.u8(1).count(fence.stamp()), fence.promise()), fence.keepers());
       case Append append -> {
-        put(out.u8(2).count(append.round()).count(append.epoch()), append.adopted());
-        put(out.count(append.oldest()).count(append.saved()), append.entries());
+        put(out.u8(2).count(append.stamp()).count(append.epoch()), append.adopted());
+        out.count(append.oldest()).count(append.saved()).flag(append.reinstate());
+        put(out, append.entries());
       }
       case State state -> {
-        out.u8(3).count(state.round()).i64(state.view()).flag(state.counts());
-        put(out.count(state.promise().epoch()), state.head()).signed(state.matched());
-        putProof(out, state.promise());
+        out.u8(3).count(state.stamp()).i64(state.session()).choice(state.status());
+        put(put(out, state.promise()), state.head()).signed(state.matched());
       }
-      // The short forms let keepers that know no pledges merge with these during an upgrade.
-      case Probe probe -> {
-        boolean plain = isPlain(probe);
-        put(out.u8(plain ? 4 : 10).i64(probe.incarnation()), probe.head());
-        if (!plain) {
-          out.choice(probe.pledge()).i64(probe.view());
-        }
-      }
+      case Probe probe -> out.u8(4).i64(probe.incarnation());
       case Summary summary -> {
-        boolean plain = isPlain(summary);
-        put(
-            put(out.u8(plain ? 5 : 11).count(summary.promise().epoch()), summary.head()),
-            summary.confirmed());
-        if (!plain) {
-          out.u8(summary.covers() ? 2 : summary.holdsPledge() ? 1 : 0)
-              .flag(summary.waitsForThird())
-              .i64(summary.view());
-        }
-        putProof(out, summary.promise());
+        put(out.u8(5).i64(summary.incarnation()).choice(summary.status()), summary.promise());
+        put(out, summary.head()).put(summary.members()).flag(summary.filesAside());
       }
-      case OverQuota notice -> out.u8(12).text(notice.reason());
-      case Sent sent -> put(out.u8(13), sent.last());
-      // No entry is sent in epoch 0. A node of release 0.5 reads this as a Sent, and ignores it.
-      case Message.Room room -> put(out.u8(13), new Position(0, room.bytes()));
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
         fetch.after().forEach(position -> put(out, position));
@@ -138,72 +127,56 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case Copy copy ->
           put(out.u8(8), copy.position()).count(copy.part()).flag(copy.last()).bytes(copy.writes());
       case NextPart _ -> out.u8(9);
-      case Message.LastEpoch asked -> out.u8(14).count(asked.origin());
+      case OverQuota notice -> out.u8(10).text(notice.reason());
+      case Room room -> out.u8(11).count(room.bytes());
     }
   }
 
   private static Message readMessage(In in) {
     return switch (in.u8()) {
-      case 1 -> new Fence(in.count(), readProof(in, in.count()));
+      case 1 -> new Fence(in.count(), readPromise(in), Membership.readList(in));
       case 2 ->
           new Append(
-              in.count(), in.count(), readPosition(in), in.count(), in.count(), readEntries(in));
-      case 3 -> readState(in);
-      case 4 -> new Probe(in.i64(), readPosition(in), Pledge.KEEP, 0);
-      case 5 -> readSummary(in, true);
+              in.count(),
+              in.count(),
+              readPosition(in),
+              in.count(),
+              in.count(),
+              in.flag(),
+              readEntries(in));
+      case 3 ->
+          new State(
+              in.count(),
+              in.i64(),
+              in.choice(Status.values()),
+              readPromise(in),
+              readPosition(in),
+              in.signed());
+      case 4 -> new Probe(in.i64());
+      case 5 ->
+          new Summary(
+              in.i64(),
+              in.choice(Status.values()),
+              readPromise(in),
+              readPosition(in),
+              Membership.read(in),
+              in.flag());
       case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
       case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));
       case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));
       case 9 -> new NextPart();
-      case 10 -> readLongProbe(in);
-      case 11 -> readSummary(in, false);
-      case 12 -> new OverQuota(in.text(MAX_REASON));
-      case 13 -> {
-        Position at = readPosition(in);
-        yield at.epoch() == 0 ? new Message.Room(at.seq()) : new Sent(at);
-      }
-      case 14 -> new Message.LastEpoch(in.count());
+      case 10 -> new OverQuota(in.text(MAX_REASON));
+      case 11 -> new Room(in.count());
       default -> throw new Malformed("unknown message");
     };
   }
 
-  private static boolean isPlain(Probe probe) {
-    return probe.pledge() == Pledge.KEEP && probe.view() == 0;
+  private static Out put(Out out, Promise promise) {
+    return out.count(promise.epoch()).put(promise.proof());
   }
 
-  private static boolean isPlain(Summary summary) {
-    return !summary.holdsPledge() && !summary.waitsForThird() && summary.view() == 0;
-  }
-
-  private static Probe readLongProbe(In in) {
-    Probe probe = new Probe(in.i64(), readPosition(in), in.choice(Pledge.values()), in.i64());
-    Malformed.unless(!isPlain(probe), "a probe is too long");
-    return probe;
-  }
-
-  private static State readState(In in) {
-    long round = in.count();
-    long view = in.i64();
-    boolean counts = in.flag();
-    long epoch = in.count();
-    Position head = readPosition(in);
-    long matched = in.signed();
-    return new State(round, view, counts, readProof(in, epoch), head, matched);
-  }
-
-  private static Summary readSummary(In in, boolean plain) {
-    long epoch = in.count();
-    Position head = readPosition(in);
-    Position confirmed = readPosition(in);
-    int pledge = plain ? 0 : in.u8();
-    Malformed.unless(pledge <= 2, "an unknown pledge");
-    boolean waitsForThird = !plain && in.flag();
-    long view = plain ? 0 : in.i64();
-    Summary summary =
-        new Summary(
-            readProof(in, epoch), head, confirmed, pledge > 0, pledge == 2, waitsForThird, view);
-    Malformed.unless(isPlain(summary) == plain, "a summary is too long");
-    return summary;
+  private static Promise readPromise(In in) {
+    return new Promise(in.count(), Blob.read(in, MAX_PROOF));
   }
 
   private static byte[] readRun(In in) {

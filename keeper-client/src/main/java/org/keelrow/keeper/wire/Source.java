@@ -9,8 +9,10 @@ import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
 
-/** A keeper that a log is read from. Nothing that it sends has been checked. */
-public interface Source {
+/**
+ * A keeper that a log is read from, or that is refilled. Nothing that it sends has been checked.
+ */
+public interface Source extends AutoCloseable {
   /** A keeper that is asked for a copy makes a fresh one, so a second try needs few entries. */
   long MOST_AFTER_COPY = 32 << 20;
 
@@ -24,6 +26,14 @@ public interface Source {
 
   /** Passes on this first part of a copy, and all the others. */
   void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException;
+
+  /** Sends a part of a copy, and returns when the keeper wants the next or has them all. */
+  default void push(Copy part) throws IOException, InterruptedException {
+    throw new IOException("it takes no copy");
+  }
+
+  @Override
+  default void close() {}
 
   /** The entries that follow a copy, until they reach a position. They are not checked. */
   default List<Entry> entriesAfter(Copy first, Position goal)

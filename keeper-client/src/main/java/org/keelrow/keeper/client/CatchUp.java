@@ -1,0 +1,221 @@
+package org.keelrow.keeper.client;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Message.Entries;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Seal;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.keeper.wire.Writes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches what a keeper's replica lacks from a peer that is ahead, or takes a copy from its node.
+ * It keeps only what the node is proven to have written. It blocks, so it needs a thread of its
+ * own.
+ */
+public final class CatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+  /** Where the keeper holds one log. */
+  public interface Disk {
+    /** Runs a task on the thread that owns the replica, and waits for its result. */
+    <T> T call(Function<Replica, T> task);
+
+    /** Within a call: the seal of the committed records, if they have one. */
+    @Nullable Seal seal();
+
+    /** Within a call: the last committed position that is known to be saved. A copy may not be. */
+    Position saved();
+
+    /** Within a call. */
+    boolean hasRoomFor(List<Entry> entries);
+
+    /** Keeps the records for the operator, since a copy that lacks some will replace them. */
+    void keepRecordsAside() throws IOException;
+
+    Incoming beginCopy();
+  }
+
+  /** A full copy on its way in. Closing drops it, unless it was installed. */
+  public interface Incoming extends AutoCloseable {
+    void add(byte[] run) throws InterruptedException;
+
+    /** Puts it on disk. */
+    void finish();
+
+    /** Within a call: makes these the log's records. The replica has agreed. */
+    void install(Position at, Membership members);
+
+    @Override
+    void close();
+  }
+
+  /** The other log lacks saves that this keeper holds, so only an operator can choose. */
+  public static final class Forked extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Forked(String message) {
+      super(message);
+    }
+  }
+
+  private final Disk disk;
+  private final Proofs proofs;
+  private final Source peer;
+
+  public CatchUp(Disk disk, Proofs proofs, Source peer) {
+    this.disk = disk;
+    this.proofs = proofs.knowing(disk.call(replica -> replica.promise()));
+    this.peer = peer;
+  }
+
+  public void run() throws IOException, InterruptedException {
+    if (disk.call(Replica::condition) == Replica.Condition.DAMAGED) {
+      // A peer that is asked for a copy makes a fresh one, so a later try may do.
+      if (!(peer.fetch(List.of()) instanceof Copy first && copy(first))) {
+        throw new IOException("its copy is older than the damaged records here");
+      }
+      return;
+    }
+    List<Position> after = disk.call(replica -> replica.fetchAfter(null));
+    while (!after.isEmpty()) {
+      after =
+          switch (peer.fetch(after)) {
+            case Entries claimed -> take(claimed, after);
+            case Copy first ->
+                copy(first) || goBackTo(first)
+                    ? disk.call(replica -> replica.fetchAfter(null))
+                    : List.of();
+            default -> throw new IOException("the keeper sent something else than was asked");
+          };
+    }
+  }
+
+  /** As {@link Proofs#sealOf(Copy)}. */
+  public @Nullable Seal sealOf(Copy first) throws IOException {
+    return proofs.sealOf(first);
+  }
+
+  /** Returns whether the copy has replaced the replica's records. */
+  public boolean copy(Copy first) throws IOException, InterruptedException {
+    if (!disk.call(replica -> replica.wantsCopy(first.position(), List.of()))) {
+      return false;
+    }
+    requireSameOrigin(sealOf(first));
+    return download(first, List.of());
+  }
+
+  /** Takes an earlier copy, if the entries after it prove that our records were never saved. */
+  private boolean goBackTo(Copy offered) throws IOException, InterruptedException {
+    Position head = disk.call(Replica::head);
+    if (!head.isSealed()) {
+      return false;
+    }
+    List<Entry> after =
+        proofs.proven(new Entries(head, 0, peer.entriesAfter(offered, head.next()))).entries();
+    if (after.isEmpty() || !disk.call(replica -> replica.wantsCopy(offered.position(), after))) {
+      return false;
+    }
+    requireSameOrigin(proofs.sealOf(after.getLast()));
+    return peer.fetch(List.of()) instanceof Copy first
+        && first.position().equals(offered.position())
+        && download(first, after);
+  }
+
+  private boolean download(Copy first, List<Entry> after) throws IOException, InterruptedException {
+    Position at = first.position();
+    Seal seal = sealOf(first);
+    Membership members = seal == null ? Membership.NONE : seal.members();
+    boolean holdsRecords = holdsRecords();
+    Lineage ofSaved = new Lineage(holdsRecords ? disk.call(_ -> disk.saved()) : Position.START);
+    Lineage ofHeld = new Lineage(holdsRecords ? disk.call(Replica::committed) : Position.START);
+    Lineage ofTail = new Lineage(disk.call(Replica::head));
+    ofSaved.see(at);
+    after.forEach(ofSaved::see);
+    after.forEach(ofHeld::see);
+    requireNoFork(ofSaved);
+    LOG.info("Copying all records of node {}", proofs.log().brief());
+    try (Incoming copy = disk.beginCopy()) {
+      proofs.readCopy(
+          peer,
+          first,
+          records -> {
+            ofSaved.see(records);
+            ofHeld.see(records);
+            ofTail.see(records);
+            requireNoFork(ofSaved);
+            copy.add(Writes.encode(records));
+          });
+      copy.finish();
+      if (ofHeld.isForked()) {
+        disk.keepRecordsAside();
+      }
+      return disk.call(
+          replica -> {
+            if (ofTail.isForked()) {
+              replica.keepTail();
+            }
+            return replica.install(at, members, after, () -> copy.install(at, members));
+          });
+    }
+  }
+
+  /** Returns what to ask for next, if anything. */
+  private List<Position> take(Entries claimed, List<Position> asked) throws IOException {
+    if (claimed.entries().isEmpty()) {
+      return List.of();
+    }
+    Entries fetched = proofs.proven(claimed);
+    if (fetched.entries().isEmpty() || !asked.contains(fetched.entries().getFirst().previous())) {
+      throw new IOException("the keeper sent entries that are not the node's next ones");
+    }
+    Position last = fetched.entries().getLast().position();
+    return disk.call(
+        replica -> {
+          boolean isNews = !replica.holds(last); // Otherwise the node is feeding it again.
+          return disk.hasRoomFor(fetched.entries()) && replica.onEntries(fetched) && isNews
+              ? replica.fetchAfter(last)
+              : List.of();
+        });
+  }
+
+  /** A node that once ran on empty or old disks has two logs, and only its operator can choose. */
+  private void requireSameOrigin(@Nullable Seal theirs) throws IOException {
+    if (theirs != null
+        && holdsRecords()
+        && theirs.origin() != ourSeal().map(Seal::origin).orElse(0L)) {
+      throw new Forked(
+          "that log was begun without the records that this keeper holds, so they are kept. To"
+              + " give them up, move this keeper's data away");
+    }
+  }
+
+  private static void requireNoFork(Lineage ofSaved) throws IOException {
+    if (ofSaved.isForked()) {
+      throw new Forked(
+          "that log lacks saves that this keeper holds, as when the node has run on keepers with"
+              + " old disks, so they are kept. To go on from them, move away the data that holds"
+              + " that log. To give them up, move this keeper's data away");
+    }
+  }
+
+  private boolean holdsRecords() {
+    return ourSeal()
+        .map(ours -> ours.state().records() > 0)
+        .orElseGet(() -> Unsealed.isLog(disk.call(Replica::committed)));
+  }
+
+  private Optional<Seal> ourSeal() {
+    return disk.call(_ -> Optional.ofNullable(disk.seal()));
+  }
+}

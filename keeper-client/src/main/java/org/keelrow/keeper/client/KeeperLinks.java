@@ -1,0 +1,149 @@
+package org.keelrow.keeper.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Message.OverQuota;
+import org.keelrow.keeper.quorum.Message.Room;
+import org.keelrow.keeper.quorum.Message.State;
+import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.wire.Packet;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's standing connections to its keepers, and what they say of its quota. */
+final class KeeperLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(KeeperLinks.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
+
+  /** A keeper repeats its notice every second or two. */
+  private static final long NOTICE_NANOS = 4_000_000_000L;
+
+  private final Object lock;
+  private final Transport transport;
+  private final Fingerprint log;
+  private final Writer writer;
+  private final BiConsumer<Endpoint, State> onState;
+  private final Map<Endpoint, KeeperLink> links = new HashMap<>();
+
+  /**
+   * @param lock is held for every call of this class, and by it
+   */
+  KeeperLinks(
+      Object lock,
+      Transport transport,
+      Fingerprint log,
+      Writer writer,
+      BiConsumer<Endpoint, State> onState) {
+    this.lock = lock;
+    this.transport = transport;
+    this.log = log;
+    this.writer = writer;
+    this.onState = onState;
+  }
+
+  /** Connects to these, and to no others. */
+  void use(List<Endpoint> keepers) {
+    for (KeeperLink old : List.copyOf(links.values())) {
+      if (!keepers.contains(old.keeper)) {
+        links.remove(old.keeper);
+        old.link.close();
+      }
+    }
+    keepers.forEach(keeper -> links.computeIfAbsent(keeper, KeeperLink::new));
+  }
+
+  void send(Endpoint keeper, Message message) {
+    KeeperLink link = links.get(keeper);
+    Connection connection = link == null ? null : link.connection;
+    // A dropped frame would leave a gap, so the stream starts afresh on a new connection.
+    if (connection != null && !connection.send(new Packet(log, message).encode())) {
+      connection.close();
+    }
+  }
+
+  /** It takes two, since one may lie. */
+  boolean isOverQuota() {
+    long now = System.nanoTime();
+    return links.values().stream().filter(link -> link.overQuotaUntil - now > 0).count() > 1;
+  }
+
+  long room() {
+    return links.values().stream()
+        .mapToLong(link -> link.room)
+        .sorted()
+        .skip(1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private final class KeeperLink implements FrameHandler {
+    final Endpoint keeper;
+    final Link link;
+    @Nullable Connection connection;
+    long overQuotaUntil = System.nanoTime();
+    long room = Long.MAX_VALUE;
+
+    KeeperLink(Endpoint keeper) {
+      this.keeper = keeper;
+      this.link = transport.connect(keeper, this);
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      synchronized (lock) {
+        if (isInUse()) {
+          connection = opened;
+          writer.onConnected(keeper);
+        }
+      }
+    }
+
+    @Override
+    public void onFrame(Connection from, byte[] frame) {
+      Message message = Packet.decode(frame).message();
+      synchronized (lock) {
+        switch (message) {
+          case State state when isInUse() && from.equals(connection) ->
+              onState.accept(keeper, state);
+          case Room left -> room = left.bytes();
+          case OverQuota notice -> {
+            overQuotaUntil = System.nanoTime() + NOTICE_NANOS;
+            WARNINGS.warn("Keeper {} holds too much of this node: {}", keeper, notice.reason());
+          }
+          default -> {}
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Connection lost) {
+      synchronized (lock) {
+        if (isInUse() && lost.equals(connection)) {
+          LOG.warn("Lost the connection to keeper {}", keeper);
+          connection = null;
+          writer.onDisconnected(keeper);
+        }
+      }
+    }
+
+    @Override
+    public int maxFrameBytes(Fingerprint peer) {
+      return Packet.MAX_BRIEF_BYTES;
+    }
+
+    private boolean isInUse() {
+      return equals(links.get(keeper));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.keelrow.keeper.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Status;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Transport;
+
+/**
+ * What the disks of a node and its keepers hold, for an operator whose node cannot start. Nothing
+ * that the keepers say here is proven, but a start goes on only once it has read that much.
+ *
+ * @param members the keepers that vote on the latest log that was found
+ * @param onDisk where the log on the node's own disk ends
+ * @param lastSave how far the node knows its log to have been saved
+ */
+public record Recovery(
+    List<Disk> keepers, Membership members, Position onDisk, Position lastSave, LastSave note) {
+  /**
+   * @param summary null if the keeper is absent
+   */
+  public record Disk(Endpoint keeper, @Nullable Summary summary) {}
+
+  /** Asks each keeper once, and fences nobody. */
+  public static Recovery survey(
+      Transport transport,
+      Fingerprint log,
+      List<Endpoint> wanted,
+      byte @Nullable [] note,
+      byte @Nullable [] watermark) {
+    return survey(keepers -> askAll(transport, log, keepers), log, wanted, note, watermark);
+  }
+
+  /** The same, with another way to ask keepers. */
+  public static Recovery survey(
+      Function<List<Endpoint>, List<Disk>> ask,
+      Fingerprint log,
+      List<Endpoint> wanted,
+      byte @Nullable [] note,
+      byte @Nullable [] watermark) {
+    Watermark at = Watermark.decode(log, watermark);
+    List<Disk> disks = new ArrayList<>();
+    Membership members = at.members();
+    for (int round = 0; round < 3; round++) { // A later log may name other keepers.
+      List<Endpoint> asked = disks.stream().map(Disk::keeper).toList();
+      List<Endpoint> all = Membership.union(asked, Membership.union(wanted, members.all()));
+      disks.addAll(ask.apply(all.subList(asked.size(), all.size())));
+      members =
+          summaries(disks)
+              .filter(summary -> summary.head().isAfter(at.position()))
+              .max(Comparator.comparing(Summary::head))
+              .map(Summary::members)
+              .orElse(members);
+    }
+    LastSave noted = LastSave.decode(log, note);
+    return new Recovery(
+        List.copyOf(disks),
+        members.isNone() ? new Membership(wanted) : members,
+        at.position(),
+        at.savedOr(noted),
+        noted);
+  }
+
+  /** The same, as if this keeper had not answered. */
+  public Recovery without(Fingerprint liar) {
+    List<Disk> rest =
+        keepers.stream()
+            .map(
+                disk ->
+                    disk.keeper().fingerprint().equals(liar) ? new Disk(disk.keeper(), null) : disk)
+            .toList();
+    return new Recovery(rest, members, onDisk, lastSave, note);
+  }
+
+  public List<Endpoint> absent() {
+    return keepers.stream().filter(disk -> disk.summary() == null).map(Disk::keeper).toList();
+  }
+
+  /** The end of the latest log that a start could read. */
+  public Position reachable() {
+    List<Position> heads = summaries(keepers).map(Summary::head).toList();
+    return Stream.concat(
+            heads.stream().filter(Position::isSealed), Stream.of(onDisk, Unsealed.heldByTwo(heads)))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** Whether a confirmed save may lie beyond {@link #reachable}, even if no keeper lies. */
+  public boolean mayLoseSaves() {
+    Set<Fingerprint> withFiles =
+        keepers.stream()
+            .filter(disk -> disk.summary() instanceof Summary told && told.status() != Status.BLANK)
+            .map(disk -> disk.keeper().fingerprint())
+            .collect(Collectors.toSet());
+    boolean intact =
+        members.isHalf(withFiles::contains)
+            && summaries(keepers).anyMatch(summary -> !lastSave.isAfter(summary.head()))
+            && summaries(keepers).noneMatch(summary -> summary.head().isAfter(reachable()));
+    return !intact && !note.isFinalFor(reachable());
+  }
+
+  /**
+   * The note that declares the absent disks lost, and lets a start go on from what is reachable.
+   */
+  public byte[] decision() {
+    List<Fingerprint> lost =
+        absent().stream().map(Endpoint::fingerprint).limit(LastSave.MOST_LOST).toList();
+    return new LastSave(note.log(), reachable(), true, 0, lost).encode();
+  }
+
+  private static Stream<Summary> summaries(List<Disk> disks) {
+    return disks.stream().flatMap(disk -> Stream.ofNullable(disk.summary()));
+  }
+
+  private static List<Disk> askAll(Transport transport, Fingerprint log, List<Endpoint> keepers) {
+    return keepers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Membership.MOST_NAMED, keeper -> new Disk(keeper, ask(transport, log, keeper))))
+        .toList();
+  }
+
+  private static @Nullable Summary ask(Transport transport, Fingerprint log, Endpoint keeper) {
+    try (Download from = new Download(transport, keeper, log)) {
+      return from.ask(new Probe(Probe.CASUAL)) instanceof Summary summary ? summary : null;
+    } catch (IOException absent) {
+      return null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the survey of keepers was interrupted", e);
+    }
+  }
+}

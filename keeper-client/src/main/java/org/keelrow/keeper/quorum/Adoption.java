@@ -1,0 +1,149 @@
+package org.keelrow.keeper.quorum;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+
+/** Decides when a starting node has read enough to go on from the log on its disk. */
+public final class Adoption {
+  /** How long a keeper that is connected but slow is waited for, once the others are enough. */
+  static final int GRACE_TICKS = 20;
+
+  /** For this much of that time it need not be connected yet. */
+  private static final int DIALLING_TICKS = 2;
+
+  public enum Verdict {
+    AWAIT_QUORUM,
+    /** A quorum will not do, since the log has no list or a save that the node knows is missing. */
+    AWAIT_ALL,
+    ADOPT,
+    /** The keepers cannot become current by themselves, and the node can make them so. */
+    REINSTATE,
+    /** All have answered, and saves may be lost. Only an operator can accept that. */
+    REFUSE
+  }
+
+  private final Followers followers;
+  private Restored disk;
+  private List<Endpoint> wanted;
+  private int graceTicks;
+  private int lastSource;
+
+  Adoption(Followers followers, Restored disk, List<Endpoint> wanted) {
+    this.followers = followers;
+    this.disk = disk;
+    this.wanted = wanted;
+  }
+
+  public Verdict verdict() {
+    Verdict verdict = withoutGrace();
+    boolean awaitsSlow =
+        graceTicks < GRACE_TICKS
+            && followers.all().stream()
+                .anyMatch(
+                    each ->
+                        (each.connected || graceTicks < DIALLING_TICKS)
+                            && !each.isReachedBy(disk.end()));
+    return goesOn(verdict) && awaitsSlow ? Verdict.AWAIT_QUORUM : verdict;
+  }
+
+  /** Where the logs end of the keepers that have promised this epoch. */
+  public Map<Endpoint, Position> heads() {
+    Map<Endpoint, Position> heads = new LinkedHashMap<>();
+    followers.all().stream()
+        .filter(Follower::hasPromised)
+        .forEach(each -> heads.put(each.endpoint, each.state.head()));
+    return heads;
+  }
+
+  /** Whether all have promised this epoch, but for those that are lost. */
+  public boolean hasHeardAll() {
+    return isEveryone(followers.that(Follower::hasPromised));
+  }
+
+  /** The next keeper that claims more signed entries. They take turns, since one may be lying. */
+  public Optional<Endpoint> nextSource() {
+    List<Follower> all = List.copyOf(followers.all());
+    for (int turn = 0; turn < all.size(); turn++) {
+      lastSource = (lastSource + 1) % all.size();
+      Follower each = all.get(lastSource);
+      if (each.answers() && each.state.head().isSealed() && !each.isReachedBy(disk.end())) {
+        return Optional.of(each.endpoint);
+      }
+    }
+    return Optional.empty();
+  }
+
+  Restored disk() {
+    return disk;
+  }
+
+  List<Endpoint> wanted() {
+    return wanted;
+  }
+
+  void update(Restored nowOnDisk, List<Endpoint> nowWanted) {
+    disk = nowOnDisk;
+    wanted = nowWanted;
+  }
+
+  void tick() {
+    graceTicks += goesOn(withoutGrace()) ? 1 : 0;
+  }
+
+  /**
+   * The keepers that the epoch's first entry names. Lost ones that the config no longer wants are
+   * left out at once, since the rest may be too few to vote them out.
+   */
+  Membership firstMembers() {
+    Membership target = new Membership(wanted);
+    List<Endpoint> left =
+        disk.members().all().stream()
+            .filter(
+                each ->
+                    !disk.lost().contains(each.fingerprint())
+                        || target.includes(each.fingerprint()))
+            .toList();
+    if (left.isEmpty()) {
+      return target;
+    }
+    return disk.members().isQuorum(new Membership(left)::includes)
+        ? disk.members()
+        : new Membership(left, wanted);
+  }
+
+  private Verdict withoutGrace() {
+    Membership members = disk.members();
+    Position end = disk.end();
+    boolean hasLastSave =
+        !disk.saved().isAfter(end)
+            && followers.all().stream().anyMatch(each -> each.reaches(disk.saved()));
+    if (hasLastSave
+        && followers.agree(members::isQuorum, each -> each.isCurrent() && each.isReachedBy(end))) {
+      return Verdict.ADOPT;
+    }
+    if (!followers.agree(this::isEveryone, each -> each.isReachedBy(end))) {
+      return members.isNone() || !hasLastSave ? Verdict.AWAIT_ALL : Verdict.AWAIT_QUORUM;
+    }
+    Membership holders = members.isNone() ? firstMembers() : members;
+    boolean intact = hasLastSave && holders.isHalf(followers.that(Follower::hasFiles));
+    if (intact && !members.isNone() && disk.lost().isEmpty()) {
+      return Verdict.AWAIT_QUORUM; // They catch up with each other.
+    }
+    return intact || disk.isFinal() ? Verdict.REINSTATE : Verdict.REFUSE;
+  }
+
+  private boolean isEveryone(Predicate<Fingerprint> these) {
+    Predicate<Fingerprint> orLost = these.or(disk.lost()::contains);
+    return firstMembers().isAll(orLost)
+        && (disk.members().isNone() || disk.members().isAll(orLost));
+  }
+
+  private static boolean goesOn(Verdict verdict) {
+    return verdict == Verdict.ADOPT || verdict == Verdict.REINSTATE;
+  }
+}
