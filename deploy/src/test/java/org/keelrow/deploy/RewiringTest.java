@@ -21,7 +21,7 @@ import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Params;
 
 class RewiringTest {
-  private static final List<Server> KEEPERS = three("keeper-", 7100);
+  private static final List<Server> KEEPERS = servers(4, "keeper-", 7100);
 
   @TempDir Path folder;
   private Site site;
@@ -48,7 +48,7 @@ class RewiringTest {
             new Blueprint(
                 Params.DEFAULT,
                 null,
-                three("ledger-", 7000),
+                servers(3, "ledger-", 7000),
                 KEEPERS,
                 List.of(),
                 List.of(),
@@ -67,29 +67,29 @@ class RewiringTest {
   }
 
   @Test
-  void aNodeKeepsItsQuotaUnderANewIdentity() {
+  void aNewIdentityTakesTheOldOnesPlaceAndQuota() {
     Fingerprint first = Identity.generate().fingerprint();
     Fingerprint second = Identity.generate().fingerprint();
     Fingerprint third = Identity.generate().fingerprint();
     Rewiring rewiring = new Rewiring(site);
     rewiring.serve(new Served(first, cards, 32));
-    rewiring.serve(new Served(second, cards, 64));
-    rewiring.serve(new Served(third, cards), List.of(first, second));
-    rewiring.forget(first);
-    rewiring.forget(second);
-    rewiring.serve(new Served(third, cards), List.of(first, second));
-    assertThat(keeper.config().serves()).containsExactly(new Served(third, cards, 64));
+    rewiring.serve(new Served(second, first, cards, 64));
+
+    rewiring.serve(new Served(third, first, cards, null));
+    rewiring.serve(new Served(third, first, cards, null));
+
+    assertThat(keeper.config().serves()).containsExactly(new Served(third, first, cards, 64));
   }
 
   @Test
   void aKeeperThatListensOnEveryAddressServesAndIsRetired() throws IOException {
     listenOnEveryAddress();
     Rewiring rewiring = new Rewiring(site);
-    assertThat(rewiring.serve(new Served(Identity.generate().fingerprint(), cards))).hasSize(3);
+    assertThat(rewiring.serve(new Served(Identity.generate().fingerprint(), cards))).hasSize(4);
 
     Endpoint next =
         new Endpoint(Address.parse("127.0.0.1:7200"), Identity.generate().fingerprint());
-    assertThat(rewiring.replace(keeper.endpoint(), next)).hasSize(2).doesNotContain(keeper);
+    assertThat(rewiring.replace(keeper.endpoint(), next)).hasSize(3).doesNotContain(keeper);
     assertThat(rewiring.retire(cards.getFirst(), next)).contains(keeper);
   }
 
@@ -149,8 +149,8 @@ class RewiringTest {
     return KEEPERS.stream().map(one -> site.home(one.name()).endpoint()).toList();
   }
 
-  private static List<Server> three(String prefix, int port) {
-    return IntStream.range(0, 3)
+  private static List<Server> servers(int count, String prefix, int port) {
+    return IntStream.range(0, count)
         .mapToObj(
             i -> new Server(prefix + i, Address.loopback(port + i), null, Resources.LIGHT, null))
         .toList();

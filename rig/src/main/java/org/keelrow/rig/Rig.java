@@ -24,7 +24,6 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
-import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.chain.Genesis;
 
@@ -104,7 +103,7 @@ public final class Rig implements AutoCloseable {
     rewiring.retire(gone, next);
     for (Home home : rewiring.replace(gone, next)) {
       if (home.isNode()) {
-        rewiring.serve(new Served(home.endpoint().fingerprint(), home.config().keepers()));
+        rewiring.serve(home.asServed());
       }
     }
     keeper.succeedBy(new Child(site.home(name)));

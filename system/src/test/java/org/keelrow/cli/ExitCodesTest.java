@@ -27,8 +27,8 @@ import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
-import org.keelrow.node.IdentityFiles;
 
 /** Exit code 0 means that all that was named happened once, and 1 that nothing did or will. */
 class ExitCodesTest {
@@ -318,12 +318,13 @@ class ExitCodesTest {
   @Test
   void anIdentityChangeThatHasBegunIsNoRefusal() throws IOException {
     Home node = new Site(folder.resolve("network")).home("hubs");
-    Path begun = new IdentityFiles(node.identityFile()).next();
-    PrivateFiles.write(begun, "damaged");
+    Path identity = Files.move(node.identityFile(), folder.resolve("identity.away"));
+    Files.createDirectories(node.identityFile().resolve("taken"));
     try {
       assertThat(keelrow("keys new-identity hubs").failed(3)).contains("has begun");
     } finally {
-      Files.delete(begun);
+      PlainFiles.deleteTree(node.identityFile());
+      Files.move(identity, node.identityFile());
     }
   }
 

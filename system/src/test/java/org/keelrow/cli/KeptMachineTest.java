@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
@@ -21,6 +23,7 @@ import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.formats.Kept;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.PlainFiles;
 
 /**
  * Today's processes on whole machines' folders that {@code kept/write-machine} had releases write.
@@ -45,11 +48,13 @@ class KeptMachineTest extends OnAMachineTestBase {
     policiesAndTokensHold("$100,000.00");
     contractsGoOn("--request-id t1799245701013-aecf4a04-4f10-4457-9ef2-71eab39420f9");
     newForwardsWaitForTheNewRules();
+    anyThreeKeepersHaveEveryRecord("HANDED-OFF");
   }
 
-  @Test
-  void allThatRelease05StoredIsThereAndTradingGoesOn() throws Exception {
-    start("0.5.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0", "0.6.0"})
+  void allThatALaterReleaseStoredIsThereAndTradingGoesOn(String release) throws Exception {
+    start(release);
     awaitStatus(0, "edition 2");
 
     assertThat(keelrow("money --as miller").done()).contains("49 handed-off leases are not judged");
@@ -68,15 +73,52 @@ class KeptMachineTest extends OnAMachineTestBase {
 
     assertThat(keelrow(settle + " --wait 2m").done()).contains("+$100.00");
     awaitOutput("contract list --phase ended --as miller", 0, "CROWD-1 ");
-    theKeepersHaveEverySealedRecord();
+    anyThreeKeepersHaveEveryRecord("STRIP", "CROWD-49");
   }
 
   @Test
-  void aDiskThatRelease05StoppedIsNotSaidToHaveCrashed() throws Exception {
+  void anIdentityIsNotReplacedWhileItIsTheOnlyKeyToTheRecords() throws Exception {
     Kept.unpack("/machine-0.5.0.zip", folder);
-    Files.delete(folder.resolve("hubs/identity.pem"));
-    assertThat(keelrow("keys new-identity hubs").failed(1))
-        .contains("nor does any stop of release 0.5.0", "accept-loss");
+    Path identity = folder.resolve("hubs/identity.pem");
+    String before = Files.readString(identity);
+
+    assertThat(keelrow("keys new-identity hubs").failed(1)).contains("keelrow upgrade");
+    assertThat(identity).hasContent(before);
+  }
+
+  /** Its files are put back to what an interruption after each of its writes would leave. */
+  @Test
+  void anUpgradeThatIsInterruptedOrRepeatedEndsTheSame() throws Exception {
+    Kept.unpack("/machine-0.6.0.zip", folder);
+    moveToFreePorts();
+    keelrow("keys decrypt west-desks --passphrase-file " + folder.resolve("passphrase")).done();
+    Site site = new Site(folder);
+    Map<Path, String> configs = new HashMap<>();
+    site.homes()
+        .forEach(home -> configs.put(home.configFile(), PlainFiles.read(home.configFile())));
+    Home node = site.home("east-desks");
+    Home fourth = site.home("keeper-3");
+    assertThat(keelrow("upgrade").done()).contains("Back it up", "fourth keeper of hubs");
+    String keys = Files.readString(node.keysFile());
+    assertThat(keelrow("upgrade").done()).hasLineCount(1);
+
+    List<Path> lastWrittenFirst =
+        List.of(
+            fourth.configFile(), fourth.resourcesFile(), fourth.identityFile(), node.logIdFile());
+    for (int unwritten = 0; unwritten <= lastWrittenFirst.size(); unwritten++) {
+      configs.forEach((file, text) -> PlainFiles.write(file, text.getBytes(UTF_8)));
+      lastWrittenFirst.subList(0, unwritten).forEach(PlainFiles::deleteTree);
+      keelrow("upgrade").done();
+
+      assertThat(site.homes()).hasSize(configs.size() + 1);
+      assertThat(node.keysFile()).hasContent(keys);
+      assertThat(node.config().keepers()).hasSize(4).endsWith(fourth.endpoint());
+      assertThat(fourth.config().serves()).hasSize(3).contains(node.asServed());
+    }
+    Folders.delete(node.data());
+    up();
+    assertThat(keelrow("contract show LIVE --as shipowner").done()).contains("$25.00");
+    assertThat(keelrow("upgrade").failed(1)).contains("is running");
   }
 
   private void start(String release) throws Exception {
@@ -169,13 +211,17 @@ class KeptMachineTest extends OnAMachineTestBase {
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
   }
 
-  private void theKeepersHaveEverySealedRecord() throws Exception {
+  private void anyThreeKeepersHaveEveryRecord(String... references) throws Exception {
     String contracts = "contract list --limit 0 --as shipowner";
     String before = keelrow(contracts).done();
-    keelrow("down").done();
-    Folders.delete(new Site(folder).home("east-desks").data());
-    up();
-    assertThat(keelrow(contracts).done()).hasSameSizeAs(before).contains("STRIP", "CROWD-49");
+    Site site = new Site(folder);
+    Home node = site.home("east-desks");
+    await("four keepers in step", () -> !keelrow("status").out().contains("[keeper"));
+    takeAway(site.home("keeper-0"), node);
+    Folders.delete(node.data());
+    bringBack(node);
+    awaitStatus(0, "[keeper_away]");
+    assertThat(keelrow(contracts).done()).hasSameSizeAs(before).contains(references);
   }
 
   private void importThePoolsRow() throws IOException {

@@ -2,12 +2,19 @@ package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
 
 /** One machine's folder of real processes, which a test drives as its operator would. */
 abstract class OnAMachineTestBase {
@@ -24,6 +31,22 @@ abstract class OnAMachineTestBase {
 
   Outcome keelrow(String line) {
     return Outcome.of(line + " --dir " + folder);
+  }
+
+  /** Has the supervisor stop these processes in good order, and leave them down. */
+  void takeAway(Home... homes) throws IOException {
+    List<ProcessHandle> running =
+        Stream.of(homes).flatMap(home -> RunLock.process(new Site(folder), home).stream()).toList();
+    for (Home home : homes) {
+      Files.move(home.configFile(), home.folder().resolve("held.toml"));
+    }
+    running.forEach(process -> process.onExit().join());
+  }
+
+  void bringBack(Home... homes) throws IOException {
+    for (Home home : homes) {
+      Files.move(home.folder().resolve("held.toml"), home.configFile());
+    }
   }
 
   void awaitStatus(int exit, String text) throws Exception {

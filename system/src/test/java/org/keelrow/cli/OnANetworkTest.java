@@ -425,7 +425,7 @@ class OnANetworkTest {
   void aNewcomerJoinsAndOutlivesTheReplacementOfAKeeperAndAReplica() {
     try (Ports ports = Ports.reserve()) {
       String keepers =
-          Stream.of("keeper-0", "keeper-1", "keeper-2")
+          Stream.of("keeper-0", "keeper-1", "keeper-2", "keeper-3")
               .map(OnANetworkTest::card)
               .collect(joining(","));
       String steps =

@@ -1,13 +1,11 @@
 package org.keelrow.cli;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
@@ -32,17 +28,16 @@ import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
-import org.keelrow.drill.run.Threads;
-import org.keelrow.keeper.client.Succession;
+import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
-import org.keelrow.net.PlainFiles;
-import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Transport;
-import org.keelrow.node.IdentityFiles;
+import org.keelrow.node.PartyKeys;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
@@ -52,10 +47,9 @@ import org.keelrow.protocol.doc.Amounts;
 
 /** The manual's steps for added rules, a lost identity and a leaked key, on one network. */
 class ProceduresTest extends OnAMachineTestBase {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
-  private static final List<String> FILES_OF_A_CHANGE =
-      List.of(
-          "next-identity.pem", "previous-identity.pem", "listed-identities", "earlier-identities");
+  private static final List<String> KEEPERS =
+      List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
+
   private static final long FUNDS = 1_000_000;
 
   @Test
@@ -70,219 +64,98 @@ class ProceduresTest extends OnAMachineTestBase {
   }
 
   @Test
-  void aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing() throws Exception {
+  void noDiskOrBackupMakesAChangeOfIdentityLoseASave() throws Exception {
     Home alice = Layout.write(blueprint(), folder).home("alice");
     keelrow("up").done();
+    byte[] first = Files.readAllBytes(alice.identityFile());
+
+    aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing(alice);
+    twoChangesWithNoStartBetweenThemLoseNothingOnAnEmptyDisk(alice);
+    aBackupOfAnEarlierIdentityIsShutOutAndNeverListedAgain(alice, first);
+    aNodeThatAThiefHasFencedGoesOnUnderANewIdentity(alice);
+  }
+
+  private void aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing(Home alice)
+      throws Exception {
     keelrow("policy --trust hub --as alice").done();
     Path oldDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
     awaitStatus(0, "ready");
-    keelrow("policy --trust bob --as alice").done();
-    String confirmed = keelrow("policy --as alice").done();
+    String confirmed = policyAfter("--trust bob");
 
     Files.delete(alice.identityFile());
-    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
-    Path lastDisk = swapDisk(alice, oldDisk);
-    assertThat(
-            Threads.await(PATIENCE, () -> PlainFiles.read(alice.log()).contains("is an old copy")))
-        .as("it refuses")
-        .isTrue();
+    changeIdentityWithNoRestart();
+    swapDisk(alice, oldDisk);
 
-    Files.move(alice.configFile(), folder.resolve("held.toml"));
-    assertThat(Threads.await(PATIENCE, () -> RunLock.process(new Site(folder), alice).isEmpty()))
-        .as("it is down")
-        .isTrue();
-    Files.move(alice.data(), folder.resolve("refused"));
-    Files.move(lastDisk, alice.data());
-    Files.move(folder.resolve("held.toml"), alice.configFile());
+    awaitPolicy(confirmed);
+  }
+
+  private void twoChangesWithNoStartBetweenThemLoseNothingOnAnEmptyDisk(Home alice)
+      throws Exception {
+    String confirmed = policyAfter("--distrust hub");
+
+    changeIdentityWithNoRestart();
+    changeIdentityWithNoRestart();
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+
+    awaitPolicy(confirmed);
+  }
+
+  private void aBackupOfAnEarlierIdentityIsShutOutAndNeverListedAgain(Home alice, byte[] backup)
+      throws Exception {
+    String confirmed = policyAfter("--trust hub");
+    Files.write(alice.identityFile(), backup);
+    Fingerprint leaked = alice.endpoint().fingerprint();
+    assertThat(new NodeRecovery(alice, List.of()).survey().absent()).hasSameSizeAs(KEEPERS);
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(4, "[keepers]");
+
+    changeIdentityWithNoRestart();
+    keelrow("restart alice").done();
+
+    assertThat(alice.endpoint().fingerprint()).isNotEqualTo(leaked);
+    awaitPolicy(confirmed);
+  }
+
+  /** The identity of a node of 0.6.0 is also the key of its log. */
+  private void aNodeThatAThiefHasFencedGoesOnUnderANewIdentity(Home alice) throws Exception {
+    String confirmed = policyAfter("--distrust bob");
+    ProcessHandle process = RunLock.process(new Site(folder), alice).orElseThrow();
+    var key = new LogKey(PartyKeys.read(alice.keysFile()).logKey());
+    KeeperLog.Listener deaf =
+        new KeeperLog.Listener() {
+          @Override
+          public void onSaved(long ticket, byte[] watermark) {}
+
+          @Override
+          public void onFenced() {}
+        };
+    try (var thief = new Transport(Identity.read(alice.identityFile()), null, 1);
+        var disk = new RocksCache(folder.resolve("thief/records"))) {
+      KeeperLog.open(thief, key, alice.config().keepers(), disk, deaf).close();
+    }
+    process.onExit().join();
+    assertThat(keelrow("status").out()).contains("[fenced]");
+
+    changeIdentityWithNoRestart();
+    keelrow("restart alice").done();
+
+    awaitPolicy(confirmed);
+  }
+
+  private String policyAfter(String change) {
+    keelrow("policy " + change + " --as alice").done();
+    return keelrow("policy --as alice").done();
+  }
+
+  private void awaitPolicy(String confirmed) throws Exception {
     awaitStatus(0, "ready");
     assertThat(keelrow("policy --as alice").done())
         .as("the policy of a node that says it is ready")
         .isEqualTo(confirmed);
   }
 
-  /** The mark is read before the start of the run in which the records are, or after its stop. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aSlowCopyOfADiskDoesNotPassAsStoppedInGoodOrder(boolean markFirst) throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    Path earlierDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(0, "ready");
-    Path copy = folder.resolve("copy");
-    Files.createDirectories(copy.resolve("records"));
-    try (var files = Files.newDirectoryStream(alice.data().resolve("records"))) {
-      for (Path file : files) {
-        Files.copy(file, copy.resolve(alice.data().relativize(file)));
-      }
-    }
-    keelrow("policy --trust bob --as alice").done();
-
-    Files.delete(alice.identityFile());
+  private void changeIdentityWithNoRestart() {
     keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
-    keelrow("down").done();
-    Path lastDisk = Files.move(alice.data(), folder.resolve("last"));
-    String mark = "stopped-cleanly";
-    Files.copy((markFirst ? earlierDisk : lastDisk).resolve(mark), copy.resolve(mark));
-    Files.move(copy, alice.data());
-    keelrow("up").failed(4);
-    assertThat(PlainFiles.read(alice.log())).contains("is an old copy");
-  }
-
-  @Test
-  void aBackupOfTheNewIdentityAloneBringsBackANodeThatWasLostInMidChange() throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    keelrow("policy --trust bob --as alice").done();
-    String confirmed = keelrow("policy --as alice").done();
-
-    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
-    assertThat(Files.readString(alice.identityFile()))
-        .as("a file that release 0.5 cannot start with")
-        .doesNotStartWith("-----BEGIN PRIVATE KEY");
-    IdentityFiles files = new IdentityFiles(alice.identityFile());
-    Files.delete(files.next());
-    Files.delete(files.previous());
-    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(0, "ready");
-    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
-    assertThat(Files.readString(alice.identityFile())).startsWith("-----BEGIN PRIVATE KEY");
-  }
-
-  @Test
-  void aRunUnderTheIdentityFromBeforeAChangeDoesNotMakeItsRecordsTheLatest() throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    byte[] first = Files.readAllBytes(alice.identityFile());
-    String firstName = alice.endpoint().fingerprint().brief();
-    changeIdentity(alice);
-    keelrow("policy --trust bob --as alice").done();
-    String confirmed = keelrow("policy --as alice").done();
-    byte[] second = Files.readAllBytes(alice.identityFile());
-
-    Files.write(alice.identityFile(), first);
-    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(4, "key_unlisted");
-    changeIdentityWithNoRestart();
-    keelrow("restart alice").failed(4);
-    awaitStatus(4, "is an old copy");
-
-    Path previous = new IdentityFiles(alice.identityFile()).previous();
-    Files.copy(previous.resolveSibling("retired-identity-" + firstName + ".pem"), previous);
-    awaitStatus(4, "is not the node's last identity");
-
-    Files.write(previous, second);
-    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(0, "ready");
-    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
-  }
-
-  @Test
-  void aBackupFromAChangeThatHasEndedIsNeverTakenForTheNextIdentity() throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    byte[] backup = changeIdentity(alice);
-    Fingerprint leaked = alice.endpoint().fingerprint();
-
-    Files.write(alice.identityFile(), backup);
-    List<String> steps = changeIdentityWithNoRestart();
-    assertThat(steps).contains("keeper forget " + leaked);
-    keelrow("restart alice").done();
-    keelrow("keeper forget " + leaked).done();
-
-    byte[] latest = Files.readAllBytes(alice.identityFile());
-    Files.write(alice.identityFile(), backup);
-    awaitShutOut(alice);
-    Outcome refused = keelrow("keys new-identity alice");
-    assertThat(refused.exit()).isNotZero();
-    assertThat(refused.err()).contains("of an earlier change");
-    Files.write(alice.identityFile(), latest);
-    assertThat(changeIdentityWithNoRestart().getFirst()).doesNotStartWith("keeper serve " + leaked);
-  }
-
-  @Test
-  void theFilesOfAnEarlierChangeDoNotHideThatOfARestoredIdentity() throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    changeIdentityWithNoRestart();
-    Path backup = Files.createDirectory(folder.resolve("backup"));
-    for (String name : FILES_OF_A_CHANGE) {
-      Files.copy(alice.identityFile().resolveSibling(name), backup.resolve(name));
-    }
-    keelrow("restart alice").done();
-    keelrow("policy --trust bob --as alice").done();
-    String confirmed = keelrow("policy --as alice").done();
-
-    changeIdentityWithNoRestart();
-    for (String name : FILES_OF_A_CHANGE) {
-      Files.move(backup.resolve(name), alice.identityFile().resolveSibling(name), REPLACE_EXISTING);
-    }
-    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(0, "ready");
-    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
-  }
-
-  @Test
-  void aBackupOfTheNewIdentityAloneKnowsWhichOneItReplaces() throws Exception {
-    Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
-    byte[] first = Files.readAllBytes(alice.identityFile());
-    changeIdentity(alice);
-    keelrow("policy --trust bob --as alice").done();
-
-    Files.delete(alice.identityFile());
-    changeIdentityWithNoRestart();
-    for (String name : FILES_OF_A_CHANGE) {
-      Files.deleteIfExists(alice.identityFile().resolveSibling(name));
-    }
-    PrivateFiles.write(new IdentityFiles(alice.identityFile()).previous(), first);
-    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
-    awaitStatus(4, "is not the node's last identity");
-  }
-
-  /** Keepers take a moment to see that their configs have changed. */
-  private static void awaitShutOut(Home node) throws InterruptedException {
-    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    try (var transport = new Transport(Identity.read(node.identityFile()), null, 1)) {
-      while (Succession.askWhetherBegun(transport, node.config().keepers()).isPresent()) {
-        assertThat(System.nanoTime() - deadline).as("the keepers still serve it").isNegative();
-        Thread.sleep(100);
-      }
-    }
-  }
-
-  /** Returns the identity's file as it was when the command said to back it up. */
-  private byte[] changeIdentity(Home alice) throws IOException {
-    changeIdentityWithNoRestart();
-    byte[] backup = Files.readAllBytes(alice.identityFile());
-    keelrow("restart alice").done();
-    return backup;
-  }
-
-  private List<String> changeIdentityWithNoRestart() {
-    List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
-    keelrow(steps.getFirst()).done();
-    return steps;
-  }
-
-  @Test
-  void aNodeThatAThiefHasFencedGoesOnUnderANewIdentity() throws Exception {
-    Site site = Layout.write(blueprint(), folder);
-    Home alice = site.home("alice");
-    keelrow("up").done();
-    keelrow("policy --trust bob --as alice").done();
-    String confirmed = keelrow("policy --as alice").done();
-    ProcessHandle process = RunLock.process(site, alice).orElseThrow();
-    try (var thief = new Transport(Identity.read(alice.identityFile()), null, 1);
-        var disk = new RocksCache(folder.resolve("thief/records"))) {
-      new Succession(alice.config()::keepers, disk).catchUp(thief);
-    }
-    process.onExit().join();
-    assertThat(keelrow("status").out()).contains("[fenced]");
-
-    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
-    Files.delete(new IdentityFiles(alice.identityFile()).previous());
-    keelrow("restart alice").done();
-    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
   }
 
   @Test
@@ -291,8 +164,9 @@ class ProceduresTest extends OnAMachineTestBase {
         Layout.write(blueprint(new Party("carol", "others", 0, null)), folder).home("others");
     keelrow("up").done();
 
+    Fingerprint old = others.endpoint().fingerprint();
     assertThat(keelrow("keys new-identity others").failed(1)).contains("carol cannot pay");
-    assertThat(new IdentityFiles(others.identityFile()).next()).doesNotExist();
+    assertThat(others.endpoint().fingerprint()).isEqualTo(old);
     done("hub", "transfer: {to: 'carol', amount: 1}");
     keelrow("keys new-identity others").done();
   }
@@ -332,16 +206,17 @@ class ProceduresTest extends OnAMachineTestBase {
   private String aNodeGoesOnUnderANewIdentity(Home alice) throws Exception {
     String id = done("alice", deposit(1_000_000)).getId();
     agree(id, charge(id, 2000));
-    String old = alice.endpoint().fingerprint().toString();
-    aLostIdentityIsNotReplacedAfterACrash(alice);
+    String old = alice.endpoint().fingerprint().brief();
+    ProcessHandle process = RunLock.process(new Site(folder), alice).orElseThrow();
     Files.delete(alice.identityFile());
+    process.destroyForcibly();
+    process.onExit().join();
 
     List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
-    assertThat(steps).hasSize(3).endsWith("restart alice", "keeper forget " + old);
-    keelrow(steps.get(0)).done();
+    assertThat(steps).hasSize(2).endsWith("restart alice");
+    assertThat(keelrow(steps.get(0)).done()).contains(old + ", which is shut out");
     keelrow(steps.get(1)).done();
     awaitStatus(0, "ready");
-    assertThat(keelrow(steps.get(2)).done()).contains("keeper-2 no longer serves");
 
     // All that it knows now comes back from its keepers, under the new identity.
     Path oldDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
@@ -353,45 +228,22 @@ class ProceduresTest extends OnAMachineTestBase {
     return id;
   }
 
-  private void aLostIdentityIsNotReplacedAfterACrash(Home alice) throws Exception {
-    Site site = new Site(folder);
-    ProcessHandle process = RunLock.process(site, alice).orElseThrow();
-    Path backup = Files.move(alice.identityFile(), folder.resolve("backup.pem"));
-    process.destroyForcibly();
-    process.onExit().join();
-    keelrow("down").done();
-
-    assertThat(keelrow("keys new-identity alice").failed(1))
-        .contains("no mark of a stop in good order");
-
-    Files.move(backup, alice.identityFile());
-    keelrow("up").done();
-  }
-
   private void aRepeatedChangeOnAnOldDiskLosesNothing(Home alice, Path oldDisk, String id)
       throws Exception {
-    Fingerprint leaked = alice.endpoint().fingerprint();
-    List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
-    assertThat(steps).endsWith("keeper forget " + leaked);
-    assertThat(commandsIn(keelrow("keys new-identity alice").done())).isEqualTo(steps);
-
-    keelrow(steps.getFirst()).done();
+    keelrow("keys new-identity alice").done();
+    changeIdentityWithNoRestart();
     swapDisk(alice, oldDisk);
     awaitStatus(0, "ready");
-    keelrow(steps.getLast()).done();
+
     assertThat(contract("alice", id).getValue()).isEqualTo(-2500);
-    assertThat(alice.identityFile().resolveSibling("retired-identity-" + leaked.brief() + ".pem"))
-        .exists();
   }
 
   /** Restarts a node on another disk, and returns the one that it had. */
   private Path swapDisk(Home node, Path disk) throws IOException {
-    ProcessHandle process = RunLock.process(new Site(folder), node).orElseThrow();
-    Files.move(node.configFile(), folder.resolve("held.toml"));
-    process.onExit().join();
+    takeAway(node);
     Path had = Files.move(node.data(), Files.createTempDirectory(folder, "disk").resolve("data"));
     Files.move(disk, node.data());
-    Files.move(folder.resolve("held.toml"), node.configFile());
+    bringBack(node);
     return had;
   }
 

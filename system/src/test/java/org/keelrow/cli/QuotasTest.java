@@ -17,7 +17,7 @@ class QuotasTest extends OnAMachineTestBase {
     Site site = new Site(folder);
     Home node = site.home("hubs");
     Fingerprint old = node.endpoint().fingerprint();
-    List<Home> keepers = new Rewiring(site).serve(new Served(old, node.config().keepers(), 640));
+    List<Home> keepers = new Rewiring(site).serve(node.asServed().withQuota(640));
 
     String printed = keelrow("keys new-identity hubs").done();
     keelrow(printed.substring(printed.indexOf("keeper serve")).lines().findFirst().orElseThrow())
@@ -29,6 +29,6 @@ class QuotasTest extends OnAMachineTestBase {
         .flatMap(keeper -> keeper.config().serves())
         .filteredOn(served -> served.fingerprint().equals(next))
         .map(Served::quotaMb)
-        .containsExactly(640, 640, 640);
+        .containsExactly(640, 640, 640, 640);
   }
 }

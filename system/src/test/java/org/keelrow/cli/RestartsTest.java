@@ -22,7 +22,8 @@ import org.keelrow.protocol.chain.Params;
 
 /** A process is ready only if it could start again, and {@code restart} does start it again. */
 class RestartsTest extends OnAMachineTestBase {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final List<String> KEEPERS =
+      List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
 
   @Test
   void onOneRunningMachine() throws Exception {

@@ -177,6 +177,7 @@ class KeptFoldersTest {
         RocksCache kept = new RocksCache(folder.resolve("node/records"));
         RocksCache empty = new RocksCache(folder.resolve("empty/records"))) {
       List<Event> before = events(kept, ALICE, 0);
+      keepers.recoverFrom(kept);
       keepers.startOn(kept);
       keepers.startOn(empty);
       assertRecords(empty);

@@ -18,9 +18,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Folders;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.PartyKeys;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
@@ -79,6 +81,7 @@ class LargeBatchOnNetworkTest {
   private void dieAfterSaving(List<List<Write>> pieces, Path disk) throws Exception {
     network.stop("alice");
     ProcessConfig config = network.home("alice").config();
+    var key = new LogKey(PartyKeys.read(config.nodeSettings().keys()).logKey());
     AtomicLong saved = new AtomicLong();
     KeeperLog.Listener listener =
         new KeeperLog.Listener() {
@@ -92,7 +95,7 @@ class LargeBatchOnNetworkTest {
         };
     try (var transport = new Transport(Identity.read(config.identity()), null, 1);
         var cache = new RocksCache(disk);
-        var log = KeeperLog.open(transport, config.keepers(), cache, listener)) {
+        var log = KeeperLog.open(transport, key, config.keepers(), cache, listener)) {
       List<Write> all = pieces.stream().flatMap(List::stream).toList();
       long ticket = log.append(all);
       await("the save", () -> saved.get() == ticket);

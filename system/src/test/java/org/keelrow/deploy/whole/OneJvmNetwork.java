@@ -37,7 +37,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
- * Three replicas, three keepers and three nodes in this JVM, on real sockets and disks. The path is
+ * Three replicas, four keepers and three nodes in this JVM, on real sockets and disks. The path is
  * Alice, two hubs that share a node, Bob.
  */
 final class OneJvmNetwork implements AutoCloseable {
@@ -116,6 +116,14 @@ final class OneJvmNetwork implements AutoCloseable {
     for (Home home : site.homes()) {
       if (home.config().role() == ProcessConfig.Role.KEEPER) {
         Files.move(home.data(), home.data().resolveSibling("lost"));
+      }
+    }
+    startKeepers();
+  }
+
+  void startKeepers() throws Exception {
+    for (Home home : site.homes()) {
+      if (home.config().role() == ProcessConfig.Role.KEEPER) {
         servers.push(new KeeperMain(home.configFile(), home.config()));
       }
     }
@@ -187,7 +195,7 @@ final class OneJvmNetwork implements AutoCloseable {
   }
 
   private Blueprint blueprint(Params params) {
-    List<String> keepers = List.of("keeper-0", "keeper-1", "keeper-2");
+    List<String> keepers = List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
     Policy trusting =
         new Policy(
             new Policy.Trading(true, List.of(), 100_000, 250_000, true),

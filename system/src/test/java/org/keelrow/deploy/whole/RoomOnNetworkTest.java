@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
-import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -24,8 +23,7 @@ class RoomOnNetworkTest extends ApiOnNetworkTestBase {
   void aStrangersRequestsToOpenAreRefusedBeforeTheNodeIsOverItsQuota() throws Exception {
     done("bob", "set_policy { trust_anyone: false }");
     Home bob = network.home("bob");
-    new Rewiring(new Site(folder))
-        .serve(new Served(bob.endpoint().fingerprint(), bob.config().keepers(), 2));
+    new Rewiring(new Site(folder)).serve(bob.asServed().withQuota(2));
 
     var terms = new BalanceTerms(new Amounts(50_000, 70_000), 1_000_000);
     var open = new Command.Open(BOB, BalanceRules.NAME, terms.toBlob(), "", Route.ANY);

@@ -3,7 +3,6 @@ package org.keelrow.deploy.whole;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
@@ -14,6 +13,7 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,15 +21,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Problem;
-import org.keelrow.node.CleanStop;
 import org.keelrow.node.Host;
 import org.keelrow.node.Node;
-import org.keelrow.node.NodeFiles;
+import org.keelrow.node.PartyKeys;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Policy;
@@ -38,6 +40,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -73,7 +76,7 @@ class WaitingNodeOnNetworkTest {
     try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
       network.start();
       ContractView paid = aliceHasPaidBob(network);
-      Path lastSave = bobLosesHisLastSave(network);
+      bobLosesHisLastSave(network);
 
       whileBobIsRefused(
           network,
@@ -81,7 +84,8 @@ class WaitingNodeOnNetworkTest {
             aliceClaimsNothingUntilItIsAnswered(network, paid);
             assertThat(bob.health().state()).isEqualTo(Host.State.RESTORING);
 
-            Files.delete(lastSave);
+            var recovery = new NodeRecovery(network.home("bob"), List.of());
+            recovery.accept(recovery.survey());
             start.get();
             assertThat(bob.problems().now()).noneMatch(p -> p.cause().equals("start_refused"));
           });
@@ -157,27 +161,39 @@ class WaitingNodeOnNetworkTest {
     }
   }
 
-  /** Such a copy knows the start's epoch, so the keepers could not show that it is old. */
+  /** Such a copy knows the start's epoch, and may still say that it was closed in good order. */
   @Test
-  void aDiskThatIsCopiedDuringAStartDoesNotPassAsStoppedInGoodOrder(@TempDir Path folder)
-      throws Exception {
+  void aDiskThatIsCopiedDuringAStartDoesNotPassAsTheLatest(@TempDir Path folder) throws Exception {
     try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
       network.start();
       network.stop("bob");
       network.stopKeepers();
-      CleanStop stop = new CleanStop(network.home("bob").config());
-      stop.requireOrWaived();
-
+      Path data = network.home("bob").data();
+      Path copy = folder.resolve("copy");
       try (Node bob = new Node(network.home("bob").config())) {
-        Thread start = Thread.ofPlatform().start(new FutureTask<>(() -> started(bob)));
+        FutureTask<Node> start = new FutureTask<>(() -> started(bob));
+        Thread thread = Thread.ofPlatform().start(start);
         try {
-          await("the mark to go", () -> catchThrowable(stop::requireOrWaived) != null);
-          assertThat(bob.health().state()).isEqualTo(Host.State.RESTORING);
+          assertThatThrownBy(() -> start.get(1, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          Folders.copy(data, copy);
         } finally {
-          start.interrupt();
-          start.join();
+          thread.interrupt();
+          thread.join();
         }
       }
+      network.startKeepers();
+      network.start("bob");
+      Blob note = new Blob(new byte[] {1});
+      network.run("bob", BOB, "note", new Command.PutNotes(Map.of(note, note)));
+      network.stop("bob");
+
+      Folders.delete(data);
+      Files.move(copy, data);
+      network.start("bob");
+
+      assertThat(network.node("bob").store().get(Records.key(BOB, Records.Kind.NOTE, note.bytes())))
+          .isNotNull();
     }
   }
 
@@ -230,7 +246,7 @@ class WaitingNodeOnNetworkTest {
       try {
         await(
             "the refusal",
-            () -> start.isDone() || bob.problems().whyNotReady().contains("data/last-save"));
+            () -> start.isDone() || bob.problems().whyNotReady().contains("keelrow recover"));
         assertThat(start).isNotDone();
         assertThat(bob.problems().now())
             .filteredOn(Problem::preventsReadiness)
@@ -283,7 +299,7 @@ class WaitingNodeOnNetworkTest {
           }
         };
     Path keys = network.home("alice").config().nodeSettings().keys();
-    Signer alice = NodeFiles.signers(keys).values().iterator().next();
+    Signer alice = PartyKeys.read(keys).signers().values().iterator().next();
     List<Item> claim = List.of(new Item.ClaimContract(paid.terms(), null));
     try (var _ = hubs.ledger().follow(List.of(BOB), follower)) {
       long expiry = hubs.health().height() + 200;

@@ -1,0 +1,121 @@
+package org.keelrow.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+
+/** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
+class RecoverTest extends OnOneNodeTestBase {
+  @Test
+  void allKeepersLoseTheirDisks() throws Exception {
+    assertThat(keelrow("recover alice").done()).contains("current", "nothing to recover");
+
+    aRunningNodeRefillsThem();
+    aSlowCopyOfItsDiskDoesNotPassAsClosedInGoodOrder(true);
+    aSlowCopyOfItsDiskDoesNotPassAsClosedInGoodOrder(false);
+    anEmptyNodeBeginsNoSecondLog();
+  }
+
+  @Test
+  void twoKeepersAreGoneForGood() throws Exception {
+    String confirmed = save();
+    takeAway(keepers(0, 1));
+    awaitStatus(4, "[keepers]");
+    assertThat(keelrow("recover alice --show").done()).contains("absent", "Bring these keepers");
+
+    addKeepers(4, 5);
+    keelrow("keeper use alice --keepers " + cards(2, 3, 4, 5)).done();
+    await(
+        "the new keepers",
+        () -> keelrow("recover alice --show").done().split(" blank ", -1).length == 3);
+    recover();
+
+    awaitWholeWith(confirmed);
+    takeAway(keepers(2));
+    assertThat(save()).isNotEqualTo(confirmed);
+  }
+
+  private void aRunningNodeRefillsThem() throws Exception {
+    String confirmed = save();
+
+    emptyTheKeepers();
+
+    awaitWholeWith(confirmed);
+  }
+
+  /** The note is copied before the run that the records are from, or after its stop. */
+  private void aSlowCopyOfItsDiskDoesNotPassAsClosedInGoodOrder(boolean noteFirst)
+      throws Exception {
+    Path earlier = copyOfTheDisk();
+    String copied = save();
+    Path copy = copyOfTheDisk();
+    save();
+    takeAway(node());
+    Files.copy(
+        (noteFirst ? earlier : node().data()).resolve("last-save"),
+        copy.resolve("last-save"),
+        REPLACE_EXISTING);
+    Folders.delete(node().data());
+    Files.move(copy, node().data());
+
+    emptyTheKeepers();
+    bringBack(node());
+
+    awaitStatus(4, "[start_refused]");
+    recover();
+    awaitWholeWith(copied);
+  }
+
+  private void anEmptyNodeBeginsNoSecondLog() throws Exception {
+    String confirmed = save();
+    takeAway(node());
+    Path disk = Files.move(node().data(), folder.resolve("unmounted"));
+    emptyTheKeepers();
+    bringBack(node());
+    awaitStatus(4, "[start_refused]");
+
+    takeAway(node());
+    Folders.delete(node().data());
+    Files.move(disk, node().data());
+    bringBack(node());
+
+    awaitWholeWith(confirmed);
+  }
+
+  /** It must first refuse to give anything up unasked, and a consent to something else. */
+  private void recover() throws IOException {
+    Path note = node().data().resolve("last-save");
+    byte[] before = Files.readAllBytes(note);
+    var consent = Pattern.compile("--lose-after=\\d+").matcher(keelrow("recover alice").failed(1));
+    assertThat(consent.find()).isTrue();
+    keelrow("recover alice " + consent.group() + "9").failed(1);
+    assertThat(note).hasBinaryContent(before);
+
+    keelrow("recover alice " + consent.group()).done();
+  }
+
+  private Path copyOfTheDisk() throws Exception {
+    Path copy = Files.createTempDirectory(folder, "disk").resolve("data");
+    takeAway(node());
+    Folders.copy(node().data(), copy);
+    bringBack(node());
+    awaitStatus(0, "ready");
+    return copy;
+  }
+
+  private void emptyTheKeepers() throws IOException {
+    Home[] all = keepers(0, 1, 2, 3);
+    takeAway(all);
+    for (Home keeper : all) {
+      Folders.delete(keeper.data());
+    }
+    bringBack(all);
+  }
+}
