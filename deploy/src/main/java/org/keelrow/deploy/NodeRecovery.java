@@ -18,7 +18,7 @@ import org.keelrow.node.NodeData;
  */
 public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   /** What each disk holds. It changes nothing, and the node may be running. */
-  public Recovery survey() throws InterruptedException {
+  public Recovery survey() {
     ProcessConfig config = node.config();
     NodeData data = new NodeData(config.data());
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
@@ -36,13 +36,12 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
    * Lets the node's next start go on as that survey showed. The node must be down, and is kept down
    * for a second look, since things may have changed while its operator thought.
    */
-  public void accept(Recovery shown) throws InterruptedException {
+  public void accept(Recovery shown) {
     ProcessConfig config = node.config();
     try (var _ = DataFolder.claim(config.data())) {
       Recovery now = survey();
       if (shown.reachable().isAfter(now.reachable())
-          || (now.mayLoseSaves()
-              && (!shown.mayLoseSaves() || now.lastSave().isAfter(shown.lastSave())))) {
+          || !shown.absent().containsAll(now.absent()) || (now.mayLoseSaves() && !shown.mayLoseSaves())) {
         throw new DeployException(
             "The disks have changed meanwhile. Nothing was given up, so run this again.");
       }

@@ -1,5 +1,7 @@
 package org.keelrow.rig;
 
+import org.keelrow.deploy.NodeRecovery;
+import org.keelrow.keeper.client.Recovery;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -107,6 +109,20 @@ public final class Rig implements AutoCloseable {
       }
     }
     keeper.succeedBy(new Child(site.home(name)));
+  }
+
+  /**
+   * Does as {@code keelrow recover} for a node that is held killed, and says yes.
+   *
+   * @return false if a keeper did not answer, in which case nothing is done
+   */
+  public boolean recover(Member node) {
+    var recovery = new NodeRecovery(node.child().home(), List.of());
+    Recovery found = recovery.survey();
+    if (found.absent().isEmpty() && found.isNeeded()) {
+      recovery.accept(found);
+    }
+    return found.absent().isEmpty();
   }
 
   /** A second copy of a node, not yet started, with its keys, other ports and an empty disk. */

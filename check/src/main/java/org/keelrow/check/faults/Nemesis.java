@@ -157,7 +157,8 @@ final class Nemesis implements Faults {
 
   /**
    * All keepers get empty or old disks, so each node's own is the only copy. The nodes must say
-   * that they are not ready. Then they are restarted, as docs/keepers.md says.
+   * that they are not ready. Then they are killed, unless they have stopped by themselves, and
+   * recovered as docs/operations.md says. That must lose nothing.
    */
   private boolean spoilAllKeepers() {
     List<String> unsound = Testbed.NODES.stream().filter(flipped::contains).toList();
@@ -184,6 +185,7 @@ final class Nemesis implements Faults {
     faults.forEach(this::end);
     Tasks.sleep(random.nextInt(4000));
     Testbed.NODES.forEach(node -> begin(node, Fault.KILL));
+Tasks.forEach(Testbed.NODES, node -> Tasks.await(Testbed.PATIENCE, () -> network.rig.recover(network.rig.member(node))));
     Testbed.NODES.forEach(node -> end(node, Fault.KILL));
     return awaitWhole();
   }

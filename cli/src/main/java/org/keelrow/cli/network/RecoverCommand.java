@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Show what a node's disk and its keepers hold, and let it go on from the best of them. It"
             + " asks before it accepts any loss")
-public final class RecoverCommand implements Callable<Integer> {
+public final class RecoverCommand implements Runnable {
   @Parameters(paramLabel = "NODE", description = "As 'keelrow status' names it")
   private String name;
 
@@ -53,7 +53,7 @@ public final class RecoverCommand implements Callable<Integer> {
   @Mixin private Screen screen;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public void run() {
     Home node = folder.node(name);
     var recovery = new NodeRecovery(node, without.stream().map(Endpoint::fingerprint).toList());
     Recovery found = recovery.survey();
@@ -65,16 +65,15 @@ public final class RecoverCommand implements Callable<Integer> {
     screen.blank();
     if (!found.isNeeded()) {
       screen.say("Its keepers have every save, so there is nothing to recover.");
-      return 0;
+      return;
     }
     explain(found);
     if (!onlyShow) {
-      if (found.mayLoseSaves()) {
+      if (found.mayLoseSaves() || !found.absent().isEmpty()) {
         requireConsent(found.reachable().seq());
       }
       apply(recovery, found);
     }
-    return 0;
   }
 
   private Table table(Recovery found) {
@@ -109,14 +108,16 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private void explain(Recovery found) {
     screen.say(name + " can go on from " + holds(found.reachable()) + ".");
-    if (!found.mayLoseSaves()) {
-      screen.say("That loses no save.");
-      return;
-    }
-    screen.say(
-        found.lastSave().isAfter(found.reachable())
-            ? "It has saved more than that, and all of the rest would be lost."
-            : "It may have saved more than that, on disks that are now lost, old or absent.");
+    if (found.lastSave().isAfter(found.reachable())) {
+screen.say("It has saved more than that, and all of the rest would be lost.");
+} else if (found.mayLoseSaves()) {
+screen.say("It may have saved more than that, on disks that are now lost, old or absent.");
+} else if (!found.absent().isEmpty()) {
+screen.say("That loses no save, unless a keeper that answers lies or has an old disk.");
+} else {
+screen.say("That loses no save.");
+return;
+}
     if (!found.absent().isEmpty()) {
       screen.say(
           "Bring these keepers back if you can: "
