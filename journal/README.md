@@ -93,7 +93,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Running a network
 
 - [readiness](readiness.md): One list of problems behind `status`, `/ready` and the alerts.
-- [upgrading](upgrading.md): Upgrading a running network.
+- [upgrading](upgrading.md): Upgrading a running network, up to 0.6.0.
+- [one-stop-upgrade](one-stop-upgrade.md): An upgrade that stops everything, the fourth keeper, and a change of identity with no state.
+- [recover](recover.md): One command in place of the marker files.
 - [damaged-files](damaged-files.md): Mending damage by a restart with an empty disk.
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill.

@@ -41,7 +41,8 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     try (var _ = DataFolder.claim(config.data())) {
       Recovery now = survey();
       if (shown.reachable().isAfter(now.reachable())
-          || !shown.absent().containsAll(now.absent()) || (now.mayLoseSaves() && !shown.mayLoseSaves())) {
+          || !shown.absent().containsAll(now.absent())
+          || (now.mayLoseSaves() && !shown.mayLoseSaves())) {
         throw new DeployException(
             "The disks have changed meanwhile. Nothing was given up, so run this again.");
       }

@@ -1,7 +1,5 @@
 package org.keelrow.rig;
 
-import org.keelrow.deploy.NodeRecovery;
-import org.keelrow.keeper.client.Recovery;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -18,10 +16,12 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Newcomers;
+import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.keeper.client.Recovery;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig;

@@ -185,7 +185,9 @@ final class Nemesis implements Faults {
     faults.forEach(this::end);
     Tasks.sleep(random.nextInt(4000));
     Testbed.NODES.forEach(node -> begin(node, Fault.KILL));
-Tasks.forEach(Testbed.NODES, node -> Tasks.await(Testbed.PATIENCE, () -> network.rig.recover(network.rig.member(node))));
+    Tasks.forEach(
+        Testbed.NODES,
+        node -> Tasks.await(Testbed.PATIENCE, () -> network.rig.recover(network.rig.member(node))));
     Testbed.NODES.forEach(node -> end(node, Fault.KILL));
     return awaitWhole();
   }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -109,15 +108,15 @@ public final class RecoverCommand implements Runnable {
   private void explain(Recovery found) {
     screen.say(name + " can go on from " + holds(found.reachable()) + ".");
     if (found.lastSave().isAfter(found.reachable())) {
-screen.say("It has saved more than that, and all of the rest would be lost.");
-} else if (found.mayLoseSaves()) {
-screen.say("It may have saved more than that, on disks that are now lost, old or absent.");
-} else if (!found.absent().isEmpty()) {
-screen.say("That loses no save, unless a keeper that answers lies or has an old disk.");
-} else {
-screen.say("That loses no save.");
-return;
-}
+      screen.say("It has saved more than that, and all of the rest would be lost.");
+    } else if (found.mayLoseSaves()) {
+      screen.say("It may have saved more than that, on disks that are now lost, old or absent.");
+    } else if (!found.absent().isEmpty()) {
+      screen.say("That loses no save, unless a keeper that answers lies or has an old disk.");
+    } else {
+      screen.say("That loses no save.");
+      return;
+    }
     if (!found.absent().isEmpty()) {
       screen.say(
           "Bring these keepers back if you can: "

@@ -1,0 +1,33 @@
+# One command in place of the marker files
+
+## The problem
+
+Under 0.6.0 an operator steered a stuck node by creating `accept-loss` or `accept-unsealed`, or by deleting `last-save` or each keeper's `mending`. None
+of those showed what would be lost. Each was a standing permission, which a backup could bring back at a later failure.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Keep one marker, such as `accept-loss`. | It shows nothing, and permits any loss at any later time. |
+| A call of the node's API | The node may be down, and it would let a token give up saves. Not built. |
+| A command on each keeper's machine | Keepers belong to other people, and none of them sees the other disks. Not built. |
+| A command on the node's machine, which asks the keepers and writes the node's `last-save` | Chosen. |
+
+The note names the entry that the operator saw, and the keepers that were declared lost. A start never goes on from less, and it replaces the note
+before it confirms anything. So the permission is for one loss, once. The command itself fences nobody and changes no keeper: the ordinary start does
+the refilling, so there is no second path for the simulator to miss.
+
+## Details
+
+- **The operator may think for a long time.** So after a yes the command stops the node, locks its folder, and asks the keepers again. It gives up if
+  less can be reached than was shown, or if another keeper has gone.
+- **It always stops the node.** My first plan was to write the note under a waiting start, which polls it. But from outside, a start that waits looks
+  like a node that has lost its quorum, and the start might get through just before the write. The lock on the folder settles both.
+- **A script must name the entry**, with `--lose-after`, as an approval names its ask. A bare `--yes` would have been the marker file again.
+- **An absent keeper always needs a yes**, even where the others must hold every save. That holds only if none of them lies or has an old disk.
+
+## What it costs
+
+A node that crashed no longer refills empty keepers by itself, since its note is written in the background and may lag. The promise check used to kill
+the nodes after it had spoiled all keepers, and start them again. It now also runs the recovery, and still requires that nothing confirmed is lost.
