@@ -48,11 +48,11 @@ public final class KeeperMain implements AutoCloseable {
         Monitor.start(
             config,
             new Problems()
-                .watch(server::recordsProblem)
-                .watch(server::forkProblem)
-                .watch(server::peersProblem)
+                .watch(server.problems()::damage)
+                .watch(server.problems()::fork)
+                .watch(server.problems()::holdups)
                 .watch(watch::problem)
-                .watch(server::quotaProblem)
+                .watch(server.problems()::quota)
                 .watch(damage::problem),
             scrape -> {
               server.report(scrape);

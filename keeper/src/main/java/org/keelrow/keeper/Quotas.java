@@ -89,7 +89,7 @@ final class Quotas implements AutoCloseable {
 
   /** Whether a full copy of this size would leave the node able to save. From any thread. */
   boolean hasRoomFor(Fingerprint node, long bytes) {
-    Excess excess = judge(bytes, roster.get().quotasMb().get(node), freeBytes() - bytes);
+    Excess excess = judge(bytes, roster.get().quotaMb(node), freeBytes() - bytes);
     return excess == null || !excess.refused();
   }
 
@@ -105,9 +105,9 @@ final class Quotas implements AutoCloseable {
   private void check() {
     Roster now = roster.get();
     long free = freeBytes();
-    for (Fingerprint node : now.peersByNode().keySet()) {
+    for (Fingerprint node : now.byLog().keySet()) {
       long held = vault.bytes(node);
-      Integer quotaMb = now.quotasMb().get(node);
+      Integer quotaMb = now.quotaMb(node);
       loop.execute(() -> apply(node, judge(held, quotaMb, free), room(held, quotaMb, free)));
     }
   }
@@ -115,9 +115,9 @@ final class Quotas implements AutoCloseable {
   private void apply(Fingerprint node, @Nullable Excess excess, long room) {
     Excess before = excess == null ? excesses.remove(node) : excesses.put(node, excess);
     if (excess == null && before != null) {
-      LOG.info("Node {} is within its limit again", node.brief());
+      LOG.info("Node {} is within its limit again", roster.get().name(node));
     } else if (excess != null && (before == null || before.refused() != excess.refused())) {
-      LOG.error("Node {} has stored too much: {}", node.brief(), excess.reason());
+      LOG.error("Node {} has stored too much: {}", roster.get().name(node), excess.reason());
     }
     untold.add(node);
     untoldRoom.put(node, room);

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.client.CatchUp;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,16 +40,16 @@ final class Refills implements AutoCloseable {
     this.quotas = quotas;
   }
 
-  void onPart(Connection from, Message.Copy part) {
+  void onPart(Connection from, Fingerprint log, Message.Copy part) {
     UnderWay known = underWay.get(from.peer());
     if (known != null && known.connection().equals(from)) {
       known.download().onMessage(part);
     } else if (known != null || closed || part.part() != 0 || underWay.size() >= MOST_AT_ONCE) {
       from.close();
     } else {
-      Download download = new Download(from);
+      Download download = new Download(from, log);
       underWay.put(from.peer(), new UnderWay(from, download));
-      threads.execute(() -> take(from.peer(), download, part));
+      threads.execute(() -> take(from.peer(), log, download, part));
     }
   }
 
@@ -67,11 +68,11 @@ final class Refills implements AutoCloseable {
     threads.close();
   }
 
-  private void take(Fingerprint node, Download download, Message.Copy first) {
+  private void take(Fingerprint node, Fingerprint log, Download download, Message.Copy first) {
     try {
-      CatchUp catchUp = new CatchUp(vault, loop, node, download);
-      Seal seal = catchUp.proofs().sealOf(first);
-      if (seal == null || !quotas.hasRoomFor(node, seal.state().bytes())) {
+      CatchUp catchUp = new StoredLog(vault, loop, log, node.brief()).catchUpFrom(download);
+      Seal seal = catchUp.sealOf(first);
+      if (seal == null || !quotas.hasRoomFor(log, seal.state().bytes())) {
         throw new IOException("its records do not fit in its quota or on the disk");
       }
       if (!catchUp.copy(first)) {

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.Peers.ServedLog;
 import java.util.HashMap;
 import java.util.Map;
 import org.keelrow.keeper.disk.Upload;
@@ -30,7 +31,7 @@ final class Requests implements FrameHandler {
   private final Quotas quotas;
 
   /** A later state says all that an earlier one did, so one a sync is enough. */
-  private final Map<Connection, Message.State> states = new HashMap<>();
+  private final Map<Connection, Packet> states = new HashMap<>();
 
   Requests(
       Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Refills refills, Quotas quotas) {
@@ -55,92 +56,77 @@ final class Requests implements FrameHandler {
         () -> {
           vault.forgetReader(connection);
           refills.onClose(connection);
-          peers.onConnectionClosed(connection.peer());
+          Fingerprint id = peers.roster().logs().get(connection.peer());
+          ServedLog log = id == null ? null : peers.log(id);
+          if (log != null) {
+            log.acceptor.onNodeGone();
+          }
         });
   }
 
-  private void handle(Connection from, Fingerprint node, Message message) {
-    Roster roster = peers.roster();
-    boolean isNode = from.peer().equals(node) && roster.serves(node);
-    int peer = isNode ? Roster.NOT_A_PEER : roster.peerIndex(node, from.peer());
-    boolean isPeer = peer != Roster.NOT_A_PEER;
+  private void handle(Connection from, Fingerprint id, Message message) {
+    ServedLog log = peers.log(id);
+    boolean isNode = peers.roster().isNodeOf(id, from.peer());
+    if (log == null || !(isNode || log.hasPeer(from.peer()))) {
+      // One connection carries the probes for many logs, and their lists do not change all at once.
+      if (!(message instanceof Message.Probe)) {
+        refuse(from, id, message);
+      }
+      return;
+    }
     switch (message) {
-      case Message.Fence fence when isNode && mayPromise(node, fence.promise()) ->
-          reply(from, vault.replica(node).onFence(fence));
-      case Message.Append append
-          when isNode && mayPromise(node, Promise.unproven(append.epoch())) -> {
-        peers.onWriterHeard(node);
-        // A node of release 0.4 could not read it.
-        if (append.epoch() >= Position.FIRST_SEALED_EPOCH) {
-          tellRoom(from, node);
-        }
-        if (vault.hasRoomFor(node, append.entries())) {
-          reply(from, vault.replica(node).onAppend(append));
+      case Message.Fence fence when isNode -> reply(from, id, fence, log.acceptor.onFence(fence));
+      case Message.Append append when isNode -> {
+        if (vault.hasRoomFor(id, append.entries())) {
+          reply(from, id, append, log.acceptor.onAppend(append));
         } else {
-          WARNINGS.warn("No room for more unsaved entries of node {}", node.brief());
+          WARNINGS.warn("No room for more unsaved entries of node {}", log.node());
           from.close(); // On a new connection the node sends again what is missing.
         }
       }
-      case Message.Sent sent when isNode -> vault.replica(node).onSent(sent);
-      case Message.Probe probe when isPeer -> {
-        Message.Summary summary = vault.replica(node).onProbe(peer, probe);
+      case Message.Copy part when isNode -> refills.onPart(from, id, part);
+      case Message.Probe probe -> {
+        Message.Summary summary = log.acceptor.onProbe(from.peer(), probe);
         if (summary != null) {
-          loop.afterSync(() -> from.send(new Packet(node, summary).encode()));
+          loop.afterSync(() -> from.send(new Packet(id, summary).encode()));
         }
       }
-      case Message.Copy part when isNode -> refills.onPart(from, part);
-      // One connection carries the probes for many nodes, and configs do not change all at once.
-      case Message.Probe _ -> LOG.debug("{} is not a keeper of node {}", from, node.brief());
-      case Message.Fetch fetch when isNode || isPeer -> {
-        Upload upload = vault.upload(from, node, fetch.after());
-        loop.afterSync(() -> uploads.begin(from, node, upload));
+      case Message.Fetch fetch -> {
+        Upload upload = vault.upload(from, id, fetch.after());
+        loop.afterSync(() -> uploads.begin(from, id, upload));
       }
-      case Message.LastEpoch(long origin) when roster.serves(from.peer()) ->
-          from.send(new Packet(node, new Message.Fence(0, lastPromise(node, origin))).encode());
-      case Message.NextPart _ when isNode || isPeer -> uploads.next(from, node);
-      default -> {
-        WARNINGS.warn(
-            "Refused {} from {} for node {}",
-            message.getClass().getSimpleName(),
-            from,
-            node.brief());
-        from.close();
-      }
+      case Message.NextPart _ -> uploads.next(from, id);
+      default -> refuse(from, id, message);
     }
   }
 
-  private Promise lastPromise(Fingerprint node, long origin) {
-    Seal seal = vault.nodes().contains(node) ? vault.seal(node) : null;
-    return seal != null && seal.origin() == origin ? vault.replica(node).promise() : Promise.NONE;
+  private static void refuse(Connection from, Fingerprint log, Message message) {
+    WARNINGS.warn(
+        "Refused {} from {} for log {}", message.getClass().getSimpleName(), from, log.brief());
+    from.close();
   }
 
-  /** A promise must be one that its peers will believe. This also stops a node of release 0.4. */
-  private boolean mayPromise(Fingerprint node, Promise promise) {
-    return promise.epoch() <= vault.replica(node).promise().epoch()
-        || new Proofs(node).isGenuine(promise);
+  /** There is no state for an epoch that the log's key has not signed. */
+  private void reply(Connection to, Fingerprint log, Message request, Message.@Nullable State state) {
+    if (state == null) {
+      refuse(to, log, request);
+    } else if (states.put(to, new Packet(log, state)) == null) {
+      loop.afterSync(() -> sendState(to, log));
+    }
   }
 
-  private void tellRoom(Connection to, Fingerprint node) {
-    Long room = quotas.takeRoom(node);
+  private void sendState(Connection to, Fingerprint log) {
+    Long room = quotas.takeRoom(log);
     if (room != null) {
-      to.send(new Packet(node, new Message.Room(room)).encode());
+      to.send(new Packet(log, new Message.Room(room)).encode());
     }
-  }
-
-  private void reply(Connection to, Message.State state) {
-    if (states.put(to, state) == null) {
-      loop.afterSync(() -> sendState(to));
-    }
-  }
-
-  private void sendState(Connection to) {
-    Message.State latest = states.remove(to);
+    Packet latest = states.remove(to);
     if (latest != null) {
-      to.send(new Packet(to.peer(), latest).encode());
+      to.send(latest.encode());
     }
-    Quotas.Excess excess = quotas.takeNotice(to.peer());
+    Quotas.Excess excess = quotas.takeNotice(log);
     if (excess != null) {
-      to.send(new Packet(to.peer(), new Message.OverQuota(excess.reason())).encode());
+      to.send(new Packet(log, new Message.OverQuota(excess.reason())).encode());
     }
   }
 }

@@ -1,55 +1,44 @@
 package org.keelrow.keeper;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.net.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 
-/** The nodes that a keeper serves, each with its two other keepers. Nobody else may connect. */
-record Roster(
-    Map<Fingerprint, List<Endpoint>> peersByNode,
-    Set<Fingerprint> admitted,
-    Map<Fingerprint, Integer> quotasMb) {
-  static final int NOT_A_PEER = -1;
-
-  /** Throws {@link IllegalArgumentException} unless each node has two other keepers. */
-  static Roster of(List<Served> nodes, Fingerprint self) {
-    Map<Fingerprint, List<Endpoint>> peersByNode = new HashMap<>();
-    Set<Fingerprint> admitted = new HashSet<>();
-    Map<Fingerprint, Integer> quotasMb = new HashMap<>();
+/**
+ * The nodes that a keeper serves.
+ *
+ * @param logs the log that each node's TLS identity may use
+ */
+record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs) {
+  /** Throws {@link IllegalArgumentException} if a node is listed with two logs. */
+  static Roster of(List<Served> nodes) {
+    Map<Fingerprint, Served> byLog = new HashMap<>();
+    Map<Fingerprint, Fingerprint> logs = new HashMap<>();
     for (Served node : nodes) {
-      List<Endpoint> peers =
-          node.keepers().stream().filter(keeper -> !keeper.fingerprint().equals(self)).toList();
-      if (peers.size() != Replica.PEERS
-          || peers.getFirst().fingerprint().equals(peers.getLast().fingerprint())) {
+      byLog.put(node.logId(), node);
+      if (!logs.computeIfAbsent(node.fingerprint(), _ -> node.logId()).equals(node.logId())) {
         throw new IllegalArgumentException(
-            "serves: node " + node.fingerprint().brief() + " needs two other keepers");
+            "serves: node " + node.fingerprint().brief() + " is listed with two logs");
       }
-      peersByNode.put(node.fingerprint(), peers);
-      admitted.add(node.fingerprint());
-      if (node.quotaMb() != null) {
-        quotasMb.put(node.fingerprint(), node.quotaMb());
-      }
-      peers.forEach(peer -> admitted.add(peer.fingerprint()));
     }
-    return new Roster(Map.copyOf(peersByNode), Set.copyOf(admitted), Map.copyOf(quotasMb));
+    return new Roster(Map.copyOf(byLog), Map.copyOf(logs));
   }
 
-  boolean serves(Fingerprint node) {
-    return peersByNode.containsKey(node);
+  boolean isNodeOf(Fingerprint log, Fingerprint identity) {
+    return log.equals(logs.get(identity));
   }
 
-  List<Endpoint> peers(Fingerprint node) {
-    return peersByNode.getOrDefault(node, List.of());
+  @Nullable Integer quotaMb(Fingerprint log) {
+    Served node = byLog.get(log);
+    return node == null ? null : node.quotaMb();
   }
 
-  /** Which of the node's other keepers this is, or {@link #NOT_A_PEER}. */
-  int peerIndex(Fingerprint node, Fingerprint keeper) {
-    return peers(node).stream().map(Endpoint::fingerprint).toList().indexOf(keeper);
+  /** An operator knows a log's node by its TLS identity. */
+  String name(Fingerprint log) {
+    Served node = byLog.get(log);
+    return (node == null ? log : node.fingerprint()).brief();
   }
 }

@@ -60,7 +60,7 @@ final class Accounts {
         && holders.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf)
         && counts.merge(shelf, 1, Integer::sum) == MOST_PER_NODE) {
       LOG.error(
-          "Node {} has records of {} accounts, and no further one is defended",
+          "Log {} has records of {} accounts, and no further one is defended",
           shelf.node.brief(),
           MOST_PER_NODE);
     }

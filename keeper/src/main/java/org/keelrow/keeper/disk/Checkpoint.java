@@ -2,12 +2,13 @@ package org.keelrow.keeper.disk;
 
 import java.util.List;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
@@ -19,47 +20,44 @@ import org.keelrow.protocol.codec.Writable;
  * @param asCopied whether those came in a copy, and no entry has been committed since
  */
 record Checkpoint(
-    Fingerprint node, long address, int space, Replica.Stored replica, boolean asCopied)
+    Fingerprint node,
+    long address,
+    int space,
+    boolean asCopied,
+    Position committed,
+    Membership members,
+    List<Entry> tail,
+    Promise promise)
     implements Writable {
-  /**
-   * Format 2 adds the replica's {@code fencedAt} and {@code asCopied}, and is used for them only.
-   */
-  private static final int FORMAT = 2;
+  static final int FORMAT = 3;
+
+  Checkpoint(Fingerprint node, long address, int space, Replica.Stored log, boolean asCopied) {
+    this(node, address, space, asCopied, log.committed(), log.members(), log.tail(), log.promise());
+  }
 
   static Checkpoint decode(byte[] value) {
     return In.decode(
         value,
-        in -> {
-          int format = in.u8();
-          Malformed.unless(format == 1 || format == FORMAT, "a checkpoint of another release");
-          Position fencedAt = format == 1 ? Position.START : Packet.readPosition(in);
-          boolean asCopied = format == FORMAT && in.flag();
-          Malformed.unless(format == formatFor(fencedAt, asCopied), "a checkpoint is too long");
-          return new Checkpoint(
-              Packet.readNode(in), in.count(), in.id(), readReplica(in, fencedAt), asCopied);
-        });
+        in ->
+            new Checkpoint(
+                Packet.readNode(in.format(FORMAT)),
+                in.count(),
+                in.id(),
+                in.flag(),
+                Packet.readPosition(in),
+                Membership.read(in),
+                in.list(Integer.MAX_VALUE, Packet::readEntry),
+                Packet.readProof(in, in.count())));
   }
 
-  private static Replica.Stored readReplica(In in, Position fencedAt) {
-    long epoch = in.count();
-    Position committed = Packet.readPosition(in);
-    List<Entry> tail = in.list(Integer.MAX_VALUE, Packet::readEntry);
-    return new Replica.Stored(Packet.readProof(in, epoch), committed, tail, fencedAt);
-  }
-
-  private static int formatFor(Position fencedAt, boolean asCopied) {
-    return fencedAt.equals(Position.START) && !asCopied ? 1 : FORMAT;
+  Replica.Stored replica(boolean blank) {
+    return new Replica.Stored(promise, committed, members, tail, blank);
   }
 
   @Override
   public void write(Out out) {
-    int format = formatFor(replica.fencedAt(), asCopied);
-    out.u8(format);
-    if (format == FORMAT) {
-      Packet.put(out, replica.fencedAt()).flag(asCopied);
-    }
-    out.raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
-    Packet.put(Packet.put(out, replica.committed()), replica.tail());
-    Packet.putProof(out, replica.promise());
+    out.u8(FORMAT).raw(node.bytes()).count(address).count(space).flag(asCopied);
+    Packet.put(Packet.put(out, committed).put(members), tail);
+    Packet.putProof(out.count(promise.epoch()), promise);
   }
 }

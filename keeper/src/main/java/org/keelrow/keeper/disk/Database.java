@@ -1,5 +1,6 @@
 package org.keelrow.keeper.disk;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 
@@ -50,7 +51,7 @@ final class Database implements AutoCloseable {
   record Contents(Checkpoint checkpoint, byte @Nullable [] seal, Cursor records) {
     /** Reads and closes the records. Those from before sealing have nothing to differ from. */
     boolean matchesSeal(IntConsumer eachAccount) throws InterruptedException {
-      Position position = checkpoint.replica().committed();
+      Position position = checkpoint.committed();
       StateDigest found = new StateDigest();
       try (records) {
         int account = -1;
@@ -111,7 +112,11 @@ final class Database implements AutoCloseable {
         noteAccount(ByteBuffer.wrap(key).getLong());
       }
     }
-    new OldLayouts(this, db, tuning, limits).convert(families, handles.getLast(), counts);
+  }
+
+  /** For {@link OldFolder}. */
+  void convertOldLayouts() {
+    new OldLayouts(this, db, tuning, limits).convert(families, handles.getLast(), handles.get(Family.COUNT + 1));
   }
 
   /**
@@ -216,11 +221,11 @@ final class Database implements AutoCloseable {
         checkpoint, get(checkpoint.space(), Seal.key()), new Cursor(each, checkpoint.space()));
   }
 
-  List<Checkpoint> checkpoints() {
+  List<Checkpoint> checkpoints(Function<byte[], Checkpoint> decoder) {
     List<Checkpoint> all = new ArrayList<>();
     try (Cursor cursor = new Cursor(List.of(db.newIterator()), CHECKPOINTS)) {
       for (Write each = cursor.next(); each != null && each.value() != null; each = cursor.next()) {
-        all.add(Checkpoint.decode(each.value()));
+        all.add(decoder.apply(each.value()));
       }
     }
     return all;

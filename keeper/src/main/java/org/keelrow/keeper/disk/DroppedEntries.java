@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Entries that a node started without, while this keeper was away. As a rule they were never saved.
- * But their other holder may have hidden them, and this is then the only copy of what they signed.
+ * But if several other keepers have failed, this may be the only copy of what they signed.
  */
 final class DroppedEntries {
   private static final Logger LOG = LoggerFactory.getLogger(DroppedEntries.class);
@@ -30,8 +30,8 @@ final class DroppedEntries {
       Message all = new Message.Entries(entries.getLast().position(), 0, entries);
       PlainFiles.write(file, new Packet(node, all).encode());
       LOG.warn(
-          "Node {} has started without {} entries that this keeper held. They were never confirmed,"
-              + " unless another keeper hid them. They are kept in {}",
+          "Log {} has gone on without {} entries that this keeper held. They were never confirmed,"
+              + " unless several other keepers lost or hid them. They are kept in {}",
           node.brief(),
           entries.size(),
           file);

@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * again.
  */
 record OldLayouts(Database database, RocksDB db, Tuning tuning, Limits limits) {
-  private static final Logger LOG = LoggerFactory.getLogger(OldLayouts.class);
   private static final byte[] CONVERTED = "layout 3".getBytes(UTF_8);
 
   /**
@@ -31,9 +30,6 @@ record OldLayouts(Database database, RocksDB db, Tuning tuning, Limits limits) {
       List<ColumnFamilyHandle> families, ColumnFamilyHandle first, ColumnFamilyHandle notes) {
     if (Rocks.call(() -> db.get(notes, CONVERTED)) != null) {
       return;
-    }
-    if (!database.checkpoints().isEmpty()) {
-      LOG.info("Moving records to the present layout, which is done once");
     }
     for (int family = 0; family < Family.CHANNELS; family++) {
       if (Family.isBusy(family)) {

@@ -1,5 +1,8 @@
 package org.keelrow.keeper.disk;
 
+import java.util.ArrayList;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.seal.Seal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +25,18 @@ final class Shelf implements Replica.Storage {
   private final long checkpointed;
   private boolean changed;
   private boolean asCopied;
-  private List<Entry> shared = List.of();
-  private volatile Map<Blob, byte[]> sharedValues = Map.of();
+  private Position headAtLastTick = Position.START;
+  private List<Entry> published = List.of();
+  private volatile Map<Blob, List<byte[]>> tailValues = Map.of();
   private volatile int space;
 
-  Shelf(Vault vault, long incarnation, Checkpoint start) {
+  Shelf(Vault vault, Checkpoint start, boolean blank) {
     this.vault = vault;
     this.node = start.node();
     this.space = start.space();
     this.checkpointed = start.address();
     this.asCopied = start.asCopied();
-    this.replica = new Replica(incarnation, start.replica(), this);
+    this.replica = new Replica(start.replica(blank), this);
   }
 
   int space() {
@@ -44,29 +48,40 @@ final class Shelf implements Replica.Storage {
     return asCopied;
   }
 
-  /** A key's value in the part of the tail that is {@link Replica#shown}. From any thread. */
-  byte @Nullable [] sharedValue(byte[] key) {
-    return sharedValues.isEmpty() ? null : sharedValues.get(new Blob(key));
+  /** Every value of a key in the tail, since any may be the last that is saved. From any thread. */
+  List<byte[]> tailValues(byte[] key) {
+    return tailValues.isEmpty() ? List.of() : tailValues.getOrDefault(new Blob(key), List.of());
   }
 
-  /** Brings {@link #sharedValue} up to date, and says whether any of the tail is shared. */
-  boolean publishShared() {
-    List<Entry> now = replica.shown();
-    if (!now.equals(shared)) {
-      Map<Blob, byte[]> values = new HashMap<>();
-      for (Entry entry : now) {
-        for (Writes each = new Writes(entry.writes()); each.next(); ) {
-          byte[] value = each.value();
-          if (value != null) {
-            values.put(new Blob(each.key()), value);
-          }
+  /**
+   * Has the entries {@link #publish published} that have been in the tail since the last tick.
+   * Nearly all are committed sooner, and so are never indexed.
+   */
+  void tick() {
+    List<Entry> lingering =
+        replica.tail().stream().filter(entry -> !entry.position().isAfter(headAtLastTick)).toList();
+    headAtLastTick = replica.head();
+    if (!lingering.equals(published)) {
+      Position known = published.isEmpty() ? Position.START : published.getLast().position();
+      published = lingering;
+      vault.afterCommits(() -> publish(lingering, known));
+    }
+  }
+
+  private void publish(List<Entry> tail, Position known) {
+    Map<Blob, List<byte[]>> values = new HashMap<>();
+    for (Entry entry : tail) {
+      for (Writes each = new Writes(entry.writes()); each.next(); ) {
+        byte[] value = each.value();
+        if (value != null) {
+          values.computeIfAbsent(new Blob(each.key()), _ -> new ArrayList<>(1)).add(value);
         }
       }
-      shared = now;
-      sharedValues = values;
-      now.forEach(entry -> vault.announce(this, entry));
     }
-    return !now.isEmpty();
+    tailValues = values;
+    tail.stream()
+        .filter(entry -> entry.position().isAfter(known))
+        .forEach(entry -> vault.announce(this, entry));
   }
 
   @Override
@@ -94,8 +109,13 @@ final class Shelf implements Replica.Storage {
   }
 
   @Override
-  public void share() {
-    vault.onShared(this);
+  public void blank(boolean blank) {
+    vault.noteBlank(node, blank);
+  }
+
+  @Override
+  public Membership membersIn(Entry entry) {
+    return Seal.membersIn(entry);
   }
 
   /** Takes the records in another space as its own. The replica has already agreed. */
@@ -119,7 +139,8 @@ final class Shelf implements Replica.Storage {
         case Change.Appended appended -> replica.replay(appended.entry(), appended.committed());
         case Change.Committed committed -> replica.replayCommit(committed.position());
         case Change.Installed installed -> {
-          replica.restartFrom(installed.position());
+          Seal seal = vault.seal(installed.space());
+          replica.restartFrom(installed.position(), seal == null ? Membership.NONE : seal.members());
           install(installed.space(), installed.position());
         }
       }

@@ -34,7 +34,7 @@ public interface Upload extends AutoCloseable {
     long committed = replica.committed().seq();
     for (Position position : after) {
       if (replica.holds(position)) {
-        List<Entry> tail = firstPart(replica.stored().tail(), position.seq());
+        List<Entry> tail = firstPart(replica.tail(), position.seq());
         return () -> new Message.Entries(head, committed, tail);
       }
       if (position.seq() < committed
@@ -98,7 +98,7 @@ public interface Upload extends AutoCloseable {
         }
       }
       return new Message.Copy(
-          contents.checkpoint().replica().committed(),
+          contents.checkpoint().committed(),
           part++,
           bytes < PART_BYTES,
           Writes.encode(records));

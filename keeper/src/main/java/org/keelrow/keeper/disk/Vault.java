@@ -1,5 +1,6 @@
 package org.keelrow.keeper.disk;
 
+import org.keelrow.protocol.codec.Malformed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -29,13 +30,13 @@ import org.keelrow.protocol.store.Records;
 import org.rocksdb.RocksDBException;
 
 /**
- * All that a keeper holds for its nodes. A change is on disk after the next {@link #sync}. One
+ * All that a keeper holds for its nodes, each of which it knows by the id of its log. A change is on disk after the next {@link #sync}. One
  * thread uses it, except where a method says otherwise.
  */
 public final class Vault implements AutoCloseable {
   /** Hears of new records, on any thread. */
   public interface Observer {
-    /** An entry is now known to be saved, and {@link Vault#values} shows it. */
+    /** {@link Vault#values} now shows this entry, which may not be saved yet. */
     void onEntry(Entry entry);
 
     /** A full copy replaced a node's records. */
@@ -46,7 +47,6 @@ public final class Vault implements AutoCloseable {
   private static final long FRESH_COPY_NANOS = 2_000_000_000L;
 
   private final RandomGenerator random = new SecureRandom();
-  private final long incarnation = random.nextLong();
   private final Map<Fingerprint, Shelf> shelves = new ConcurrentHashMap<>();
   private final Accounts accounts = new Accounts();
   private final Set<Integer> spaces = ConcurrentHashMap.newKeySet();
@@ -56,7 +56,10 @@ public final class Vault implements AutoCloseable {
   private final List<Observer> observers = new CopyOnWriteArrayList<>();
   private final Intake intake;
   private final AtomicInteger checkpointsInIntake = new AtomicInteger();
-  private final Set<Shelf> sharing = new HashSet<>();
+  private final HeldLogs held;
+
+  /** Those that have ceased to be blank since the last sync. */
+  private final Set<Fingerprint> caughtUp = new HashSet<>();
 
   /** Those that have committed entries since the last sync. */
   private final Set<Shelf> advanced = new HashSet<>();
@@ -76,8 +79,10 @@ public final class Vault implements AutoCloseable {
   public Vault(Path folder, Limits limits) throws IOException {
     this.folder = folder;
     this.limits = limits;
+    new OldFolder(folder, limits).convert();
+    held = new HeldLogs(folder);
     intake = new Intake(limits);
-    database = new Database(PlainFiles.createFolder(folder.resolve("records")), limits);
+    database = new Database(folder.resolve("records"), limits);
     log = new AppendLog(folder.resolve("log"), limits);
     writeBehind = new WriteBehind(database, limits);
     recover();
@@ -91,9 +96,9 @@ public final class Vault implements AutoCloseable {
     return shelf(node).replica;
   }
 
-  /** As {@link Replica#rejoin}. */
-  public void rejoin(Fingerprint node) {
-    replica(node).rejoin(random.nextLong());
+  /** Brings {@link #values} up to date with the tails. To be called ten times a second. */
+  public void tick() {
+    shelves.values().forEach(Shelf::tick);
   }
 
   /**
@@ -131,7 +136,8 @@ public final class Vault implements AutoCloseable {
     advanced.forEach(shelf -> log(new Change.Committed(shelf.node, shelf.replica.committed())));
     advanced.clear();
     log.sync();
-    sharing.removeIf(shelf -> !shelf.publishShared());
+    caughtUp.forEach(node -> held.set(node, true));
+    caughtUp.clear();
     // A full copy starts at a checkpoint, which must be well within the retained log.
     if (checkpointWanted
         || isStageFull()
@@ -163,23 +169,10 @@ public final class Vault implements AutoCloseable {
     return new IncomingCopy(database, newSpace(), limits);
   }
 
-  /** Makes a finished copy the node's records, unless its replica has meanwhile come further. */
-  public boolean install(Fingerprint node, IncomingCopy copy, Position position) {
-    return install(node, copy, position, List.of());
-  }
-
-  /** The same, or with entries that follow it if the replica {@link Replica#isPassedBy} them. */
-  public boolean install(Fingerprint node, IncomingCopy copy, Position at, List<Entry> after) {
+  /** Makes a finished copy the node's records. Its replica has already restarted from there. */
+  public void install(Fingerprint node, IncomingCopy copy, Position at) {
     Shelf shelf = shelf(node);
-    List<Entry> kept = shelf.replica.entriesBeyond(at);
-    if (shelf.replica.isPassedBy(at, after)) {
-      shelf.replica.restartFrom(at);
-    } else if (!shelf.replica.onCopy(at)) {
-      return false;
-    }
     shelf.install(copy.keep(), at);
-    kept.forEach(entry -> shelf.replica.replay(entry, at.seq()));
-    shelf.replica.onEntries(new Message.Entries(at, 0, after));
     copy.accounts().forEach(account -> accounts.note(shelf, account));
     observers.forEach(Observer::onCopy);
     checkpointWanted = true;
@@ -192,18 +185,15 @@ public final class Vault implements AutoCloseable {
   }
 
   /**
-   * The saved values of a key, at each node that has it. One that is missing comes with the next
+   * The committed value of a key and those in the tail, at each node that has it. One that is missing comes with the next
    * {@link Observer#onEntry}. Any thread may call it.
    */
   public List<byte[]> values(byte[] key) {
     List<byte[]> values = new ArrayList<>(1);
     for (Shelf shelf : accounts.holdersOf(Records.account(key))) {
 
-      byte[] shared = shelf.sharedValue(key);
+      values.addAll(shelf.tailValues(key));
       byte[] committed = writeBehind.get(shelf.space(), key);
-      if (shared != null) {
-        values.add(shared);
-      }
       if (committed != null) {
         values.add(committed);
       }
@@ -213,8 +203,16 @@ public final class Vault implements AutoCloseable {
 
   /** The seal of a node's committed records, if they have one. */
   public @Nullable Seal seal(Fingerprint node) {
-    byte[] value = writeBehind.get(shelf(node).space(), Seal.key());
-    return value == null ? null : Seal.decode(value);
+    return seal(shelf(node).space());
+  }
+
+  @Nullable Seal seal(int space) {
+    byte[] value = writeBehind.get(space, Seal.key());
+    try {
+      return value == null ? null : Seal.decode(value);
+    } catch (Malformed notASeal) {
+      return null; // A node can write anything, and must not stop a keeper that others need.
+    }
   }
 
   /**
@@ -325,8 +323,19 @@ public final class Vault implements AutoCloseable {
     observers.forEach(observer -> observer.onEntry(entry));
   }
 
-  void onShared(Shelf shelf) {
-    sharing.add(shelf);
+  /** Runs a task on another thread, once {@link #values} shows all that is committed so far. */
+  void afterCommits(Runnable task) {
+    intake.add(task, 0);
+  }
+
+  /** The note that it holds a log is on disk only while all that it has confirmed is there too. */
+  void noteBlank(Fingerprint node, boolean blank) {
+    if (blank) {
+      caughtUp.remove(node);
+      held.set(node, false);
+    } else {
+      caughtUp.add(node);
+    }
   }
 
   /** Deletes a space's records with the next checkpoint. */
@@ -347,8 +356,8 @@ public final class Vault implements AutoCloseable {
 
   private void recover() throws IOException {
     long highest = 0;
-    for (Checkpoint checkpoint : database.checkpoints()) {
-      shelves.put(checkpoint.node(), new Shelf(this, incarnation, checkpoint));
+    for (Checkpoint checkpoint : database.checkpoints(Checkpoint::decode)) {
+      addShelf(checkpoint);
       highest = Math.max(highest, checkpoint.address());
     }
     log.replay(highest, this::replay);
@@ -361,7 +370,12 @@ public final class Vault implements AutoCloseable {
         shelf.replica.setCondition(Replica.Condition.UNCHECKED);
       }
       database.accounts(shelf.space()).forEach(account -> accounts.note(shelf, account));
-      shelf.replica.stored().tail().forEach(entry -> accounts.note(shelf, entry));
+      shelf.replica.tail().forEach(entry -> accounts.note(shelf, entry));
+    }
+    for (Fingerprint node : held.all()) {
+      if (!shelves.containsKey(node)) {
+        held.set(node, false); // The note has outlived the records.
+      }
     }
     // Any other space is a copy that a crash cut short.
     List<Integer> unfinished = new ArrayList<>(database.spaces());
@@ -421,9 +435,12 @@ public final class Vault implements AutoCloseable {
   }
 
   private Shelf addShelf(Fingerprint node, int space) {
-    Shelf shelf =
-        new Shelf(this, incarnation, new Checkpoint(node, 0, space, Replica.Stored.EMPTY, false));
-    shelves.put(node, shelf);
+    return addShelf(new Checkpoint(node, 0, space, Replica.Stored.EMPTY, false));
+  }
+
+  private Shelf addShelf(Checkpoint start) {
+    Shelf shelf = new Shelf(this, start, !held.contains(start.node()));
+    shelves.put(start.node(), shelf);
     return shelf;
   }
 
