@@ -25,7 +25,10 @@ record Figures(Vault vault, SyncLoop loop, Peers peers, Quotas quotas) {
   private void addState(Scrape scrape, ServedLog log) {
     String[] label = {"node", log.node()};
     scrape.gauge(
-        "keeper.node.caught.up", "1 once it has caught up for a node", log.isCurrent() ? 1 : 0, label);
+        "keeper.node.caught.up",
+        "1 once it has caught up for a node",
+        log.isCurrent() ? 1 : 0,
+        label);
     Quotas.Excess excess = quotas.excess(log.id);
     scrape.gauge(
         "keeper.node.over.quota",

@@ -2,20 +2,13 @@ package org.keelrow.keeper;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
-import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
@@ -56,10 +49,12 @@ public final class KeeperServer implements AutoCloseable {
     listener =
         loop.transport()
             .listen(
-                listen,
-                peers::admits,
-                new Requests(vault, loop, peers, uploads, refills, quotas));
-    loop.start(() -> { peers.tick(); vault.tick(); });
+                listen, peers::admits, new Requests(vault, loop, peers, uploads, refills, quotas));
+    loop.start(
+        () -> {
+          peers.tick();
+          vault.tick();
+        });
     sealCheck = new SealCheck(vault, loop);
   }
 

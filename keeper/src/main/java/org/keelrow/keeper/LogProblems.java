@@ -1,9 +1,9 @@
 package org.keelrow.keeper;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.Peers.ServedLog;
 import org.keelrow.keeper.quorum.Holdup;
@@ -26,7 +26,10 @@ record LogProblems(SyncLoop loop, Peers peers, Quotas quotas) {
         ? null
         : Problem.waitingFor(
             "keepers",
-            "the other keepers of " + nodes.size() + " of its nodes; " + String.join("; ", reasons));
+            "the other keepers of "
+                + nodes.size()
+                + " of its nodes; "
+                + String.join("; ", reasons));
   }
 
   /** The records of one of its nodes differ from their seal. */
@@ -59,7 +62,8 @@ record LogProblems(SyncLoop loop, Peers peers, Quotas quotas) {
   }
 
   private List<String> nodesWhere(Predicate<ServedLog> test) {
-    return loop.call(() -> peers.logs().stream().filter(test).map(ServedLog::node).sorted().toList());
+    return loop.call(
+        () -> peers.logs().stream().filter(test).map(ServedLog::node).sorted().toList());
   }
 
   private static List<String> reasonsToWait(ServedLog log) {

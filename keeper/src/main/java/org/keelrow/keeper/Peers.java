@@ -182,7 +182,8 @@ final class Peers implements AutoCloseable {
     roster = next;
     logs.keySet().retainAll(next.byLog().keySet());
     next.byLog()
-        .forEach((id, node) -> logs.computeIfAbsent(id, ServedLog::new).acceptor.seed(node.keepers()));
+        .forEach(
+            (id, node) -> logs.computeIfAbsent(id, ServedLog::new).acceptor.seed(node.keepers()));
     redial();
   }
 

@@ -1,11 +1,11 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.client.CatchUp;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.keelrow.keeper.client.CatchUp;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.seal.Seal;

@@ -1,15 +1,11 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.Peers.ServedLog;
 import java.util.HashMap;
 import java.util.Map;
+import org.keelrow.keeper.Peers.ServedLog;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
-import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Promise;
-import org.keelrow.keeper.seal.Proofs;
-import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
@@ -107,7 +103,8 @@ final class Requests implements FrameHandler {
   }
 
   /** There is no state for an epoch that the log's key has not signed. */
-  private void reply(Connection to, Fingerprint log, Message request, Message.@Nullable State state) {
+  private void reply(
+      Connection to, Fingerprint log, Message request, Message.@Nullable State state) {
     if (state == null) {
       refuse(to, log, request);
     } else if (states.put(to, new Packet(log, state)) == null) {

@@ -18,7 +18,6 @@ import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.seal.Notary;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
@@ -48,15 +47,19 @@ class BoundsTest {
     }
     List<Served> served =
         Stream.concat(Stream.of(keepers.node), greedy.stream().map(Transport::identity))
-            .map(node -> new Served(node.fingerprint(), keepers.endpoints(), QUOTA_MB))
+            .map(node -> new Served(node.fingerprint(), null, keepers.endpoints(), QUOTA_MB))
             .toList();
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.get(keeper).serve(served);
-    }
+    keepers.serve(served);
     for (Transport node : greedy) {
-      Keepers.await("it counts", () -> keepers.get(0).counts(node.identity().fingerprint()));
-      var fence = new Message.Fence(1, new Notary(node.identity()).promise(EPOCH));
-      keepers.get(0).loop().call(() -> replica(node).onFence(fence));
+      Promise promise = new LogKey(node.identity()).notary().promise(EPOCH);
+      keepers
+          .get(0)
+          .loop()
+          .call(
+              () -> {
+                replica(node).promise(promise);
+                return true;
+              });
     }
   }
 
@@ -75,7 +78,8 @@ class BoundsTest {
     }
     assertThat(held).isBetween(48L << 20, 72L << 20);
 
-    try (TestNode honest = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+    try (TestNode honest = keepers.startNode(new MapCache())) {
+      keepers.awaitAllCurrent();
       keepers.stop(1);
       honest.save(100);
     }
@@ -115,7 +119,7 @@ class BoundsTest {
       for (int seq = 0; seq < 40; seq++) {
         Entry entry =
             new Entry(seq == 0 ? Position.START : new Position(EPOCH, seq), EPOCH, writes);
-        keeper.ask(new Message.Append(1, EPOCH, Position.START, 1, 0, List.of(entry)));
+        keeper.ask(new Message.Append(1, EPOCH, Position.START, 1, 0, false, List.of(entry)));
       }
     } catch (IOException refused) {
       // What the keeper holds is checked by the caller.
@@ -128,7 +132,7 @@ class BoundsTest {
       digest.add(MEGABYTE);
     }
     Position at = new Position(EPOCH, 1);
-    Write seal = new Notary(node.identity()).copy(at, EPOCH, digest);
+    Write seal = new LogKey(node.identity()).notary().copy(at, Membership.NONE, EPOCH, digest);
     Download keeper = connect(node);
     keeper.push(new Copy(at, 0, false, Writes.encode(List.of(seal))));
     return keeper;

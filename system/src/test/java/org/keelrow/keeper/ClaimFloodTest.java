@@ -59,7 +59,13 @@ class ClaimFloodTest implements KeeperLog.Listener {
     Limits limits = new Limits(4 << 20, 16, BLOCKS == 1 ? 8 << 20 : Limits.DEFAULT.stageBytes());
     try (Keepers keepers = new Keepers(folder, limits);
         Transport transport = new Transport(keepers.node, null, 1);
-        KeeperLog log = KeeperLog.open(transport, keepers.endpoints(), new MapCache(), this);
+        KeeperLog log =
+            KeeperLog.open(
+                transport,
+                new LogKey(keepers.node),
+                keepers.endpoints(),
+                MapCache.ofNewLog(keepers.node),
+                this);
         Watch watch =
             new Watch(
                 keepers.get(0),
@@ -67,7 +73,7 @@ class ClaimFloodTest implements KeeperLog.Listener {
                 answer ->
                     CompletableFuture.completedFuture(
                         answered.add(((Answer.OnLease) answer).lease())))) {
-      keepers.awaitCounting(0, 1, 2);
+      keepers.awaitAllCurrent();
       keepers.stop(2);
       watch.start(_ -> {});
       long ticket = 0;

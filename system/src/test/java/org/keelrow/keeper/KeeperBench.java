@@ -18,7 +18,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
 
-/** Measures three keeper processes under {@link BenchLoad}. docs/keepers.md has the command. */
+/** Measures four keeper processes under {@link BenchLoad}. */
 public final class KeeperBench {
   private static final int NODES = Integer.getInteger("nodes", 4);
   private static final int RECORDS = Integer.getInteger("records", 2_000_000);
@@ -49,11 +49,11 @@ public final class KeeperBench {
     for (int node = 0; node < NODES; node++) {
       nodes.add(newIdentity("node" + node));
     }
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < 4; keeper++) {
       Identity identity = newIdentity("keeper" + keeper);
       endpoints.add(new Endpoint(Keepers.freeAddress(), identity.fingerprint()));
     }
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < 4; keeper++) {
       keepers.add(launch(keeper));
     }
     try (BenchLoad load = new BenchLoad(nodes, endpoints, RECORDS / NODES)) {
@@ -93,7 +93,7 @@ public final class KeeperBench {
     String result = phase.run();
     double nanos = (double) (System.nanoTime() - began);
     List<String> cores = new ArrayList<>();
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < 4; keeper++) {
       Duration used = cpu(keepers.get(keeper).toHandle()).minus(before.get(keeper));
       cores.add(String.format(Locale.ROOT, "%.2f", used.toNanos() / nanos));
     }
@@ -161,7 +161,7 @@ public final class KeeperBench {
       Path folder = Path.of(args[0]);
       int self = Integer.parseInt(args[1]);
       List<Endpoint> keepers = new ArrayList<>();
-      for (int keeper = 0; keeper < 3; keeper++) {
+      for (int keeper = 0; keeper < 4; keeper++) {
         Identity identity = identity(folder, "keeper" + keeper);
         keepers.add(new Endpoint(Address.parse(args[3 + keeper]), identity.fingerprint()));
       }

@@ -74,7 +74,7 @@ class KeeperMainTest {
     Hash digest = paid.digest(network);
     Answer answer =
         new Answer.OnChannel(new Cosigned<>(paid, CHEAT.sign(digest), VICTIM.sign(digest)));
-    try (TestNode victim = new TestNode(node, keepers, new MapCache())) {
+    try (TestNode victim = new TestNode(node, keepers, MapCache.ofNewLog(node))) {
       byte[] key = Records.key(1, Records.Kind.CHANNEL, 0);
       victim.append(List.of(new Write(key, Records.begin(answer).toBytes())));
       victim.awaitSaved();
@@ -100,11 +100,11 @@ class KeeperMainTest {
 
   private List<Endpoint> startKeepers(Endpoint ledger, Identity node) throws IOException {
     List<Endpoint> keepers = new ArrayList<>();
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < 4; keeper++) {
       keepers.add(newProcess("keeper" + keeper));
     }
     List<Served> served = List.of(new Served(node.fingerprint(), keepers));
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < 4; keeper++) {
       String name = "keeper" + keeper;
       Path file = folder.resolve(name + ".toml");
       config(Role.KEEPER, name, keepers.get(keeper), ledger, List.of()).write(file);

@@ -24,7 +24,7 @@ import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 
-/** Three keepers on real sockets and disks, which a test can stop, wipe and roll back. */
+/** Keepers on real sockets and disks, which a test can stop, wipe and roll back. */
 public final class Keepers implements AutoCloseable {
   /** A short log, so that tests also reach reused files and full copies. */
   static final Limits SMALL = new Limits(64 << 10, 4, 1 << 20);
@@ -44,6 +44,9 @@ public final class Keepers implements AutoCloseable {
   private final List<Identity> identities = new ArrayList<>();
   private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
   private final Map<Integer, KeeperServer> running = new HashMap<>();
+  private final List<Liar> liars = new ArrayList<>();
+  private final List<Thread> starts = new ArrayList<>();
+  private final Set<Fingerprint> begun = ConcurrentHashMap.newKeySet();
   private int quotaMb = 100_000;
 
   Keepers(Path folder) throws IOException {
@@ -51,13 +54,17 @@ public final class Keepers implements AutoCloseable {
   }
 
   Keepers(Path folder, Limits limits) throws IOException {
+    this(folder, limits, 4);
+  }
+
+  Keepers(Path folder, Limits limits, int count) throws IOException {
     this.folder = folder;
     this.limits = limits;
-    for (int keeper = 0; keeper < 3; keeper++) {
+    for (int keeper = 0; keeper < count; keeper++) {
       identities.add(Identity.generate());
       endpoints.add(launch(keeper, freeAddress(), List.of()));
     }
-    running.values().forEach(server -> server.serve(served()));
+    serve(served());
   }
 
   public static void await(String what, BooleanSupplier condition) throws InterruptedException {
@@ -92,6 +99,10 @@ public final class Keepers implements AutoCloseable {
     return List.copyOf(endpoints);
   }
 
+  Identity identity(int keeper) {
+    return identities.get(keeper);
+  }
+
   KeeperServer get(int keeper) {
     return Objects.requireNonNull(running.get(keeper));
   }
@@ -113,53 +124,184 @@ public final class Keepers implements AutoCloseable {
     }
   }
 
-  /** Stops a keeper with no word to its peers. */
-  void kill(int keeper) throws IOException {
-    get(keeper).halt();
-    running.remove(keeper);
+  int[] all() {
+    return IntStream.range(0, endpoints.size()).toArray();
   }
 
-  boolean counts(int keeper) {
-    return get(keeper).counts(node.fingerprint());
+  void startAll() throws IOException {
+    start(all());
+  }
+
+  /** A keeper tells nobody that it stops, so to the others this is a kill. */
+  void stopAll() throws IOException {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /** Puts a {@link Liar} in a running keeper's place, whose log stays where it ends now. */
+  void lie(int keeper) throws IOException {
+    Position head = head(keeper);
+    stop(keeper);
+    liars.add(new Liar(identities.get(keeper), endpoints.get(keeper).address(), head));
+  }
+
+  void serve(List<Served> nodes) {
+    running.values().forEach(server -> server.serve(nodes));
+  }
+
+  boolean isCurrent(int keeper) {
+    return get(keeper).isCurrent(node.fingerprint());
+  }
+
+  <T> T at(int keeper, Function<Replica, T> task) {
+    KeeperServer server = get(keeper);
+    return server.loop().call(() -> task.apply(server.vault().replica(node.fingerprint())));
+  }
+
+  Position head(int keeper) {
+    return at(keeper, Replica::head);
   }
 
   Position committed(int keeper) {
-    KeeperServer server = get(keeper);
-    return server.loop().call(() -> server.vault().replica(node.fingerprint()).committed());
+    return at(keeper, Replica::committed);
   }
 
-  void awaitCounting(int... keepers) throws InterruptedException {
+  void awaitCurrent(int... keepers) throws InterruptedException {
     for (int keeper : keepers) {
-      await("keeper " + keeper + " counts", () -> counts(keeper));
+      await("keeper " + keeper + " is current", () -> isCurrent(keeper));
     }
   }
 
-  /** Waits until these keepers could restart with only one other running. */
-  void awaitPledged(int... keepers) throws InterruptedException {
-    for (int keeper : keepers) {
-      KeeperServer server = get(keeper);
-      await(
-          "keeper " + keeper + " has pledged",
-          () ->
-              server.loop().call(() -> server.vault().replica(node.fingerprint()).isVouchedFor()));
+  void awaitAllCurrent() throws InterruptedException {
+    awaitAllCurrent(node);
+  }
+
+  void awaitAllCurrent(Identity log) throws InterruptedException {
+    for (int keeper : all()) {
+      await("keeper " + keeper + " is current", () -> get(keeper).isCurrent(log.fingerprint()));
     }
   }
 
-  /** Waits until this keeper could restart with only one other running, and no node. */
-  void awaitCovered(int keeper) throws InterruptedException {
+  void awaitCommitted(Position end) throws InterruptedException {
+    for (int keeper : all()) {
+      await("it is committed", () -> !end.isAfter(committed(keeper)));
+    }
+  }
+
+  /** Has a keeper fetch from another, whether or not it would. */
+  void catchUp(int keeper, int from) throws IOException, InterruptedException {
     KeeperServer server = get(keeper);
-    await(
-        "keeper " + keeper + " is covered",
-        () -> server.loop().call(() -> server.vault().replica(node.fingerprint()).isCovered()));
+    try (Transport transport = new Transport(node, null, 1);
+        Download peer = new Download(transport, endpoints.get(from), node.fingerprint())) {
+      new StoredLog(server.vault(), server.loop(), node.fingerprint(), "node")
+          .catchUpFrom(peer)
+          .run();
+    }
+  }
+
+  /** Gives a keeper a copy of these sealed records, behind its checks. */
+  void install(int keeper, Position at, List<Write> records) {
+    Vault vault = get(keeper).vault();
+    try (IncomingCopy copy = vault.beginCopy()) {
+      copy.add(Writes.encode(records));
+      copy.finish();
+      at(
+          keeper,
+          replica -> {
+            replica.restartFrom(at, new Membership(endpoints()));
+            vault.install(node.fingerprint(), copy, at);
+            return true;
+          });
+    }
+  }
+
+  TestNode startNode(MapCache disk) throws InterruptedException {
+    return startNode(node, disk);
+  }
+
+  /** Only a log's first start finds the note that lets it begin. */
+  TestNode startNode(Identity identity, MapCache disk) throws InterruptedException {
+    if (begun.add(identity.fingerprint())) {
+      disk.noteLastSave(LastSave.ofNewLog(identity.fingerprint()).encode());
+    }
+    return new TestNode(identity, this::endpoints, disk);
+  }
+
+  Future<TestNode> startInBackground(MapCache disk) {
+    return inBackground(() -> startNode(disk));
+  }
+
+  Future<TestNode> inBackground(Callable<TestNode> start) {
+    FutureTask<TestNode> task = new FutureTask<>(start);
+    starts.add(Thread.ofPlatform().daemon().start(task));
+    return task;
+  }
+
+  static void assertWaits(Future<TestNode> start, int seconds) {
+    assertThatThrownBy(() -> start.get(seconds, SECONDS)).isInstanceOf(TimeoutException.class);
+  }
+
+  /** No keeper is current for a log until its node has begun it. */
+  void begin(MapCache disk) throws InterruptedException {
+    run(disk, 0);
+  }
+
+  /** Runs the node for so many saves, until every keeper knows of them. */
+  void run(MapCache disk, int saves) throws InterruptedException {
+    try (TestNode started = startNode(disk)) {
+      for (int save = 0; save < saves; save++) {
+        started.save(1);
+      }
+      awaitCommitted(disk.end());
+      awaitAllCurrent();
+    }
+  }
+
+  void assertRestores(MapCache expected) throws InterruptedException {
+    try (TestNode wiped = startNode(new MapCache())) {
+      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(expected.records);
+    }
+  }
+
+  /** What {@code keelrow recover} finds. */
+  Recovery survey(MapCache disk) {
+    try (Transport transport = new Transport(node, null, 1)) {
+      return Recovery.survey(
+          transport, node.fingerprint(), endpoints(), disk.lastSave(), disk.watermark());
+    }
   }
 
   void setQuotaMb(int quotaMb) {
     this.quotaMb = quotaMb;
-    running.values().forEach(server -> server.serve(served()));
+    serve(served());
   }
 
   void wipe(int keeper) throws IOException {
     Files.move(data(keeper), Files.createTempDirectory(folder, "lost").resolve("data"));
+  }
+
+  void wipeAll() throws IOException {
+    stopAll();
+    for (int keeper : all()) {
+      wipe(keeper);
+    }
+    startAll();
+  }
+
+  List<Path> stopAndBackUp() throws IOException {
+    stopAll();
+    List<Path> disks = new ArrayList<>();
+    for (int keeper : all()) {
+      disks.add(backUp(keeper));
+    }
+    return disks;
+  }
+
+  void restartOn(List<Path> disks) throws IOException {
+    stopAll();
+    for (int keeper : all()) {
+      rollBack(keeper, disks.get(keeper));
+    }
+    startAll();
   }
 
   /** Copies a stopped keeper's disk. */
@@ -184,7 +326,7 @@ public final class Keepers implements AutoCloseable {
     wipe(keeper);
     identities.set(keeper, Identity.generate());
     endpoints.set(keeper, launch(keeper, freeAddress(), List.of()));
-    running.values().forEach(server -> server.serve(served()));
+    serve(served());
   }
 
   /** Writes the config with which a stopped keeper can run as a process of its own. */
@@ -212,7 +354,9 @@ public final class Keepers implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+    starts.forEach(Thread::interrupt);
+    liars.forEach(Liar::close);
+    stopAll();
   }
 
   private Endpoint launch(int keeper, Address address, List<Served> nodes) throws IOException {
@@ -223,7 +367,7 @@ public final class Keepers implements AutoCloseable {
 
   List<Served> served() {
     return Stream.of(node, otherNode)
-        .map(each -> new Served(each.fingerprint(), endpoints(), quotaMb))
+        .map(each -> new Served(each.fingerprint(), null, endpoints(), quotaMb))
         .toList();
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,6 @@ import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.FrameHandler;
-import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -28,7 +26,7 @@ class LongReplyTest {
   void aKeeperWhoseReplyIsOverEightKilobytesIsCutOffAndTheOthersSave(@TempDir Path folder)
       throws Exception {
     try (Keepers keepers = new Keepers(folder);
-        Transport wordy = new Transport(Identity.generate(), null, 1)) {
+        Transport wordy = new Transport(keepers.identity(2), null, 1)) {
       Write large = new Write(Records.key(1, Records.Kind.NOTE, 1), new byte[8 << 10]);
       Copy reply = new Copy(Position.START, 0, true, Writes.encode(List.of(large)));
       byte[] tooLong = new Packet(keepers.node.fingerprint(), reply).encode();
@@ -46,10 +44,10 @@ class LongReplyTest {
               closed.countDown();
             }
           };
-      keepers.awaitCounting(0, 1, 2);
-      List<Endpoint> endpoints = new ArrayList<>(keepers.endpoints());
-      endpoints.set(2, wordy.listen(Keepers.freeAddress(), _ -> true, handler).endpoint());
-
+      keepers.begin(new MapCache());
+      keepers.stop(2);
+      List<Endpoint> endpoints = keepers.endpoints();
+      wordy.listen(endpoints.get(2).address(), keepers.node.fingerprint()::equals, handler);
       try (TestNode node = new TestNode(keepers.node, endpoints, new MapCache())) {
         assertThat(closed.await(60, SECONDS)).as("it is cut off each time").isTrue();
         node.save(20);

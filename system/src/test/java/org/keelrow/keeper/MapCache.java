@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
@@ -31,32 +30,42 @@ final class MapCache implements Cache {
       Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
   volatile CompletableFuture<Boolean> noteSynced = CompletableFuture.completedFuture(true);
-  volatile boolean acceptsUnsealed;
-  final AtomicInteger askedAboutUnsealed = new AtomicInteger();
-  private boolean damaged;
   private @Nullable MapCache synced;
   final List<Map<Blob, Blob>> setAside = new ArrayList<>();
+  final List<byte[]> notes = Collections.synchronizedList(new ArrayList<>());
   private volatile long epoch;
   private volatile byte @Nullable [] lastSave;
-  private byte @Nullable [] watermark;
+  private volatile byte @Nullable [] watermark;
+
+  /** The disk that a node has when it has just joined. */
+  static MapCache ofNewLog(Identity key) {
+    MapCache disk = new MapCache();
+    disk.lastSave = LastSave.ofNewLog(key.fingerprint()).encode();
+    return disk;
+  }
+
+  /** All its records as keepers hold them. */
+  List<Write> sealed(LogKey key) {
+    List<Write> all = new ArrayList<>();
+    scan(
+        new byte[0],
+        new byte[0],
+        (name, value) -> all.add(key.cipher().seal(new Write(name, value))));
+    return all;
+  }
 
   MapCache copy() {
     MapCache copy = new MapCache();
     copy.records.putAll(records);
     copy.junctions.putAll(junctions);
     copy.watermark = watermark;
+    copy.lastSave = lastSave;
     return copy;
   }
 
   @Override
   public byte @Nullable [] watermark() {
     return watermark;
-  }
-
-  @Override
-  public boolean acceptsUnsealed() {
-    askedAboutUnsealed.incrementAndGet();
-    return acceptsUnsealed;
   }
 
   @Override
@@ -100,15 +109,9 @@ final class MapCache implements Cache {
   @Override
   public void setAside(@Nullable String damage) {
     setAside.add(Map.copyOf(records));
-    damaged |= damage != null;
     records.clear();
     junctions.clear();
     watermark = null;
-  }
-
-  @Override
-  public boolean hasDamagedRecords() {
-    return damaged;
   }
 
   @Override
@@ -125,6 +128,7 @@ final class MapCache implements Cache {
   public void noteLastSave(byte[] mark) {
     noteSynced.join();
     lastSave = mark;
+    notes.add(mark);
   }
 
   @Override

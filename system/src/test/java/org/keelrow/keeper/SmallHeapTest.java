@@ -53,7 +53,8 @@ class SmallHeapTest {
         Transport ledger = new Transport(Identity.generate(), null, 1);
         Filler one = new Filler(keepers.node, keepers.endpoints(), 1);
         Filler other = new Filler(keepers.otherNode, keepers.endpoints(), 2)) {
-      keepers.awaitCounting(0, 1, 2);
+      keepers.awaitAllCurrent();
+      keepers.awaitAllCurrent(keepers.otherNode);
       keepers.stop(2);
       one.write(RECORDS);
       other.write(RECORDS);
@@ -63,7 +64,7 @@ class SmallHeapTest {
       Process keeper = launch(keepers.writeConfig(2, GENESIS, replica, monitor));
       try {
         BooleanSupplier inStep =
-            () -> one.log.keepersInStep() == 3 && other.log.keepersInStep() == 3;
+            () -> one.log.keepersInStep() == 4 && other.log.keepersInStep() == 4;
         for (int round = 0; round < 2; round++) {
           await(keeper, "it is in step", inStep);
           one.write(RECORDS / 2);
@@ -121,7 +122,7 @@ class SmallHeapTest {
     Filler(Identity node, List<Endpoint> keepers, int account) throws InterruptedException {
       this.account = account;
       transport = new Transport(node, null, 1);
-      log = KeeperLog.open(transport, keepers, new MapCache(), this);
+      log = KeeperLog.open(transport, new LogKey(node), keepers, MapCache.ofNewLog(node), this);
     }
 
     void write(int records) throws InterruptedException {

@@ -16,6 +16,8 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
   final MapCache cache;
   final KeeperLog log;
   volatile boolean fenced;
+  volatile boolean keepersLost;
+  private final LogKey key;
 
   private final Transport transport;
   private final Random random;
@@ -28,11 +30,17 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
 
   TestNode(Identity identity, Supplier<List<Endpoint>> keepers, MapCache cache)
       throws InterruptedException {
+    this(identity, new LogKey(identity), keepers, cache);
+  }
+
+  TestNode(Identity identity, LogKey key, Supplier<List<Endpoint>> keepers, MapCache cache)
+      throws InterruptedException {
+    this.key = key;
     this.cache = cache;
     this.transport = new Transport(identity, null, 1);
     try {
-      this.log = KeeperLog.open(transport, keepers, cache, cache, this);
-    } catch (IllegalStateException e) {
+      this.log = KeeperLog.open(transport, key, keepers, cache, cache, this);
+    } catch (IllegalStateException | InterruptedException e) {
       transport.close();
       throw e;
     }
@@ -69,6 +77,23 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
     Keepers.await("all is saved", () -> unsaved() == 0);
   }
 
+  /** The note of the last save is written in the background. */
+  void awaitNoted() throws InterruptedException {
+    Keepers.await(
+        "it is noted",
+        () -> LastSave.decode(key.id(), cache.lastSave()).position().equals(cache.end()));
+  }
+
+  void awaitKeepers(List<Endpoint> wanted) throws InterruptedException {
+    Keepers.await("the log has moved", () -> log.keepers().equals(new Membership(wanted)));
+  }
+
+  /** {@link #close} alone leaves the disk as a crash does. */
+  void stopInGoodOrder() {
+    close();
+    log.noteClosed();
+  }
+
   synchronized int unsaved() {
     return batches.size() - saved;
   }
@@ -82,6 +107,11 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
   @Override
   public void onFenced() {
     fenced = true;
+  }
+
+  @Override
+  public void onKeepersLost() {
+    keepersLost = true;
   }
 
   @Override

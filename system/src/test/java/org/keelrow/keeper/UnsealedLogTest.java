@@ -8,25 +8,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
-/** Keepers hold a log as a node of release 0.4 wrote it, in clear and unsigned. */
+/** Three keepers hold a log of release 0.4, in clear and unsigned. The fourth is new. */
 @Timeout(120)
 class UnsealedLogTest {
   private static final long EPOCH = 1_790_000_000_000L << 20;
@@ -39,7 +34,6 @@ class UnsealedLogTest {
   @BeforeEach
   void start() throws Exception {
     keepers = new Keepers(folder);
-    keepers.awaitCounting(0, 1, 2);
   }
 
   @AfterEach
@@ -56,7 +50,7 @@ class UnsealedLogTest {
     try (TestNode node = node(disk)) {
       assertThat(disk.records).isEqualTo(diskAfter(ENTRIES).records);
       node.save(5);
-      Keepers.await("all are in step", () -> node.log.keepersInStep() == 3);
+      Keepers.await("all are in step", () -> node.log.keepersInStep() == 4);
     }
     byte[] key = Records.key(1, Records.Kind.NOTE, ENTRIES);
     assertThat(keepers.get(0).vault().values(key)).as("the record in clear").isEmpty();
@@ -76,14 +70,11 @@ class UnsealedLogTest {
     hold(2, log);
 
     MapCache empty = new MapCache();
-    var start = new FutureTask<>(() -> node(empty));
-    Thread.ofPlatform().daemon().start(start);
-    Keepers.await("it has tried", () -> start.isDone() || empty.askedAboutUnsealed.get() > 6);
-    assertThat(start).isNotDone();
+    assertThatThrownBy(() -> node(empty).close()).hasMessageContaining("keelrow recover");
     assertThat(empty.records).isEmpty();
 
-    empty.acceptsUnsealed = true;
-    start.get().close();
+    empty.noteLastSave(keepers.survey(empty).decision());
+    node(empty).close();
     assertThat(empty.records).isEqualTo(diskAfter(ENTRIES).records);
   }
 
@@ -93,22 +84,19 @@ class UnsealedLogTest {
       hold(keeper, log.subList(0, 2));
     }
     assertThatThrownBy(() -> node(diskAfter(ENTRIES)).close())
-        .hasMessageContaining("may be another");
+        .hasMessageContaining("do not bear each other out");
   }
 
   @Test
   void oneKeeperCannotGiveANewNodeAPast() throws Exception {
     hold(0, log);
-    KeeperServer honest = keepers.get(1);
-    Fingerprint node = keepers.node.fingerprint();
     Keepers.await(
-        "an honest keeper has heard of it",
-        () -> honest.loop().call(() -> honest.vault().replica(node).promise().epoch() == EPOCH));
-    try (Transport transport = new Transport(keepers.node, null, 1);
-        Download liar = new Download(transport, keepers.endpoints().get(0), node)) {
-      var _ = catchThrowable(new CatchUp(honest.vault(), honest.loop(), node, liar)::run);
+        "an honest keeper has heard of it", () -> keepers.at(1, Replica::promise).epoch() == EPOCH);
+    var _ = catchThrowable(() -> keepers.catchUp(1, 0));
+    assertThat(keepers.head(1)).isEqualTo(Position.START);
+    try (TestNode joined = node(MapCache.ofNewLog(keepers.node))) {
+      assertThat(joined.cache.records).isEmpty();
     }
-    assertThat(restored().records).isEmpty();
   }
 
   /** Each entry adds a record and rewrites another. */
@@ -137,15 +125,14 @@ class UnsealedLogTest {
 
   /** Goes behind the keeper's checks, and leaves the last entry not known to be saved. */
   private void hold(int keeper, List<Entry> entries) {
-    KeeperServer server = keepers.get(keeper);
-    server
-        .loop()
-        .call(
-            () -> {
-              var replica = server.vault().replica(keepers.node.fingerprint());
-              entries.forEach(entry -> replica.replay(entry, entry.seq() - 1));
-              return replica.onAppend(new Append(1, EPOCH, Position.START, 1, 0, List.of()));
-            });
+    keepers.at(
+        keeper,
+        replica -> {
+          entries.forEach(entry -> replica.replay(entry, entry.seq() - 1));
+          replica.promise(Promise.unproven(EPOCH));
+          replica.setBlank(false);
+          return true;
+        });
   }
 
   private TestNode node(MapCache cache) throws InterruptedException {

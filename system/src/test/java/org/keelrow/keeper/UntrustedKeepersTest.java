@@ -9,12 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,27 +18,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelrow.keeper.client.Restore;
-import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.seal.Notary;
-import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.StateDigest;
-import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
-import org.keelrow.net.Transport;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -61,7 +46,7 @@ class UntrustedKeepersTest {
   @BeforeEach
   void start() throws Exception {
     keepers = new Keepers(folder);
-    keepers.awaitCounting(0, 1, 2);
+    keepers.begin(disk);
   }
 
   @AfterEach
@@ -71,13 +56,13 @@ class UntrustedKeepersTest {
 
   @Test
   void aKeepersDiskShowsNeitherARecordNorItsName() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       byte[] key = Records.key(1, Records.Kind.NOTE, "secret reference".getBytes(ISO_8859_1));
       node.append(List.of(new Write(key, "secret price".getBytes(ISO_8859_1))));
       node.awaitSaved();
     }
-    assertRestores(disk);
-    keepers.stop(0, 1, 2);
+    keepers.assertRestores(disk);
+    keepers.stopAll();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, ISO_8859_1).contains("secret")).as("%s", file).isFalse();
@@ -87,108 +72,45 @@ class UntrustedKeepersTest {
 
   @Test
   void aForgedRecordReachesNeitherTheNodeNorAnotherKeeper() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(10);
-      Keepers.await(
-          "the liar has it all", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
+      keepers.awaitCommitted(disk.end());
     }
-    Position head = head(LIAR);
+    Position head = keepers.head(LIAR);
     byte[] forged =
         Writes.encode(List.of(new Write(Records.prefix(1, Records.Kind.PARTY), new byte[9])));
-    List<Entry> entries = List.of(new Entry(head, head.epoch(), forged));
-    at(
-        LIAR,
-        liar ->
-            liar.onAppend(new Append(1, head.epoch(), Position.START, 1, head.seq() + 1, entries)));
+    tamper(LIAR, liar -> liar.replay(new Entry(head, head.epoch(), forged), head.seq() + 1));
 
-    assertRestores(disk);
+    keepers.assertRestores(disk);
     keepers.stop(LIAR);
-    keepers.awaitPledged(1, 2);
-    assertRestores(disk);
-  }
-
-  /** Keeper 1 and the liar had the save. The liar then shows the same old log as keeper 2. */
-  @Test
-  @ExpectedToFail(
-      value = "the node cannot tell this from a dead keeper",
-      withExceptions = AssertionError.class)
-  void aLiarCannotHideASaveWhileItsHonestHolderIsAway() throws Exception {
-    try (TestNode node = node(disk)) {
-      node.save(1);
-    }
-    keepers.stop(0, 1, 2);
-    List<Path> without = List.of(keepers.backUp(LIAR), keepers.backUp(1), keepers.backUp(2));
-    keepers.start(0, 1, 2);
-    try (TestNode node = node(disk)) {
-      node.save(1);
-      Keepers.await("all have it", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
-    }
-    keepers.stop(0, 1, 2);
-    Path holding = Files.move(keepers.data(1), folder.resolve("holding"));
-    Files.createDirectory(keepers.data(1));
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.rollBack(keeper, without.get(keeper));
-    }
-    keepers.start(0, 1, 2);
-    keepers.awaitCounting(0, 1, 2);
-    keepers.stop(1);
-    keepers.rollBack(1, holding);
-
-    var start =
-        CompletableFuture.supplyAsync(
-            () -> catchThrowable(() -> assertRestores(disk)), Thread::startVirtualThread);
-    var _ = catchThrowable(() -> start.get(1, TimeUnit.MINUTES));
-    keepers.start(1);
-    assertThat(start.get()).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLiarCannotHideASaveWhoseHolderIsOnlySlow(boolean onAnEmptyDisk) throws Exception {
-    node(disk).close();
-    MapCache used = onAnEmptyDisk ? new MapCache() : disk.copy();
-    Path holding = leaveTheLastSaveOnlyAtKeeperOne();
-    keepers.stop(1);
-    keepers.rollBack(1, holding);
-
-    var start =
-        CompletableFuture.supplyAsync(
-            () -> catchThrowable(() -> node(used).close()), Thread::startVirtualThread);
-    var _ = catchThrowable(() -> start.get(4, TimeUnit.SECONDS));
-    keepers.start(1);
-    assertThat(start.get()).isNull();
-    assertThat(used.records).isEqualTo(disk.records);
+    keepers.assertRestores(disk);
   }
 
   @Test
   void aKeeperWhoseSavesTheNodeWentOnWithoutKeepsThemAndSaysSo() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
     }
     Position saved;
-    keepers.stop(0, 1, 2);
-    List<Path> without = List.of(keepers.backUp(0), keepers.backUp(2));
-    keepers.start(0, 1, 2);
-    try (TestNode node = node(new MapCache())) {
+    List<Path> without = keepers.stopAndBackUp();
+    keepers.startAll();
+    try (TestNode node = keepers.startNode(new MapCache())) {
       node.save(1);
       saved = node.cache.end();
       Keepers.await("it knows that to be saved", () -> keepers.committed(1).equals(saved));
     }
-    keepers.stop(0, 1, 2);
+    keepers.stopAll();
     Path holding = keepers.backUp(1);
-    keepers.wipe(1);
-    keepers.rollBack(0, without.get(0));
-    keepers.rollBack(2, without.get(1));
-    keepers.start(0, 1, 2);
-    try (TestNode node = node(new MapCache())) {
+    keepers.restartOn(without);
+    try (TestNode node = keepers.startNode(new MapCache())) {
       node.save(1);
       keepers.stop(1);
       keepers.rollBack(1, holding);
       keepers.start(1);
 
-      Keepers.await("it reports it", () -> keepers.get(1).forkProblem() != null);
+      Keepers.await("it reports it", () -> keepers.get(1).problems().fork() != null);
       assertThat(keepers.committed(1)).isEqualTo(saved);
-      assertThat(keepers.get(0).forkProblem()).isNull();
+      assertThat(keepers.get(0).problems().fork()).isNull();
     }
   }
 
@@ -196,7 +118,7 @@ class UntrustedKeepersTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 400})
   void aKeeperKeepsTheEntriesThatALaterLogPassesBy(int savesMeanwhile) throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
       Keepers.await("it is committed", () -> keepers.committed(1).equals(disk.end()));
     }
@@ -207,13 +129,13 @@ class UntrustedKeepersTest {
       away.replica(keepers.node.fingerprint()).replay(last, end.seq());
       away.sync();
     }
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       for (int saves = 0; saves < savesMeanwhile; saves += 20) {
         node.save(20);
       }
     }
     keepers.start(1);
-    Keepers.await("it has the later log", () -> head(1).equals(disk.end()));
+    Keepers.await("it has the later log", () -> keepers.head(1).equals(disk.end()));
 
     try (Stream<Path> files = Files.walk(keepers.data(1))) {
       assertThat(files.filter(file -> file.endsWith("entries")))
@@ -228,228 +150,141 @@ class UntrustedKeepersTest {
   }
 
   @Test
-  void aLiarCannotHideASaveFromANodeThatLostItInACrash() throws Exception {
-    Path holding = leaveTheLastSaveOnlyAtKeeperOne();
-    keepers.stop(1);
-    keepers.rollBack(1, holding);
-    Map<Blob, Blob> confirmed = Map.copyOf(disk.records);
-    disk.losePower();
-
-    var start =
-        CompletableFuture.supplyAsync(
-            () -> catchThrowable(() -> node(disk).close()), Thread::startVirtualThread);
-    var _ = catchThrowable(() -> start.get(6, TimeUnit.SECONDS));
-    keepers.start(1);
-    assertThat(start.get()).isNull();
-    assertThat(Map.copyOf(disk.records)).isEqualTo(confirmed);
-  }
-
-  @Test
-  void aNodeDoesNotStartWithoutASaveThatItRemembersConfirming() throws Exception {
-    var _ = leaveTheLastSaveOnlyAtKeeperOne();
-    disk.losePower();
-    assertThat(catchThrowable(() -> node(disk).close())).hasMessageContaining("data/last-save");
-  }
-
-  @Test
-  @ExpectedToFail("vault-3: a save that all three keepers have is confirmed before it is noted")
-  void aNodeWithASlowDiskDoesNotStartWithoutASaveThatAllThreeKeepersLost() throws Exception {
-    MapCache crashed;
-    try (TestNode node = node(disk)) {
-      crashed = disk.copy();
-      disk.noteSynced =
-          new CompletableFuture<Boolean>().completeOnTimeout(true, 45, TimeUnit.SECONDS);
-      node.save(1);
-      Optional.ofNullable(disk.lastSave()).ifPresent(crashed::noteLastSave);
-      disk.noteSynced.complete(true);
-    }
-    keepers.stop(0, 1, 2);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.wipe(keeper);
-    }
-    keepers.start(0, 1, 2);
-    assertThat(catchThrowable(() -> node(crashed).close())).hasMessageContaining("data/last-save");
-  }
-
-  /** The keepers then run on disks from before that save. Returns keeper 1's disk that has it. */
-  private Path leaveTheLastSaveOnlyAtKeeperOne() throws Exception {
-    List<Path> without;
-    try (TestNode node = node(disk)) {
-      node.save(1);
-      keepers.stop(0, 1, 2);
-      without = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
-      keepers.start(0, 1, 2);
-      keepers.awaitCounting(0, 1, 2);
-      keepers.stop(2);
-      node.save(1);
-    }
-    keepers.stop(0, 1);
-    Path holding = keepers.backUp(1);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.rollBack(keeper, without.get(keeper));
-    }
-    keepers.start(0, 1, 2);
-    keepers.awaitCounting(0, 1, 2);
-    return holding;
-  }
-
-  @Test
   void aMadeUpEpochStopsNeitherTheNodeNorItsOtherKeepers() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
-      long epoch = head(1).isAfter(head(2)) ? head(1).epoch() : head(2).epoch();
-      at(
-          LIAR,
-          liar ->
-              liar.onAppend(new Append(1, epoch + (1L << 50), Position.START, 1, 0, List.of())));
+      tamper(LIAR, liar -> liar.promise(Promise.unproven(disk.end().epoch() + (1L << 50))));
+      Endpoint liar = keepers.endpoints().get(LIAR);
       Keepers.await(
-          "the others have seen through it", () -> node.fenced || at(1, Replica::isVouchedFor));
+          "it has seen through it",
+          () -> node.fenced || node.log.keepersOutOfStep().contains(liar));
       assertThat(node.fenced).isFalse();
       node.save(10);
     }
   }
 
   @Test
-  void threeEmptyKeepersAreRefilledFromTheNodesDisk() throws Exception {
-    try (TestNode node = node(disk)) {
-      node.save(1500); // More than one part of a copy.
-    }
+  void fourEmptyKeepersAreRefilledFromTheNodesDisk() throws Exception {
+    TestNode node = keepers.startNode(disk);
+    node.save(1500); // More than one part of a copy.
+    node.stopInGoodOrder();
     MapCache before = disk.copy();
-    wipeAll();
+    keepers.wipeAll();
 
-    node(disk).close();
+    keepers.startNode(disk).close();
     assertThat(disk.records.size()).isEqualTo(before.records.size());
     assertThat(disk.records).isEqualTo(before.records);
-    assertRestores(before);
+    keepers.assertRestores(before);
   }
 
-  @Test
-  void threeOldDisksDoNotTakeTheNodeBack() throws Exception {
-    try (TestNode node = node(disk)) {
-      node.save(10);
-    }
-    keepers.stop(0, 1, 2);
-    List<Path> backups = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
-    keepers.start(0, 1, 2);
-    try (TestNode node = node(disk)) {
-      node.save(10);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fourOldDisksDoNotTakeTheNodeBack(boolean closedInGoodOrder) throws Exception {
+    keepers.run(disk, 10);
+    List<Path> backups = keepers.stopAndBackUp();
+    keepers.startAll();
+    keepers.run(disk, 10);
+    if (closedInGoodOrder) {
+      keepers.startNode(disk).stopInGoodOrder();
     }
     MapCache before = disk.copy();
-    keepers.stop(0, 1, 2);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.rollBack(keeper, backups.get(keeper));
-    }
-    keepers.start(0, 1, 2);
+    keepers.restartOn(backups);
 
-    node(disk).close();
+    if (!closedInGoodOrder) {
+      assertThatThrownBy(() -> keepers.startNode(disk).close())
+          .hasMessageContaining("keelrow recover");
+      disk.noteLastSave(keepers.survey(disk).decision());
+    }
+    keepers.startNode(disk).close();
     assertThat(disk.records).isEqualTo(before.records);
-    assertRestores(before);
+    keepers.assertRestores(before);
   }
 
   /** The more that the other run saves, the less its last position says of where it began. */
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void aRunOnOldKeepersAndAnEmptyDiskDoesNotReplaceTheNodesOwn(int saves) throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
     }
-    keepers.stop(0, 1, 2);
-    List<Path> backups = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
-    keepers.start(0, 1, 2);
-    try (TestNode node = node(disk)) {
+    List<Path> backups = keepers.stopAndBackUp();
+    keepers.startAll();
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
     }
     MapCache before = disk.copy();
-    keepers.stop(0, 1, 2);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.rollBack(keeper, backups.get(keeper));
-    }
-    keepers.start(0, 1, 2);
-    try (TestNode unmounted = node(new MapCache())) {
+    keepers.restartOn(backups);
+    try (TestNode unmounted = keepers.startNode(new MapCache())) {
       for (int save = 0; save < saves; save++) {
         unmounted.save(1);
       }
     }
-    keepers.stop(0, 1, 2);
-    keepers.start(0, 1, 2);
+    keepers.stopAll();
+    keepers.startAll();
 
-    assertThatThrownBy(() -> node(disk).close())
+    assertThatThrownBy(() -> keepers.startNode(disk).close())
         .hasMessageContaining("lacks this disk's last saves");
     assertThat(disk.records).isEqualTo(before.records);
   }
 
   @Test
   void aLogBegunOnEmptyDisksDoesNotReplaceTheNodesOwn() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(10);
     }
     MapCache before = disk.copy();
-    wipeAll();
-    try (TestNode unmounted = node(new MapCache())) {
+    keepers.wipeAll();
+    try (TestNode unmounted = keepers.startNode(MapCache.ofNewLog(keepers.node))) {
       unmounted.save(1);
     }
 
-    assertThatThrownBy(() -> node(disk).close()).hasMessageContaining("begun on an empty disk");
+    assertThatThrownBy(() -> keepers.startNode(disk).close())
+        .hasMessageContaining("begun on an empty disk");
     assertThat(disk.records).isEqualTo(before.records);
   }
 
   @Test
   void aLogBegunOnEmptyDisksDoesNotReplaceAKeepersOwn() throws Exception {
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(10);
-      Keepers.await("it is committed", () -> at(0, Replica::committed).seq() > 1);
-      Position before = head(0);
+      Keepers.await("it is committed", () -> keepers.at(0, Replica::committed).seq() > 1);
+      Position before = keepers.head(0);
       node.save(1); // Only a later entry puts that on the keeper's disk.
-      Keepers.await("it has a later entry", () -> head(0).isAfter(before));
+      Keepers.await("it has a later entry", () -> keepers.head(0).isAfter(before));
     }
     keepers.stop(0);
     Path backup = keepers.backUp(0);
     keepers.start(0);
-    wipeAll();
-    try (TestNode unmounted = node(new MapCache())) {
+    keepers.wipeAll();
+    try (TestNode unmounted = keepers.startNode(MapCache.ofNewLog(keepers.node))) {
       unmounted.save(1);
     }
-    node(new MapCache()).close();
+    keepers.startNode(new MapCache()).close();
     keepers.stop(0);
     keepers.rollBack(0, backup);
     keepers.start(0);
 
-    KeeperServer kept = keepers.get(0);
-    try (Transport transport = new Transport(keepers.node, null, 1);
-        Download peer =
-            new Download(transport, keepers.endpoints().get(1), keepers.node.fingerprint())) {
-      CatchUp catchUp = new CatchUp(kept.vault(), kept.loop(), keepers.node.fingerprint(), peer);
-      Keepers.await("it refuses the later log", () -> refuses(catchUp));
-    }
-    assertThat(head(1).epoch()).isGreaterThan(head(0).epoch());
-  }
-
-  @Test
-  void aNodeWithANewIdentitySealsItsDiskAnew() throws Exception {
-    try (TestNode node = node(disk)) {
-      node.save(10);
-    }
-    new TestNode(keepers.otherNode, keepers.endpoints(), disk).close();
-
-    try (TestNode wiped = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
-      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(disk.records);
-    }
+    Keepers.await(
+        "it refuses the later log",
+        () ->
+            String.valueOf(catchThrowable(() -> keepers.catchUp(0, 1)))
+                .contains("begun without the records"));
+    assertThat(keepers.head(1).epoch()).isGreaterThan(keepers.head(0).epoch());
   }
 
   @Test
   void aRestartedKeeperAndTheNodeNameTheKeeperThatHoldsThemUp() throws Exception {
     Endpoint liar = keepers.endpoints().get(LIAR);
-    try (TestNode node = node(disk)) {
+    try (TestNode node = keepers.startNode(disk)) {
       node.save(1);
       keepers.stop(1, 2);
-      long epoch = at(LIAR, Replica::promise).epoch();
-      at(LIAR, lying -> lying.onAppend(new Append(1, epoch + 1, Position.START, 1, 0, List.of())));
+      tamper(LIAR, lying -> lying.promise(Promise.unproven(lying.promise().epoch() + 1)));
       keepers.start(1, 2);
       Keepers.await("the node names it", () -> node.log.keepersOutOfStep().contains(liar));
       Keepers.await(
           "a keeper names it alone",
           () ->
-              Optional.ofNullable(keepers.get(1).peersProblem())
+              Optional.ofNullable(keepers.get(1).problems().holdups())
                   .map(Problem::detail)
                   .orElse("")
                   .endsWith("nodes; the keeper at " + liar.address() + " gives no valid answer"));
@@ -459,82 +294,44 @@ class UntrustedKeepersTest {
   /** The node is down, and its last start reached keeper 2 alone, and passed by an earlier one. */
   @Test
   void aKeeperThatCopiedAStateThatWasNeverSavedFindsItsWayBack() throws Exception {
-    try (TestNode node = node(disk)) {
-      node.save(10);
-      Keepers.await(
-          "all have committed it",
-          () ->
-              IntStream.range(0, 3)
-                  .allMatch(
-                      each ->
-                          at(each, Replica::committed).seq() > 1
-                              && at(each, Replica::committed).equals(head(each))
-                              && head(each).equals(head(0))));
-    }
+    long origin = disk.end().epoch();
+    keepers.run(disk, 10);
     keepers.stop(LIAR);
-    Restore onDisk = new Restore(keepers.node, disk);
-    Notary notary = new Notary(keepers.node);
-    Position saved = onDisk.reached();
+    LogKey key = new LogKey(keepers.node);
+    Membership members = new Membership(keepers.endpoints());
+    Position saved = disk.end();
     Position unsaved = new Position(saved.epoch() + 1, saved.seq() + 1);
-    KeeperServer misled = keepers.get(1);
-    IncomingCopy copy = misled.vault().beginCopy();
-    copy.add(Writes.encode(List.of(notary.copy(unsaved, onDisk.originOr(0), new StateDigest()))));
-    copy.finish();
-    Promise later = notary.promise(saved.epoch() + 2);
-    Writer writer =
-        new Writer((_, _) -> {}, _ -> later, new Proofs(keepers.node.fingerprint()), 1, saved);
+    Promise later = key.notary().promise(saved.epoch() + 2);
+    StateDigest digest = new StateDigest();
+    disk.sealed(key).forEach(digest::add);
+    Draft draft = new Draft(saved, later.epoch(), 0, members);
     Entry adopting =
-        new Entry(
-            saved,
-            later.epoch(),
-            notary.entry(writer, onDisk.originOr(0), new byte[0], onDisk.digest()));
-    misled.loop().call(() -> misled.vault().install(keepers.node.fingerprint(), copy, unsaved));
-    at(
+        new Entry(saved, later.epoch(), key.notary().entry(draft, origin, new byte[0], digest));
+
+    keepers.install(
+        1, unsaved, List.of(key.notary().copy(unsaved, members, origin, new StateDigest())));
+    tamper(
         2,
         honest -> {
           honest.promise(later);
           honest.replay(adopting, saved.seq());
-          return honest.head();
         });
 
-    Keepers.await("it has the later log", () -> head(1).equals(adopting.position()));
+    Keepers.await("it has the later log", () -> keepers.head(1).equals(adopting.position()));
     keepers.stop(1);
     keepers.start(1);
-    assertThat(head(1)).isEqualTo(adopting.position());
+    assertThat(keepers.head(1)).isEqualTo(adopting.position());
     keepers.wipe(LIAR);
     keepers.start(LIAR);
-    assertRestores(disk);
+    keepers.assertRestores(disk);
   }
 
-  private static boolean refuses(CatchUp catchUp) {
-    return catchThrowable(catchUp::run) instanceof IOException e
-        && String.valueOf(e.getMessage()).contains("begun without the records");
-  }
-
-  private void wipeAll() throws IOException {
-    keepers.stop(0, 1, 2);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      keepers.wipe(keeper);
-    }
-    keepers.start(0, 1, 2);
-  }
-
-  private Position head(int keeper) {
-    return at(keeper, Replica::head);
-  }
-
-  private <T> T at(int keeper, Function<Replica, T> task) {
-    KeeperServer server = keepers.get(keeper);
-    return server.loop().call(() -> task.apply(server.vault().replica(keepers.node.fingerprint())));
-  }
-
-  private TestNode node(MapCache cache) throws InterruptedException {
-    return new TestNode(keepers.node, keepers.endpoints(), cache);
-  }
-
-  private void assertRestores(MapCache expected) throws InterruptedException {
-    try (TestNode wiped = node(new MapCache())) {
-      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(expected.records);
-    }
+  private void tamper(int keeper, Consumer<Replica> change) {
+    keepers.at(
+        keeper,
+        replica -> {
+          change.accept(replica);
+          return true;
+        });
   }
 }

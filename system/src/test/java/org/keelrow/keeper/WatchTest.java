@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -11,8 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.keelrow.keeper.seal.Seal;
-import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
@@ -41,8 +38,8 @@ class WatchTest {
   void aKeeperShowsItsLatestSaveAndThenEachNewOne() throws Exception {
     try (Keepers keepers = new Keepers(folder);
         Watch watch = watch(keepers.get(0));
-        TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
-      keepers.awaitCounting(0, 1, 2);
+        TestNode node = keepers.startNode(new MapCache())) {
+      keepers.awaitAllCurrent();
       keepers.stop(2); // So that keeper 0 has all that is saved.
       save(node, 3);
       Keepers.await("the account is followed", () -> followed.contains(ACCOUNT));
@@ -59,8 +56,8 @@ class WatchTest {
     receipt = new CompletableFuture<>();
     try (Keepers keepers = new Keepers(folder);
         Watch watch = watch(keepers.get(0));
-        TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
-      keepers.awaitCounting(0, 1, 2);
+        TestNode node = keepers.startNode(new MapCache())) {
+      keepers.awaitAllCurrent();
       keepers.stop(2);
       watch.onBlock(BLOCK);
       save(node, 3);
@@ -85,10 +82,11 @@ class WatchTest {
   @Test
   void aKeeperThatLostItsDiskDefendsAPartyThatIsDown() throws Exception {
     try (Keepers keepers = new Keepers(folder)) {
-      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+      try (TestNode node = keepers.startNode(new MapCache())) {
         save(node, 3);
+        keepers.awaitAllCurrent();
       }
-      keepers.stop(0, 1, 2);
+      keepers.stopAll();
       keepers.wipe(0);
       keepers.start(0);
       try (Watch watch = watch(keepers.get(0))) {
@@ -101,37 +99,60 @@ class WatchTest {
   }
 
   @Test
-  void aVersionThatOnlyOneKeeperHoldsIsShownOnceASecondHasIt() throws Exception {
+  void aKeeperShowsAVersionThatItAloneHolds() throws Exception {
     try (Keepers keepers = new Keepers(folder);
-        Watch watch = watch(keepers.get(0))) {
-      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
-        keepers.awaitCounting(0, 1, 2);
-        keepers.stop(2);
-        save(node, 3);
-        keepers.stop(1);
-        append(node, 4);
-        KeeperServer alone = keepers.get(0);
-        Keepers.await(
-            "keeper 0 holds version 4",
-            () -> alone.loop().call(() -> tailOf(alone, keepers).contains(4L)));
-      }
+        Watch watch = watch(keepers.get(0));
+        TestNode node = keepers.startNode(new MapCache())) {
+      save(node, 3);
+      keepers.awaitCommitted(node.cache.end());
+      keepers.stop(1, 2, 3);
       watch.onBlock(BLOCK);
-      assertThat(shown).doesNotContain(4L);
-      keepers.start(1, 2);
+      append(node, 4);
       Keepers.await("the version is shown", () -> shown.contains(4L));
+      assertThat(node.unsaved()).isOne();
+    }
+  }
+
+  /** The keeper is not current, and may not even know that the answer was saved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unsavedWritesHideNoEarlierAnswer(boolean knownToBeSaved) throws Exception {
+    try (Keepers keepers = new Keepers(folder)) {
+      try (TestNode node = keepers.startNode(new MapCache())) {
+        save(node, knownToBeSaved ? 3 : 2);
+        keepers.awaitCommitted(node.cache.end());
+        keepers.stop(1, 2, 3);
+        byte[] key = Records.key(ACCOUNT, Records.Kind.CHANNEL, CHANNEL);
+        for (Runnable write :
+            List.<Runnable>of(
+                () -> append(node, knownToBeSaved ? 2 : 3),
+                () -> node.append(List.of(new Write(key, Records.begin(null).toBytes()))),
+                () -> node.append(List.of(new Write(key, null))))) {
+          Position before = keepers.head(0);
+          write.run();
+          Keepers.await("it has the entry", () -> keepers.head(0).isAfter(before));
+        }
+      }
+      keepers.stop(0);
+      keepers.start(0);
+      try (Watch watch = watch(keepers.get(0))) {
+        watch.onBlock(BLOCK);
+        Keepers.await("the answer is shown", () -> shown.contains(3L));
+        assertThat(keepers.isCurrent(0)).isFalse();
+      }
     }
   }
 
   @Test
-  void theLastSaveIsShownAfterARestartThoughItsOtherHolderStaysDead() throws Exception {
+  void theLastSaveIsShownAfterARestartThoughItsOtherHoldersStayDead() throws Exception {
     try (Keepers keepers = new Keepers(folder)) {
-      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
-        keepers.awaitCounting(0, 1, 2);
+      try (TestNode node = keepers.startNode(new MapCache())) {
+        keepers.awaitAllCurrent();
         save(node, 3);
         keepers.stop(1);
         save(node, 4);
       }
-      keepers.stop(0, 2);
+      keepers.stop(0, 2, 3);
       keepers.start(0, 1);
       try (Watch watch = watch(keepers.get(0))) {
         watch.onBlock(BLOCK);
@@ -152,15 +173,6 @@ class WatchTest {
             });
     watch.start(followed::addAll);
     return watch;
-  }
-
-  private static List<Long> tailOf(KeeperServer server, Keepers keepers) {
-    return server.vault().replica(keepers.node.fingerprint()).stored().tail().stream()
-        .flatMap(entry -> Writes.decode(entry.writes()).stream())
-        .filter(write -> !Seal.isKey(write.key()))
-        .map(write -> (Answer.OnChannel) Records.answer(write.key(), requireNonNull(write.value())))
-        .map(answer -> requireNonNull(answer).version().body().number())
-        .toList();
   }
 
   private static void save(TestNode node, long number) throws InterruptedException {

@@ -1,6 +1,5 @@
 package org.keelrow.keeper.disk;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,8 @@ final class Database implements AutoCloseable {
 
   /** For {@link OldFolder}. */
   void convertOldLayouts() {
-    new OldLayouts(this, db, tuning, limits).convert(families, handles.getLast(), handles.get(Family.COUNT + 1));
+    new OldLayouts(this, db, tuning, limits)
+        .convert(families, handles.getLast(), handles.get(Family.COUNT + 1));
   }
 
   /**

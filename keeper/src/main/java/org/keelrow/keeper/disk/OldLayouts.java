@@ -11,8 +11,6 @@ import org.keelrow.protocol.store.Write;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves the records of an earlier release to the {@link Family} that they have now, before anything

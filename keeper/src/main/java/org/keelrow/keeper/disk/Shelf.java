@@ -1,16 +1,16 @@
 package org.keelrow.keeper.disk;
 
 import java.util.ArrayList;
-import org.keelrow.keeper.quorum.Membership;
-import org.keelrow.keeper.seal.Seal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Blob;
@@ -140,7 +140,8 @@ final class Shelf implements Replica.Storage {
         case Change.Committed committed -> replica.replayCommit(committed.position());
         case Change.Installed installed -> {
           Seal seal = vault.seal(installed.space());
-          replica.restartFrom(installed.position(), seal == null ? Membership.NONE : seal.members());
+          replica.restartFrom(
+              installed.position(), seal == null ? Membership.NONE : seal.members());
           install(installed.space(), installed.position());
         }
       }

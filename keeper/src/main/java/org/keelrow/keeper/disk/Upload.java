@@ -98,10 +98,7 @@ public interface Upload extends AutoCloseable {
         }
       }
       return new Message.Copy(
-          contents.checkpoint().committed(),
-          part++,
-          bytes < PART_BYTES,
-          Writes.encode(records));
+          contents.checkpoint().committed(), part++, bytes < PART_BYTES, Writes.encode(records));
     }
 
     @Override

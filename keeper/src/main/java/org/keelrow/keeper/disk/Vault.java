@@ -1,6 +1,5 @@
 package org.keelrow.keeper.disk;
 
-import org.keelrow.protocol.codec.Malformed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -20,18 +19,17 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.PlainFiles;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
 import org.rocksdb.RocksDBException;
 
 /**
- * All that a keeper holds for its nodes, each of which it knows by the id of its log. A change is on disk after the next {@link #sync}. One
- * thread uses it, except where a method says otherwise.
+ * All that a keeper holds for its nodes, each of which it knows by the id of its log. A change is
+ * on disk after the next {@link #sync}. One thread uses it, except where a method says otherwise.
  */
 public final class Vault implements AutoCloseable {
   /** Hears of new records, on any thread. */
@@ -185,8 +183,8 @@ public final class Vault implements AutoCloseable {
   }
 
   /**
-   * The committed value of a key and those in the tail, at each node that has it. One that is missing comes with the next
-   * {@link Observer#onEntry}. Any thread may call it.
+   * The committed value of a key and those in the tail, at each node that has it. One that is
+   * missing comes with the next {@link Observer#onEntry}. Any thread may call it.
    */
   public List<byte[]> values(byte[] key) {
     List<byte[]> values = new ArrayList<>(1);
