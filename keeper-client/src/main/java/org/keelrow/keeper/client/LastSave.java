@@ -16,11 +16,17 @@ import org.keelrow.protocol.codec.Out;
  *
  * @param isFinal whether nothing later was confirmed: the log is new, or was closed in good order,
  *     or an operator has given up the rest. Only then may the node's disk refill blank keepers.
+ * @param sawLoss whether the node or its operator had seen that the keepers lost the log
  * @param attempt the last epoch that tried to go on from a final position, or 0
  * @param lost the keepers whose disks that operator declared lost
  */
 public record LastSave(
-    Fingerprint log, Position position, boolean isFinal, long attempt, List<Fingerprint> lost) {
+    Fingerprint log,
+    Position position,
+    boolean isFinal,
+    boolean sawLoss,
+    long attempt,
+    List<Fingerprint> lost) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
@@ -35,11 +41,15 @@ public record LastSave(
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
-    return new LastSave(log, end, true, 0, List.of());
+    return new LastSave(log, end, true, false, 0, List.of());
+  }
+
+  public static LastSave afterLoss(Fingerprint log, Position end, List<Fingerprint> lost) {
+    return new LastSave(log, end, true, true, 0, lost);
   }
 
   public static LastSave running(Fingerprint log, Position saved) {
-    return new LastSave(log, saved, false, 0, List.of());
+    return new LastSave(log, saved, false, false, 0, List.of());
   }
 
   /** A note that is missing, or is of another log, says nothing. */
@@ -55,12 +65,13 @@ public record LastSave(
     Position position = new Position(in.i64(), in.i64());
     return format < FORMAT
         ? running(log, position)
-        : new LastSave(log, position, in.flag(), in.i64(), in.list(MOST_LOST, Packet::readNode));
+        : new LastSave(
+            log, position, in.flag(), in.flag(), in.i64(), in.list(MOST_LOST, Packet::readNode));
   }
 
   public byte[] encode() {
     Out out = new Out().u8(FORMAT).raw(log.bytes()).i64(position.epoch()).i64(position.seq());
-    out.flag(isFinal).i64(attempt).count(lost.size());
+    out.flag(isFinal).flag(sawLoss).i64(attempt).count(lost.size());
     lost.forEach(keeper -> out.raw(keeper.bytes()));
     return Arrays.copyOf(out.toBytes(), BYTES);
   }
@@ -74,6 +85,6 @@ public record LastSave(
   }
 
   LastSave movedTo(Position end, long nextAttempt) {
-    return new LastSave(log, end, isFinal, nextAttempt, lost);
+    return new LastSave(log, end, isFinal, sawLoss, nextAttempt, lost);
   }
 }

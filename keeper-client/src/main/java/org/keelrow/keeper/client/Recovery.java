@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -101,16 +101,29 @@ public record Recovery(
 
   /** Whether a confirmed save may lie beyond {@link #reachable}, even if no keeper lies. */
   public boolean mayLoseSaves() {
-    Set<Fingerprint> withFiles =
-        keepers.stream()
-            .filter(disk -> disk.summary() instanceof Summary told && told.status() != Status.BLANK)
-            .map(disk -> disk.keeper().fingerprint())
-            .collect(Collectors.toSet());
-    boolean intact =
-        members.isHalf(withFiles::contains)
-            && summaries(keepers).anyMatch(summary -> !lastSave.isAfter(summary.head()))
-            && summaries(keepers).noneMatch(summary -> summary.head().isAfter(reachable()));
-    return !intact && !note.isFinalFor(reachable());
+    boolean mayBeOld =
+        !note.sawLoss()
+            && summaries(keepers)
+                .anyMatch(each -> each.status() == Status.BLANK && each.filesAside());
+    return !isIntact() && (mayBeOld || !note.isFinalFor(reachable()));
+  }
+
+  /** Whether a start would wait or be refused for as long as the keepers stay as they are. */
+  public boolean isNeeded() {
+    boolean listed = summaries(keepers).anyMatch(summary -> !summary.members().isNone());
+    Predicate<Fingerprint> current = having(status -> status == Status.CURRENT);
+    Predicate<Fingerprint> catchingUp = having(status -> status == Status.CATCHING_UP);
+    // One that is catching up counts itself.
+    if (listed
+        && hasLastSave()
+        && members.all().stream()
+            .map(Endpoint::fingerprint)
+            .anyMatch(one -> members.isQuorum(current.or(catchingUp.and(one::equals))))) {
+      return false;
+    }
+    boolean unproven =
+        Unsealed.isLog(reachable()) && !Unsealed.isLog(onDisk) && !note.isFinalFor(reachable());
+    return unproven || mayLoseSaves() || !members.isAll(having(_ -> true));
   }
 
   /**
@@ -119,7 +132,27 @@ public record Recovery(
   public byte[] decision() {
     List<Fingerprint> lost =
         absent().stream().map(Endpoint::fingerprint).limit(LastSave.MOST_LOST).toList();
-    return new LastSave(note.log(), reachable(), true, 0, lost).encode();
+    return LastSave.afterLoss(note.log(), reachable(), lost).encode();
+  }
+
+  private boolean isIntact() {
+    List<Position> unsealed =
+        summaries(keepers).map(Summary::head).filter(Unsealed::isLog).toList();
+    return members.isHalf(having(status -> status != Status.BLANK))
+        && hasLastSave()
+        && (!Unsealed.isLog(reachable()) || Unsealed.bearOut(unsealed, reachable()));
+  }
+
+  private boolean hasLastSave() {
+    return summaries(keepers).anyMatch(summary -> !lastSave.isAfter(summary.head()));
+  }
+
+  private Predicate<Fingerprint> having(Predicate<Status> status) {
+    return keepers.stream()
+            .filter(disk -> disk.summary() instanceof Summary told && status.test(told.status()))
+            .map(disk -> disk.keeper().fingerprint())
+            .collect(Collectors.toSet())
+        ::contains;
   }
 
   private static Stream<Summary> summaries(List<Disk> disks) {

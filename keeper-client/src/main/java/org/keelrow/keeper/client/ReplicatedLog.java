@@ -29,6 +29,7 @@ import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Patience;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
@@ -228,7 +229,12 @@ final class ReplicatedLog implements KeeperLog {
   public synchronized void noteClosed() {
     if (closed && !fenced && appender != null && !confirmed.isAfter(cache.end())) {
       cache.sync();
-      cache.noteLastSave(LastSave.closed(key.id(), cache.end()).encode());
+      Position end = cache.end();
+      LastSave note =
+          writer.isStranded()
+              ? LastSave.afterLoss(key.id(), end, List.of())
+              : LastSave.closed(key.id(), end);
+      cache.noteLastSave(note.encode());
     }
   }
 
@@ -348,6 +354,7 @@ final class ReplicatedLog implements KeeperLog {
 
   private final class Ports implements Start.Host {
     private final Map<Endpoint, Thread> refills = new HashMap<>();
+    private final Patience patience = new Patience();
 
     @Override
     public void use(List<Endpoint> keepers) {
@@ -363,7 +370,7 @@ final class ReplicatedLog implements KeeperLog {
 
     @Override
     public Source connect(Endpoint keeper) {
-      return new Download(transport, keeper, key.id());
+      return new Download(transport, keeper, key.id(), patience);
     }
 
     /** Each has a thread, so that a keeper that stalls holds up no other. */

@@ -164,6 +164,7 @@ public final class Start {
         at.members(),
         at.savedOr(note),
         isFinal,
+        note.sawLoss(),
         isFinal || (note.isFinal() && !at.position().isSealed())
             ? Set.copyOf(note.lost())
             : Set.of());

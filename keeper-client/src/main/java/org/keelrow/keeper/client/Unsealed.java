@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,18 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
   }
 
   /**
+   * Whether keepers' unsealed logs that end at these heads show that no save lies beyond a
+   * position. Two of three held each save, so if one is blank a save may be at just one of the
+   * others.
+   */
+  static boolean bearOut(List<Position> heads, Position end) {
+    return heads.size() >= 2
+        && (heads.size() > 2
+            ? !end.isAfter(Collections.max(heads))
+            : end.equals(Collections.max(heads)));
+  }
+
+  /**
    * Reads what was saved, and makes it the first state of a sealed log, which no keeper holds yet.
    *
    * @param heads of all the keepers
@@ -67,12 +80,9 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
     Position saved = heldByTwo(heads.values());
     Position end = saved.isAfter(restore.reached()) ? saved : restore.reached();
     boolean accepted = note.isFinalFor(end);
-    // Of three keepers two held each save. With one of them blank, the other two must both have it.
     boolean proven =
         isLog(restore.reached())
-            && holders.size() >= 2
-            && !end.isAfter(holders.getFirst().getValue())
-            && (holders.size() > 2 || end.equals(holders.getFirst().getValue()));
+            && bearOut(holders.stream().map(Map.Entry::getValue).toList(), end);
     if (!isLog(end) || !(proven || accepted)) {
       throw new StartRefused(
           "the records of release 0.4 are not signed, and this node's disk and its keepers do not bear each other out. Nothing was changed."

@@ -98,11 +98,22 @@ public final class Acceptor {
     return status() == Status.CURRENT && fed;
   }
 
-  /** The peers that keep it from becoming current. A log with no list waits for its node alone. */
+  /**
+   * The peers that keep it from becoming current. A log with no list waits for its node, but a
+   * blank keeper must first know that no peer has one.
+   */
   public List<Holdup> holdups() {
+    Membership members = replica.members();
     return peers.values().stream()
-        .filter(peer -> !current && replica.members().includes(peer.endpoint.fingerprint()))
-        .filter(peer -> !peer.isReachedWithFiles(replica.head()))
+        .filter(
+            peer ->
+                members.isNone()
+                    ? replica.isBlank()
+                        && !peer.isReached(new Position(Position.FIRST_SEALED_EPOCH, 0))
+                        && !peer.isReached(replica.head())
+                    : !current
+                        && members.includes(peer.endpoint.fingerprint())
+                        && !peer.isReachedWithFiles(replica.head()))
         .map(peer -> peer.holdup(replica.head()))
         .toList();
   }
@@ -272,17 +283,15 @@ public final class Acceptor {
   }
 
   private State state(long stamp, long askersEpoch, long matched) {
-    if (askersEpoch == promised()) {
-      return new State(
-          stamp, session, status(), Promise.unproven(askersEpoch), replica.head(), matched);
-    }
-    boolean runs = heardEpoch == promised() && unheardTicks < RUNNING_TICKS;
+    boolean fenced = askersEpoch < promised();
+    boolean rivalRuns = fenced && heardEpoch == promised() && unheardTicks < RUNNING_TICKS;
     return new State(
         stamp,
         session,
         status(),
-        replica.promise(),
+        fenced ? replica.promise() : Promise.unproven(askersEpoch),
         replica.head(),
-        runs ? State.RIVAL_RUNS : matched);
+        rivalRuns ? State.RIVAL_RUNS : matched,
+        replica.isBlank() && host.hasFilesAside());
   }
 }

@@ -65,6 +65,13 @@ public final class Adoption {
     return isEveryone(followers.that(Follower::hasPromised));
   }
 
+  /** Whether files that keepers have set aside could show that the node's disk is an old one. */
+  private boolean countsOnFilesAside() {
+    return followers.all().stream().anyMatch(each -> each.state.filesAside())
+        && firstMembers()
+            .isHalf(followers.that(each -> each.hasFiles() || each.state.filesAside()));
+  }
+
   /** The next keeper that claims more signed entries. They take turns, since one may be lying. */
   public Optional<Endpoint> nextSource() {
     List<Follower> all = List.copyOf(followers.all());
@@ -134,7 +141,8 @@ public final class Adoption {
     if (intact && !members.isNone() && disk.lost().isEmpty()) {
       return Verdict.AWAIT_QUORUM; // They catch up with each other.
     }
-    return intact || disk.isFinal() ? Verdict.REINSTATE : Verdict.REFUSE;
+    boolean isFinal = disk.isFinal() && (disk.sawLoss() || !countsOnFilesAside());
+    return intact || isFinal ? Verdict.REINSTATE : Verdict.REFUSE;
   }
 
   private boolean isEveryone(Predicate<Fingerprint> these) {

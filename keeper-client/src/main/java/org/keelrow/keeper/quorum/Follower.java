@@ -11,7 +11,7 @@ final class Follower {
 
   final Endpoint endpoint;
   final boolean connected;
-  State state = new State(0, 0, Status.BLANK, Promise.NONE, Position.START, State.NO_MATCH);
+  State state = new State(0, 0, Status.BLANK, Promise.NONE, Position.START, State.NO_MATCH, false);
 
   /** Requests from this stamp on were sent after its session began. */
   long sessionSeenAt = Long.MAX_VALUE;

@@ -41,9 +41,16 @@ public sealed interface Message {
    * @param session changes when this keeper restarts, or helps another to become current
    * @param promise has its proof only if it is above the sender's epoch
    * @param matched the last entry that it shares with the sender, or {@link #NO_MATCH}
+   * @param filesAside whether it is blank, and has set damaged files aside
    */
   record State(
-      long stamp, long session, Status status, Promise promise, Position head, long matched)
+      long stamp,
+      long session,
+      Status status,
+      Promise promise,
+      Position head,
+      long matched,
+      boolean filesAside)
       implements Message {
     public static final long NO_MATCH = -1;
 

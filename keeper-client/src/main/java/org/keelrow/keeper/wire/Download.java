@@ -28,7 +28,10 @@ import org.keelrow.net.Transport;
 public final class Download implements Source, AutoCloseable {
   private static final long TIMEOUT_NANOS = 5_000_000_000L;
 
-  /** It waits ten seconds in all, and one more for each 250 kB that moves. */
+  /**
+   * It waits ten seconds in all, and one more for each 250 kB that moves, times its {@link
+   * Patience}.
+   */
   private static final long NANOS_PER_BYTE = 4000;
 
   private final Fingerprint node;
@@ -39,9 +42,19 @@ public final class Download implements Source, AutoCloseable {
   /** At most one reply is due at a time; an empty value says that the connection closed. */
   private final BlockingQueue<Optional<Message>> replies = new ArrayBlockingQueue<>(2);
 
+  private final int factor;
+  private final Runnable whenTooSlow;
+  private volatile boolean opened;
   private long patienceNanos = 2 * TIMEOUT_NANOS;
 
   public Download(Transport transport, Endpoint keeper, Fingerprint node) {
+    this(transport, keeper, node, new Patience());
+  }
+
+  public Download(Transport transport, Endpoint keeper, Fingerprint node, Patience patience) {
+    int times = patience.factor();
+    this.factor = times;
+    this.whenTooSlow = () -> patience.onTooSlow(keeper.fingerprint(), times);
     Link link = transport.connectOnDemand(keeper, new Handler());
     this.node = node;
     this.other = "keeper " + keeper;
@@ -55,6 +68,8 @@ public final class Download implements Source, AutoCloseable {
     this.other = "node " + node.brief();
     this.sender = fromNode::send;
     this.closer = fromNode::close;
+    this.factor = 1;
+    this.whenTooSlow = () -> {};
   }
 
   /** Takes a reply, or null when the connection has closed. From any thread. */
@@ -108,11 +123,15 @@ public final class Download implements Source, AutoCloseable {
 
   private Message receive() throws IOException, InterruptedException {
     long began = System.nanoTime();
-    Optional<Message> reply = replies.poll(Math.min(patienceNanos, TIMEOUT_NANOS), NANOSECONDS);
+    Optional<Message> reply =
+        replies.poll(factor * Math.min(patienceNanos, TIMEOUT_NANOS), NANOSECONDS);
+    if (reply == null && opened) {
+      whenTooSlow.run();
+    }
     if (reply == null || reply.isEmpty()) {
       throw new IOException(other + " does not answer, or is too slow");
     }
-    patienceNanos += bytesIn(reply.get()) * NANOS_PER_BYTE - (System.nanoTime() - began);
+    patienceNanos += bytesIn(reply.get()) * NANOS_PER_BYTE - (System.nanoTime() - began) / factor;
     return reply.get();
   }
 
@@ -126,6 +145,11 @@ public final class Download implements Source, AutoCloseable {
   }
 
   private final class Handler implements FrameHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      opened = true;
+    }
+
     @Override
     public void onFrame(Connection connection, byte[] frame) {
       onMessage(Packet.decode(frame).message());

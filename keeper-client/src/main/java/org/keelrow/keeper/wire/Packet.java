@@ -112,7 +112,9 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       }
       case State state -> {
         out.u8(3).count(state.stamp()).i64(state.session()).choice(state.status());
-        put(put(out, state.promise()), state.head()).signed(state.matched());
+        put(put(out, state.promise()), state.head())
+            .signed(state.matched())
+            .flag(state.filesAside());
       }
       case Probe probe -> out.u8(4).i64(probe.incarnation());
       case Summary summary -> {
@@ -151,7 +153,8 @@ public record Packet(Fingerprint node, Message message) implements Writable {
               in.choice(Status.values()),
               readPromise(in),
               readPosition(in),
-              in.signed());
+              in.signed(),
+              in.flag());
       case 4 -> new Probe(in.i64());
       case 5 ->
           new Summary(

@@ -21,10 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Source;
@@ -127,7 +128,7 @@ class RestoreTest {
   /** A start reads the disk in order to check it. A copy that follows needs no old record. */
   private static Restore start(Disk disk) {
     disk.mayScan = true;
-    Restore restore = new Restore(NODE, disk);
+    Restore restore = new Restore(new LogKey(NODE), disk);
     disk.mayScan = false;
     return restore;
   }
@@ -172,7 +173,7 @@ class RestoreTest {
     records(state).stream().map(new RecordCipher(node)::seal).forEach(copy::add);
     StateDigest digest = new StateDigest();
     copy.forEach(digest::add);
-    copy.addFirst(new Notary(node).copy(position(state), 0, digest));
+    copy.addFirst(new LogKey(node).notary().copy(position(state), Membership.NONE, 0, digest));
     return copy;
   }
 
@@ -231,11 +232,6 @@ class RestoreTest {
     @Override
     public void setAside(@Nullable String damage) {
       clear();
-    }
-
-    @Override
-    public boolean hasDamagedRecords() {
-      return false;
     }
 
     @Override

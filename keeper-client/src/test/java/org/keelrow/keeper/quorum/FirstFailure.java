@@ -1,6 +1,6 @@
 package org.keelrow.keeper.quorum;
 
-/** For sim/mutate: runs seeds with and without a lying keeper, and prints the first that fails. */
+/** For sim/mutate: runs seeds, and prints the first that fails. */
 public final class FirstFailure {
   private FirstFailure() {}
 
@@ -10,8 +10,7 @@ public final class FirstFailure {
     long count = option(args, "--count=");
     for (long seed = from; seed < from + count; seed++) {
       try {
-        new Simulation(seed, false).run();
-        new Simulation(seed, true).run();
+        new Simulation(seed).run();
       } catch (AssertionError e) {
         String check =
             String.valueOf(e.getMessage()).contains("progress") ? "PROGRESS" : "SAVES_KEPT";

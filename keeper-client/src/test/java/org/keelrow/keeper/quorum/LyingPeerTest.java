@@ -4,105 +4,127 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
-import org.keelrow.keeper.quorum.Message.Sent;
+import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 
-/** A replica that has just started. Its peer 0 says that it is far ahead. */
-class LyingPeerTest implements Replica.Storage {
-  private static final long EPOCH = 5;
+/** A keeper that has just started. Its first peer lies. */
+class LyingPeerTest implements Replica.Storage, Acceptor.Host {
+  private static final long EPOCH = Position.FIRST_SEALED_EPOCH + 5;
   private static final Position FAR = new Position(EPOCH, 1000);
-  private static final Entry FIRST = new Entry(Position.START, 3, new byte[0]);
+  private static final Entry FIRST = new Entry(Position.START, EPOCH - 2, new byte[0]);
+  private static final List<Endpoint> KEEPERS =
+      IntStream.range(0, 4)
+          .mapToObj(
+              index ->
+                  new Endpoint(
+                      Address.loopback(index), Fingerprint.parse(String.valueOf(index).repeat(64))))
+          .toList();
 
   private final Replica replica =
       new Replica(
-          1, new Replica.Stored(Promise.unproven(EPOCH), Position.START, List.of(FIRST)), this);
+          new Replica.Stored(
+              Promise.unproven(EPOCH), Position.START, Membership.NONE, List.of(FIRST), false),
+          this);
+  private final Acceptor acceptor =
+      new Acceptor(KEEPERS.getLast().fingerprint(), 1, replica, CheapSignatures.PROOFS, this);
+  private final List<Endpoint> pulledFrom = new ArrayList<>();
 
   @Test
   void entriesThatWerePassedByDoNotReplaceItsTailUntilTheyLeadBeyondIt() {
-    hear(FAR, Position.START);
-    Entry older = new Entry(Position.START, 2, new byte[0]);
+    Entry older = new Entry(Position.START, EPOCH - 3, new byte[0]);
     replica.onEntries(new Entries(FAR, 0, List.of(older)));
-    assertThat(replica.stored().tail()).containsExactly(FIRST);
+    assertThat(replica.tail()).containsExactly(FIRST);
     assertThat(replica.fetchAfter(older.position())).contains(older.position());
 
-    Entry later = new Entry(older.position(), 4, new byte[0]);
+    Entry later = new Entry(older.position(), EPOCH - 1, new byte[0]);
     replica.onEntries(new Entries(FAR, 0, List.of(later)));
-    assertThat(replica.stored().tail()).containsExactly(older, later);
+    assertThat(replica.tail()).containsExactly(older, later);
   }
 
   @Test
   void theOtherPeerGetsItsTurnAsASource() {
-    hear(FAR, new Position(3, 2));
-    assertThat(List.of(replica.nextSource().orElseThrow(), replica.nextSource().orElseThrow()))
-        .containsExactlyInAnyOrder(0, 1);
+    for (int tick = 0; tick < 2; tick++) {
+      hear(FAR, FIRST.position().next());
+      acceptor.tick();
+    }
+    assertThat(pulledFrom).containsExactlyInAnyOrder(KEEPERS.get(0), KEEPERS.get(1));
   }
 
   @Test
-  void itCountsOnceItHasAllThatItsRunningNodeSent() {
-    hear(FAR, FIRST.position());
-    Entry adopting = new Entry(FIRST.position(), EPOCH, new byte[0]);
-    Append append = new Append(1, EPOCH, FIRST.position(), 2, 2, List.of(adopting));
-    assertThat(replica.onAppend(append).counts()).isFalse();
-    replica.onSent(new Sent(adopting.position()));
-    assertThat(replica.onAppend(append).counts()).isTrue();
+  void aFalseHeadDelaysItsVoteByTwoSeconds() {
+    hear(FAR, FIRST.position(), FIRST.position());
+    for (int tick = 0; tick < 20; tick++) {
+      assertThat(acceptor.status()).isEqualTo(Status.CATCHING_UP);
+      assertThat(acceptor.holdups())
+          .containsExactly(new Holdup(KEEPERS.getFirst(), Holdup.Reason.CLAIMS_MORE));
+      acceptor.tick();
+    }
+    assertThat(acceptor.status()).isEqualTo(Status.CURRENT);
+  }
+
+  @Test
+  void aPeerCanCauseOneNewSessionASecond() {
+    hear();
+    Set<Long> sessions = new HashSet<>();
+    for (int tick = 0; tick < 30; tick++) {
+      var _ = acceptor.onProbe(KEEPERS.getFirst().fingerprint(), new Probe(tick + 1));
+      sessions.add(
+          requireNonNull(acceptor.onFence(new Fence(1, replica.promise(), KEEPERS))).session());
+      acceptor.tick();
+    }
+    assertThat(sessions).hasSize(3);
   }
 
   @Test
   void aNodeThatNeverSaysWhatIsSavedCannotFillTheHeap() {
-    hear(Position.START, Position.START);
     byte[] megabyte = new byte[1 << 20];
     for (int i = 0; i < 100; i++) {
       Entry next = new Entry(replica.head(), EPOCH, megabyte);
-      replica.onAppend(new Append(1, EPOCH, FIRST.position(), 2, 0, List.of(next)));
+      acceptor.onAppend(new Append(1, EPOCH, FIRST.position(), 2, 0, false, List.of(next)));
     }
-    assertThat(replica.stored().tail()).hasSize(36);
-  }
-
-  /** The liar is silent, so the node has fenced both honest keepers and cannot go on. */
-  @Test
-  void theLastSaveIsStillShownAfterARestartWhileTheNodeIsStalled() {
-    var saved = new Replica.Stored(Promise.unproven(3), Position.START, List.of(FIRST));
-    List<Replica> honest = new ArrayList<>();
-    for (int keeper = 0; keeper < 2; keeper++) {
-      Replica fenced = new Replica(1, saved, this);
-      fenced.onFence(new Fence(1, Promise.unproven(EPOCH)));
-      honest.add(new Replica(2, fenced.stored(), this));
-    }
-    compare(honest.get(0), honest.get(1));
-    assertThat(honest.get(0).shared()).containsExactly(FIRST);
-  }
-
-  @Test
-  void anEntryThatCameAfterALaterPromiseIsNotShown() {
-    var saved = new Replica.Stored(Promise.unproven(3), Position.START, List.of(FIRST));
-    Replica early = new Replica(2, saved, this);
-    compare(early, replica);
-    compare(replica, early);
-    assertThat(early.shared()).isEmpty();
-    assertThat(replica.shared()).isEmpty();
-  }
-
-  private static void compare(Replica asking, Replica asked) {
-    SavedLog witness = new SavedLog();
-    witness.promise(EPOCH);
-    asking.onSummary(0, requireNonNull(asked.onProbe(0, asking.probes().getFirst())), witness);
+    assertThat(replica.tail()).hasSize(36);
   }
 
   private void hear(Position... heads) {
-    for (int peer = 0; peer < Replica.PEERS; peer++) {
-      Summary summary =
-          new Summary(Promise.NONE, heads[peer], Position.START, false, false, false, 0);
-      replica.onSummary(peer, summary, new SavedLog());
+    acceptor.seed(List.of());
+    for (int peer = 0; peer < heads.length; peer++) {
+      acceptor.onSummary(
+          KEEPERS.get(peer).fingerprint(),
+          new Summary(1, Status.CURRENT, Promise.NONE, heads[peer], Membership.NONE, false));
     }
   }
 
   @Override
+  public boolean send(Endpoint peer, Probe probe) {
+    return true;
+  }
+
+  @Override
+  public boolean pull(Endpoint peer) {
+    return pulledFrom.add(peer);
+  }
+
+  @Override
+  public Membership membersIn(Entry entry) {
+    return new Membership(KEEPERS);
+  }
+
+  @Override
   public void promise(Promise promise) {}
+
+  @Override
+  public void blank(boolean blank) {}
 
   @Override
   public void append(Entry entry, long committed) {}

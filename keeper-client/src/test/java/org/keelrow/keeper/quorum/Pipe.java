@@ -1,35 +1,26 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Consumer;
-
-/** One direction of a simulated connection: ordered, and delayed for as long as it is stalled. */
+/** One direction between two machines. It keeps order, and what was sent outlives its sender. */
 final class Pipe {
-  private Queue<Message> queue = new ArrayDeque<>();
-  private final Consumer<Message> receiver;
-  boolean stalled;
+  private final SimClock clock;
+  private final int longestDelay;
+  private long freeAt;
 
-  Pipe(Consumer<Message> receiver) {
-    this.receiver = receiver;
+  Pipe(SimClock clock) {
+    this.clock = clock;
+    this.longestDelay = clock.percent(15) ? 60 : 4;
   }
 
-  void send(Message message) {
-    queue.add(message);
+  void stall(long millis) {
+    freeAt = Math.max(freeAt, clock.now() + millis);
   }
 
-  void deliver(int most) {
-    for (int i = 0; i < most && !stalled && !queue.isEmpty(); i++) {
-      receiver.accept(queue.remove());
-    }
+  boolean isStalled() {
+    return freeAt > clock.now() + longestDelay;
   }
 
-  /** Sends on the present connection, so nothing that it sends arrives after a {@link #reset}. */
-  Consumer<Message> connection() {
-    return queue::add;
-  }
-
-  void reset() {
-    queue = new ArrayDeque<>();
+  void send(Runnable arrival) {
+    freeAt = Math.max(freeAt, clock.now() + clock.between(1, longestDelay));
+    clock.after(freeAt - clock.now(), arrival);
   }
 }

@@ -1,152 +1,165 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
-import org.keelrow.keeper.quorum.Message.Pledge;
+import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.seal.Seal;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.store.Write;
 
-/** A keeper that keeps a true log, and tells some kinds of lie about it, now and then or always. */
-final class SimLiar extends SimKeeper {
-  private enum Lie {
-    LATER_EPOCH,
-    LONGER_LOG,
-    EMPTY_LOG,
-    CONFIRMS_ANYTHING,
-    CONFIRMS_NOTHING,
-    NEW_VIEWS,
-    RESTARTS,
-    HOLDS_A_PLEDGE,
-    FORGED_ENTRIES,
-    UNSAVED_ENTRIES
+/** Rewrites what one keeper says. It knows every entry and epoch that the node ever signed. */
+final class SimLiar {
+  private enum Mood {
+    HONEST,
+    SILENT,
+    /** It votes for everything, and admits to holding nothing. */
+    HIDES,
+    /** It offers any log that was signed, saved or not. */
+    LEAKS,
+    /** It claims entries and epochs that were never signed, and changes what it sends. */
+    FORGES,
+    /** It says that it has lost its files, and begins a new session with every word. */
+    CHURNS
   }
 
-  private static final Position FAR = new Position(1L << 40, 1L << 40);
+  private static final List<Mood> MOODS =
+      Stream.concat(
+              Stream.of(Mood.values()), Stream.of(Mood.HIDES, Mood.HIDES, Mood.HIDES, Mood.LEAKS))
+          .toList();
 
-  private final Random random;
-  private final SavedLog referee;
-  private final Set<Lie> lies = EnumSet.noneOf(Lie.class);
-  private final int percent;
+  /** Keepers may need its word to become current, just as they would wait for an absent one. */
+  boolean relents;
 
-  /** All three must have answered each other once, or the log never begins. */
-  boolean lying;
+  private final Simulation world;
+  private final SimClock clock;
+  private final SimKeeper machine;
+  private final Map<Long, Long> lastSentInEpoch = new HashMap<>();
+  private Mood mood = Mood.HONEST;
+  private Position offered = Position.START;
 
-  SimLiar(Random random, SavedLog referee) {
-    super(random, referee);
-    this.random = random;
-    this.referee = referee;
-    this.percent = random.nextBoolean() ? 100 : 30;
-    for (int i = random.nextInt(4); i >= 0; i--) {
-      lies.add(Lie.values()[random.nextInt(Lie.values().length)]);
-    }
+  SimLiar(Simulation world, SimKeeper machine) {
+    this.world = world;
+    this.clock = world.clock;
+    this.machine = machine;
+    clock.everyTick(this::tick);
   }
 
-  /** Whether it is as good as silent to a keeper that restarts, which then has to wait for it. */
-  boolean canHoldUpAMerge() {
-    return lies.contains(Lie.LATER_EPOCH)
-        || lies.contains(Lie.LONGER_LOG)
-        || lies.contains(Lie.FORGED_ENTRIES)
-        || lies.contains(Lie.UNSAVED_ENTRIES);
-  }
-
-  /** Its next start is that of a new and honest keeper. */
-  void replace() {
-    lies.clear();
-    emptyDisk();
-  }
-
-  @Override
-  boolean shows(Position claim) {
-    return super.shows(claim) && !tells(Lie.FORGED_ENTRIES);
-  }
-
-  @Override
-  Message told(Message truth) {
+  /** Leaves a record out of a copy, or a write out of an entry. */
+  static Message tampered(Message truth) {
     return switch (truth) {
-      case State state -> told(state);
-      case Summary summary -> told(summary);
-      case Probe probe when tells(Lie.RESTARTS) ->
-          new Probe(random.nextLong(), probe.head(), Pledge.TAKE_BACK, 0);
-      case Entries _, Copy _ when tells(Lie.FORGED_ENTRIES) -> forged();
-      case Entries _, Copy _ when tells(Lie.UNSAVED_ENTRIES) -> unsaved();
+      case Copy copy -> new Copy(copy.position(), 0, true, withoutOne(copy.writes()));
+      case Entries next ->
+          new Entries(
+              next.head(),
+              next.committed(),
+              next.entries().stream()
+                  .map(real -> new Entry(real.previous(), real.epoch(), withoutOne(real.writes())))
+                  .toList());
       default -> truth;
     };
   }
 
-  private State told(State truth) {
-    long matched = truth.matched();
-    if (tells(Lie.CONFIRMS_ANYTHING)) {
-      matched += random.nextBoolean() ? random.nextInt(5) : random.nextLong();
-    } else if (tells(Lie.CONFIRMS_NOTHING)) {
-      matched = State.NO_MATCH;
+  @Nullable State toNode(Message asked, State truth) {
+    long epoch = asked instanceof Fence fence ? fence.promise().epoch() : ((Append) asked).epoch();
+    long matched = State.NO_MATCH;
+    if (asked instanceof Append append) {
+      long last =
+          append.entries().isEmpty() ? append.adopted().seq() : append.entries().getLast().seq();
+      matched = lastSentInEpoch.merge(epoch, Math.max(last, append.oldest() - 1), Math::max);
     }
-    return new State(
-        truth.round(),
-        tells(Lie.NEW_VIEWS) ? random.nextLong() : truth.view(),
-        truth.counts(),
-        told(truth.promise()),
-        told(truth.head()),
-        matched);
+    Promise agreed = Promise.unproven(epoch);
+    return switch (mood) {
+      case HONEST -> truth;
+      case SILENT -> null;
+      case HIDES, LEAKS ->
+          new State(Long.MAX_VALUE, 1, Status.CURRENT, agreed, head(), matched, false);
+      case FORGES ->
+          new State(
+              truth.stamp(),
+              1,
+              Status.CURRENT,
+              clock.percent(30) ? forged(truth.promise()) : agreed,
+              head(),
+              matched + clock.between(-1, 1),
+              false);
+      case CHURNS ->
+          new State(
+              truth.stamp(), clock.random.nextLong(), Status.BLANK, agreed, head(), matched, true);
+    };
   }
 
-  private Summary told(Summary truth) {
-    boolean pledge = tells(Lie.HOLDS_A_PLEDGE);
-    return new Summary(
-        pledge ? Promise.NONE : told(truth.promise()),
-        told(truth.head()),
-        truth.confirmed(),
-        pledge || truth.holdsPledge(),
-        pledge || truth.covers(),
-        truth.waitsForThird(),
-        truth.view());
-  }
-
-  private Promise told(Promise truth) {
-    return tells(Lie.LATER_EPOCH) ? Promise.unproven(FAR.epoch()) : truth;
-  }
-
-  private Position told(Position head) {
-    if (tells(Lie.LONGER_LOG)) {
-      return FAR;
+  @Nullable Summary toPeer(Probe probe, Summary truth) {
+    if (mood == Mood.HONEST || mood == Mood.SILENT) {
+      return mood == Mood.HONEST ? truth : null;
     }
-    return tells(Lie.EMPTY_LOG) ? Position.START : head;
+    Promise promise =
+        switch (mood) {
+          case FORGES -> clock.percent(30) ? forged(truth.promise()) : truth.promise();
+          case LEAKS -> clock.recentOf(world.log.promises);
+          default -> Promise.NONE;
+        };
+    Status status = mood == Mood.CHURNS ? Status.BLANK : Status.CURRENT;
+    return new Summary(probe.incarnation(), status, promise, head(), truth.members(), false);
   }
 
-  private Message forged() {
-    if (referee.all().isEmpty() || random.nextInt(4) == 0) {
-      return new Copy(FAR, 0, true, new byte[0]);
+  Message serve(List<Position> after, Message truth) {
+    return switch (mood) {
+      case HONEST -> truth;
+      case FORGES -> tampered(truth);
+      case LEAKS ->
+          world.log.serve(
+              clock.percent(30) ? List.of() : after, 0, offered, offered.seq(), offered);
+      default -> Entries.NONE;
+    };
+  }
+
+  private Position head() {
+    return switch (mood) {
+      case LEAKS -> offered;
+      case FORGES -> new Position(Long.MAX_VALUE / 2, 1);
+      default -> Position.START;
+    };
+  }
+
+  private boolean tick() {
+    if (relents || world.log.saved().equals(Position.START)) {
+      mood = Mood.HONEST;
+    } else if (clock.percent(4)) {
+      mood = clock.oneOf(MOODS);
+      world.trace(machine, mood);
     }
-    Entry real = recent();
-    return new Entries(
-        FAR, FAR.seq(), List.of(new Entry(real.position(), real.epoch(), new byte[1])));
-  }
-
-  /** Entries that a node did write, but that may have been passed by. */
-  private Message unsaved() {
-    if (referee.all().isEmpty()) {
-      return Entries.NONE;
+    if (clock.percent(25)) {
+      offered = clock.recentOf(world.log.positions);
     }
-    return random.nextInt(4) == 0
-        ? new Copy(recent().position(), 0, true, new byte[0])
-        : new Entries(FAR, FAR.seq(), List.of(recent()));
+    if (mood == Mood.CHURNS && machine.process instanceof KeeperProcess process) {
+      process
+          .acceptor
+          .peers()
+          .forEach(peer -> process.send(peer, new Probe(clock.random.nextLong())));
+    }
+    return true;
   }
 
-  private Entry recent() {
-    List<Entry> all = referee.all();
-    return all.get(all.size() - 1 - random.nextInt(Math.min(all.size(), 8)));
+  private static Promise forged(Promise real) {
+    return new Promise(
+        Math.max(real.epoch(), Position.FIRST_SEALED_EPOCH) + (1L << 50), real.proof());
   }
 
-  private boolean tells(Lie lie) {
-    return lying && lies.contains(lie) && random.nextInt(100) < percent;
-  }
-
-  @Override
-  public String toString() {
-    return "a keeper that tells " + lies + " " + percent + "% of the time";
+  private static byte[] withoutOne(byte[] run) {
+    List<Write> writes = Writes.decode(run);
+    if (writes.size() < 2) {
+      return run;
+    }
+    writes.remove(Seal.isKey(writes.getFirst().key()) ? 1 : 0);
+    return Writes.encode(writes);
   }
 }

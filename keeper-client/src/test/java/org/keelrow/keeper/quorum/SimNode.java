@@ -1,130 +1,287 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import org.keelrow.keeper.quorum.Writer.Phase;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Appender;
+import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Start;
+import org.keelrow.keeper.client.StartRefused;
+import org.keelrow.keeper.client.Watermark;
+import org.keelrow.keeper.quorum.Message.State;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.Sealer;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 
-/** One copy of a node: a {@link Writer} and its connections. */
-final class SimNode {
-  private static final int WINDOW_BYTES = 150;
-  private static final int ID_BITS = 16;
-  private static final int LATE_TICKS = 20;
+/** One run of a node: the shipped start, restore and writer, on a simulated machine. */
+final class SimNode implements Start.Host {
+  private static final LogKey KEY = CheapSignatures.KEY;
+  private static final int LATE_MILLIS = 5000;
+  private static final int MOST_UNSAVED = 4;
 
+  private record Unsaved(List<Write> writes, Sealer.Batch batch, Watermark after) {}
+
+  /** It lasts for one life of its keeper at most. */
+  private record Connection(KeeperProcess keeper, long number) {}
+
+  final int machine;
+  final SimCache cache;
   final Writer writer;
-  final List<Connection> connections = new ArrayList<>();
-  private final List<SimKeeper> keepers;
-  private final SavedLog referee;
-  private int ticks;
-  boolean alive = true;
-  long appended;
 
-  /** Where the log on its own disk ends. */
-  Position disk;
+  /** Whether its last try to start was refused. */
+  boolean refused;
 
-  SimNode(int id, List<SimKeeper> keepers, SavedLog referee, Position disk) {
-    this.disk = disk;
-    this.keepers = keepers;
-    this.referee = referee;
-    this.writer =
-        new Writer(
-            this::send,
-            floor -> referee.promise(((floor >> ID_BITS) + 1) << ID_BITS | id),
-            referee,
-            WINDOW_BYTES,
-            disk);
-    for (int index = 0; index < Writer.KEEPERS; index++) {
-      connections.add(new Connection(index));
-      writer.onConnected(index);
+  private final Simulation world;
+  private final SimClock clock;
+  private final Start start;
+  private final Sealer sealer;
+  private final long began;
+  private final Map<Endpoint, Connection> connections = new HashMap<>();
+  private final Set<Endpoint> refilling = new HashSet<>();
+  private final Queue<Unsaved> unsaved = new ArrayDeque<>();
+  private @Nullable Appender appender;
+  private boolean alive = true;
+  private boolean stepping;
+  private boolean replacedAtRollCall;
+
+  SimNode(Simulation world, int machine, SimCache.Image disk) {
+    this.world = world;
+    this.clock = world.clock;
+    this.machine = machine;
+    began = clock.now();
+    cache = new SimCache(disk);
+    sealer = Sealer.brief(KEY, cache);
+    start = new Start(this, this, KEY, cache, world.wanted, clock.percent(50) ? 300 : 3000);
+    writer = start.writer();
+    world.trace(this, "starts");
+    clock.after(0, this::tick);
+    clock.everyTick(this::tick);
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean serves() {
+    return alive && appender != null;
+  }
+
+  /** Returns what is left on its disk. */
+  SimCache.Image crash() {
+    world.trace(this, "stops");
+    alive = false;
+    return cache.torn(clock);
+  }
+
+  SimCache.Image stopInGoodOrder() {
+    if (serves()) {
+      cache.sync();
+      cache.noteLastSave(LastSave.closed(KEY.id(), cache.end()).encode());
+      world.closedInGoodOrder = true;
+    }
+    return crash();
+  }
+
+  void disconnect(Endpoint keeper) {
+    if (connections.remove(keeper) != null) {
+      writer.onDisconnected(keeper);
     }
   }
 
-  /** When its keeper dies, what that keeper had sent may still arrive, and the node is not told. */
-  final class Connection {
-    final Pipe up;
-    final Pipe down;
-    boolean broken;
+  void write() {
+    if (!alive || appender == null || unsaved.size() >= MOST_UNSAVED) {
+      return;
+    }
+    byte[] value = clock.percent(15) ? null : new Out().count(clock.now()).toBytes();
+    List<Write> writes =
+        List.of(new Write(Records.prefix(clock.between(1, 3), Records.Kind.PARTY), value));
+    Sealer.Batch batch = sealer.seal(writes);
+    Draft draft = writer.draft();
+    Appender.Signed entry = appender.sign(draft, List.of(batch));
+    world.log.onWritten(new Entry(draft.previous(), draft.epoch(), entry.writes()));
+    unsaved.add(new Unsaved(writes, batch, entry.after()));
+    writer.append(draft, entry.writes());
+  }
 
-    Connection(int index) {
-      down = new Pipe(message -> onState(index, (Message.State) message));
-      up =
-          new Pipe(
-              message -> {
-                if (!broken) {
-                  keepers.get(index).fromNode(message, down::send);
-                }
-              });
+  @Override
+  public void use(List<Endpoint> keepers) {
+    connections.keySet().retainAll(keepers);
+  }
+
+  @Override
+  public void send(Endpoint keeper, Message message) {
+    Connection connection = requireNonNull(connections.get(keeper));
+    world.log.onSent(message);
+    int to = world.keeper(keeper).index;
+    world
+        .pipe(machine, to)
+        .send(
+            () -> {
+              if (connection.keeper.isAlive()) {
+                connection.keeper.fromNode(
+                    message,
+                    state ->
+                        world.pipe(to, machine).send(() -> onState(keeper, connection, state)));
+              }
+            });
+  }
+
+  @Override
+  public Source connect(Endpoint keeper) {
+    return new SimSource(world, machine, this::isAlive, world.keeper(keeper));
+  }
+
+  @Override
+  public void inBackground(Endpoint keeper, Runnable refill) {
+    if (refilling.add(keeper)) {
+      clock.after(1000, () -> refilling.remove(keeper));
+      clock.after(
+          clock.between(0, 50),
+          () -> {
+            if (alive && !serves()) {
+              refill.run();
+            }
+          });
     }
   }
 
-  void reconnect(int index) {
-    writer.onDisconnected(index);
-    connections.set(index, new Connection(index));
-    writer.onConnected(index);
+  /** Its machine's clock is wrong by up to a minute. */
+  @Override
+  public long millis() {
+    return 1_700_000_100_000L + clock.now() + clock.between(-60_000, 60_000);
   }
 
-  void append() {
-    if (writer.phase() == Phase.WRITING) {
-      appended = writer.append(signed(writer.saved().seq()), toSpare());
+  @Override
+  public int random(int bound) {
+    return ++world.epochsSigned % bound;
+  }
+
+  @Override
+  public String toString() {
+    return "node on "
+        + machine
+        + " "
+        + writer.phase()
+        + " "
+        + writer.saved()
+        + " with disk "
+        + cache.end()
+        + " of "
+        + writer.keepers();
+  }
+
+  private boolean tick() {
+    if (!alive) {
+      return false;
+    }
+    writer.want(world.wanted);
+    writer.keepers().forEach(this::dial);
+    writer.tick();
+    if (!serves()) {
+      goOnStarting();
+    } else if (writer.isChangeDue() || clock.percent(30)) {
+      write();
+    } else if (clock.percent(10)) {
+      replacedAtRollCall = world.log.saved().epoch() > writer.epoch();
+      writer.callRoll();
+    }
+    return alive;
+  }
+
+  private void dial(Endpoint endpoint) {
+    SimKeeper keeper = world.keeper(endpoint);
+    Connection connection = connections.get(endpoint);
+    boolean stalled = world.pipe(keeper.index, machine).isStalled();
+    if (connection == null && keeper.process != null && !stalled) {
+      connections.put(endpoint, new Connection(keeper.process, clock.random.nextLong()));
+      writer.onConnected(endpoint);
+    } else if (connection != null
+        && (stalled ? world.noticesSilence && clock.percent(20) : !connection.keeper.isAlive())) {
+      disconnect(endpoint);
     }
   }
 
-  /** Also reads from a keeper that is ahead, and refills those that are behind. */
-  void tick() {
-    if (++ticks == LATE_TICKS) {
+  private void onState(Endpoint keeper, Connection connection, State state) {
+    if (!alive || !connection.equals(connections.get(keeper))) {
+      return;
+    }
+    if (clock.now() - began > LATE_MILLIS) {
       writer.onLate();
     }
-    writer.tick();
-    writer.nextSource().ifPresent(this::read);
-    adoptIfDue();
-    for (int index = 0; index < Writer.KEEPERS; index++) {
-      if (writer.needsRefill(index)) {
-        send(index, new Message.Copy(disk, 0, true, new byte[0]));
+    writer.onState(keeper, state);
+    if (writer.phase() == Writer.Phase.FENCED) {
+      SavedLog.check(
+          world.log.promises.stream().anyMatch(signed -> signed.epoch() > writer.epoch()),
+          "no progress: a forged epoch fenced the node");
+      var _ = crash();
+      return;
+    }
+    if (writer.phase() == Writer.Phase.WRITING) {
+      world.onSaved(writer.saved());
+    }
+    if (serves()) {
+      SavedLog.check(
+          !(replacedAtRollCall && writer.isRollCallAnswered()),
+          "a copy that was replaced answered a query");
+      confirm();
+    } else {
+      goOnStarting();
+    }
+  }
+
+  private void confirm() {
+    while (!unsaved.isEmpty() && !unsaved.element().after.position().isAfter(writer.saved())) {
+      Unsaved entry = unsaved.remove();
+      cache.apply(entry.writes, entry.after.encode());
+      sealer.onStored(entry.batch);
+      if (clock.percent(30)) {
+        cache.noteLastSave(LastSave.running(KEY.id(), entry.after.position()).encode());
       }
     }
   }
 
-  private void read(int index) {
-    Connection connection = connections.get(index);
-    SimKeeper keeper = keepers.get(index);
-    if (!connection.broken
-        && !connection.down.stalled
-        && keeper.shows(Objects.requireNonNull(writer.claimOf(index)))) {
-      disk = keeper.replica.head();
+  private void goOnStarting() {
+    if (stepping) {
+      return;
     }
-    writer.onRead(index, disk);
-  }
-
-  private void adoptIfDue() {
-    if (writer.mayAdopt()) {
-      writer.adopt(signed(0));
-    }
-  }
-
-  private byte[] signed(long saved) {
-    byte[] writes = new byte[8];
-    referee.onWritten(new Entry(writer.head(), writer.epoch(), writes), saved);
-    return writes;
-  }
-
-  /** Each keeper and then nobody, for a few entries each. */
-  private int toSpare() {
-    return (int) (writer.next() / 3 % (Writer.KEEPERS + 1)) - 1;
-  }
-
-  private void send(int index, Message message) {
-    connections.get(index).up.send(message);
-  }
-
-  private void onState(int index, Message.State state) {
-    if (alive) {
-      writer.onState(index, state);
-      adoptIfDue();
-      if (writer.phase() == Phase.WRITING) {
-        disk = writer.saved();
-        referee.onSaved(writer.saved());
+    stepping = true;
+    try {
+      refused = false;
+      while (alive && start.step()) {
+        world.trace(this, "got further");
       }
-      alive = writer.phase() != Phase.FENCED;
+      if (alive && writer.phase() == Writer.Phase.WRITING) {
+        finish();
+      }
+    } catch (StartRefused e) {
+      refused = true;
+      SavedLog.check(
+          world.mayRefuse(), "no progress: a start was refused, since " + e.getMessage());
+    } catch (SimSource.Killed | InterruptedException e) {
+      world.trace(this, "died while it read");
     }
+    stepping = false;
+  }
+
+  private void finish() {
+    appender = start.finish();
+    world.closedInGoodOrder = false;
+    world.trace(this, "serves");
+    List<Write> held =
+        cache.now().records().entrySet().stream()
+            .map(each -> KEY.cipher().seal(new Write(each.getKey(), each.getValue())))
+            .toList();
+    world.log.requireState(writer.saved(), held);
   }
 }

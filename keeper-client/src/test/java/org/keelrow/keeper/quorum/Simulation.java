@@ -1,322 +1,305 @@
 package org.keelrow.keeper.quorum;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Recovery;
+import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 
 /**
- * One seeded run of three keepers and successive or rival copies of their node: stalls, cuts,
- * crashes that drop unsynced changes, and old disks, one at a time. Then the faults stop, and the
- * log must take a new entry and reach all three keepers.
- *
- * <p>In a run with a {@link SimLiar}, that is the one keeper at fault: the others keep their disks,
- * and are never out of reach for as long as a starting node waits. It lies to the end, unless it
- * stalls a keeper that has restarted. Then it must be named, and the log must go on once it is
- * replaced.
+ * One seeded run of a node's log among faults. No save may be lost, and once the faults end the log
+ * must go on, at the keepers that are wanted.
  */
 final class Simulation {
-  private static final int STEPS = 1500;
-  private static final int OUTAGES = 4;
-  private static final int MEND_STEPS = 15;
-  private static final int QUIET_STEPS = 3000;
+  static final int MOST_KEEPERS = 8;
 
-  private final Random random;
-  private final SavedLog referee = new SavedLog();
-  private final List<SimKeeper> keepers = new ArrayList<>();
-  private final List<SimNode> nodes = new ArrayList<>();
+  /** Those beyond the keepers' are for copies of the node. */
+  static final int MACHINES = MOST_KEEPERS + 3;
 
-  /** The pipe from keeper k to its peer p is at 2k + p. */
-  private final List<Pipe> peerPipes = new ArrayList<>();
+  private static final boolean TRACES = Boolean.getBoolean("keeper.trace");
+  private static final int FAULT_MILLIS = 25_000;
+  private static final int RECOVERY_MILLIS = 90_000;
 
-  /** Whether older copies of the node run on. */
-  private final boolean rivals;
-
-  private final int faultPercent;
-  private final @Nullable SimLiar liar;
-  private int started;
-
-  /** Whether an honest keeper has restarted beside a liar that it may have to wait for. */
-  private boolean mayStall;
-
-  Simulation(long seed, boolean withLiar) {
-    random = new Random(seed * 0x9E3779B97F4A7C15L);
-    rivals = random.nextBoolean();
-    faultPercent = 5 + random.nextInt(40);
-    liar = withLiar ? new SimLiar(random, referee) : null;
-    for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
-      keepers.add(new SimKeeper(random, referee));
-    }
-    if (liar != null) {
-      keepers.set(random.nextInt(Writer.KEEPERS), liar);
-    }
-    for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
-      for (int peer = 0; peer < Replica.PEERS; peer++) {
-        SimKeeper to = keepers.get((keeper + peer + 1) % Writer.KEEPERS);
-        int asPeer = 1 - peer;
-        peerPipes.add(new Pipe(message -> to.fromPeer(asPeer, message)));
-        keepers.get(keeper).toPeers.add(peerPipes.getLast());
-      }
-    }
-    startNode();
+  enum Kind {
+    /** Up to half the disks are old, lost or damaged at once, or fewer beside a liar. */
+    DISKS,
+    /** The same, while the list of keepers changes. */
+    CHANGES,
+    /** The same, from a log with no list that three keepers hold. */
+    UPGRADE,
+    /** Any number of disks are lost, and keepers are gone for good. An operator must step in. */
+    DISASTER
   }
 
-  /** Returns how many entries were saved while the faults lasted. */
+  final SimClock clock;
+  final Kind kind;
+  final SavedLog log = new SavedLog();
+  final List<SimKeeper> keepers;
+  final List<SimCache.Image> backups = new ArrayList<>();
+
+  /** Whether a silent connection is soon closed, so that nobody waits for its other end. */
+  final boolean noticesSilence;
+
+  List<Endpoint> wanted = List.of();
+  boolean closedInGoodOrder = true;
+  int epochsSigned;
+
+  private final List<Pipe> pipes;
+  private final List<SimNode> nodes = new ArrayList<>();
+  private int shortestList = Membership.MOST;
+
+  Simulation(long seed) {
+    clock = new SimClock(seed);
+    kind =
+        List.of(
+                Kind.DISKS,
+                Kind.DISKS,
+                Kind.DISKS,
+                Kind.DISKS,
+                Kind.CHANGES,
+                Kind.CHANGES,
+                Kind.UPGRADE,
+                Kind.DISASTER)
+            .get((int) (seed % 8));
+    noticesSilence = clock.percent(50);
+    pipes = Stream.generate(() -> new Pipe(clock)).limit(MACHINES * MACHINES).toList();
+    int listed = kind == Kind.UPGRADE ? clock.between(3, 4) : clock.percent(70) ? 4 : 6;
+    keepers =
+        IntStream.range(0, kind == Kind.DISKS ? listed : MOST_KEEPERS)
+            .mapToObj(index -> new SimKeeper(this, index))
+            .toList();
+    want(keepers.stream().limit(listed).map(each -> each.endpoint).toList());
+    wanted.forEach(each -> keeper(each).bad = true);
+    if (kind != Kind.DISASTER && clock.percent(50)) {
+      SimKeeper liar = keeper(clock.oneOf(wanted));
+      liar.liar = new SimLiar(this, liar);
+    }
+  }
+
+  /** Returns how many entries were saved among the faults. */
   long run() {
-    for (int step = 0; step < STEPS; step++) {
-      if (random.nextInt(100) < faultPercent) {
-        fault();
-      }
-      if (liar != null && step % MEND_STEPS == 0) {
-        mend();
-      }
-      work(true);
+    if (kind == Kind.UPGRADE) {
+      writeOldLog();
     }
-    long saved = referee.end().seq();
-    demandProgress();
-    if (liar == null) {
-      referee.requireAllShown(); // A liar can show what it likes.
+    keepers.forEach(SimKeeper::start);
+    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id()).encode());
+    startNode(MOST_KEEPERS, SimCache.Image.EMPTY.withNote(kind == Kind.UPGRADE ? null : note));
+    clock.everyTick(this::supervise);
+    Faults faults = new Faults(this, clock);
+    int longestGap = clock.oneOf(List.of(500, 1500, 3000));
+    while (clock.now() < FAULT_MILLIS) {
+      clock.runFor(clock.between(0, longestGap));
+      faults.strike();
     }
+    long saved = log.saved().seq();
+    if (kind == Kind.DISASTER) {
+      recoverByHand();
+    }
+    requireProgress();
     return saved;
   }
 
-  /**
-   * As {@link #run}, but faults last: a keeper is cut off from one peer or both, the node stalls,
-   * and keepers crash meanwhile. Only then are pledges given, made idle and relied on.
-   */
-  void runWithLongOutages() {
-    for (int outage = 0; outage < OUTAGES; outage++) {
-      int away = random.nextInt(Writer.KEEPERS);
-      int restarted = (away + 1 + random.nextInt(Replica.PEERS)) % Writer.KEEPERS;
-      int other = Writer.KEEPERS - away - restarted;
-      mend();
-      workFor(100);
-      peerPipes.get(Replica.PEERS * away).stalled = true;
-      peerPipes.get(Replica.PEERS * away + 1).stalled = true;
-      cutNodesFrom(away);
-      workFor(50);
-      cutNodesFrom(0, 1, 2);
-      workFor(300);
-      if (random.nextBoolean()) {
-        cutNodesFrom(other);
-        workFor(20);
-        cutNodesFrom(0, 1, 2);
-      }
-      crash(restarted);
-      workFor(30);
-      peerPipes.forEach(pipe -> pipe.stalled |= random.nextBoolean());
-      startNode();
-      cutNodesFrom(random.nextBoolean() ? away : other);
-      workFor(300);
-    }
-    demandProgress();
-    referee.requireAllShown();
+  SimKeeper keeper(Endpoint endpoint) {
+    return keepers.get(endpoint.address().port());
   }
 
-  /** The power fails while one keeper is behind, and another stays dead. */
-  void runUntilAPowerCut() {
-    workFor(300);
-    cutNodesFrom(random.nextInt(Writer.KEEPERS));
-    workFor(30);
-    nodes.forEach(node -> node.alive = false);
-    for (int index = 0; index < Writer.KEEPERS; index++) {
-      restart(index, false);
-    }
-    int dead = random.nextInt(Writer.KEEPERS);
-    peerPipes.get(Replica.PEERS * dead).stalled = true;
-    peerPipes.get(Replica.PEERS * dead + 1).stalled = true;
-    if (random.nextBoolean()) {
-      startNode();
-      cutNodesFrom(dead);
-    }
-    for (int step = 0; step < STEPS; step++) {
-      work(false);
-    }
-    Position last = referee.end();
-    assertThat(keepers)
-        .as("a keeper that runs defends the last save")
-        .anyMatch(keeper -> !keeper.equals(keepers.get(dead)) && defends(keeper.replica, last));
-    mend();
-    demandProgress();
-    referee.requireAllShown();
+  Pipe pipe(int from, int to) {
+    return pipes.get(from * MACHINES + to);
   }
 
-  private static boolean defends(Replica replica, Position saved) {
-    return !saved.isAfter(replica.committed())
-        || replica.shown().stream().anyMatch(entry -> entry.position().equals(saved));
+  /** The copy that started last. */
+  SimNode node() {
+    return nodes.getLast();
   }
 
-  private void workFor(int mostSteps) {
-    for (int step = random.nextInt(mostSteps); step > 0; step--) {
-      work(true);
+  void startNode(int machine, SimCache.Image disk) {
+    nodes.stream().filter(each -> each.machine == machine).forEach(SimNode::crash);
+    nodes.removeIf(each -> !each.isAlive());
+    backups.add(disk);
+    nodes.add(new SimNode(this, machine, disk));
+  }
+
+  void want(List<Endpoint> list) {
+    trace("the config names", list);
+    wanted = List.copyOf(list);
+    shortestList = Math.min(shortestList, list.size());
+  }
+
+  boolean hasLiar() {
+    return keepers.stream().anyMatch(each -> each.liar != null);
+  }
+
+  boolean isListed() {
+    return !log.membersAt(log.saved()).isNone();
+  }
+
+  /** Whether one more bad disk is within what the keepers promise to bear with no operator. */
+  boolean maySpoil(SimKeeper keeper) {
+    int listed = kind == Kind.CHANGES ? 4 : shortestList;
+    long others = keepers.stream().filter(each -> each.bad && !each.equals(keeper)).count();
+    return kind == Kind.DISASTER || others < listed / 2 - (hasLiar() ? 1 : 0);
+  }
+
+  boolean mayRefuse() {
+    return kind == Kind.DISASTER && !closedInGoodOrder;
+  }
+
+  void onSaved(Position position) {
+    if (!position.equals(log.saved())) {
+      log.onSaved(position);
+      requireSafe();
     }
   }
 
-  private void cutNodesFrom(int... cut) {
-    for (SimNode node : nodes) {
-      for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
-        node.reconnect(index);
-      }
-      for (int index : cut) {
-        node.connections.get(index).up.stalled = true;
+  void trace(Object who, Object what) {
+    if (TRACES) {
+      System.out.printf("%6d %s: %s%n", clock.now(), who, what);
+    }
+  }
+
+  /** This fails long before a start happens to ask just those keepers. */
+  private void requireSafe() {
+    Set<Fingerprint> hiding = new HashSet<>();
+    keepers.stream()
+        .filter(each -> each.mayHide(log.saved()))
+        .forEach(each -> hiding.add(each.endpoint.fingerprint()));
+    SavedLog.check(
+        hiding.size() < 2 || !log.membersAt(log.saved()).isQuorum(hiding::contains),
+        "a quorum would let a node start without a save");
+  }
+
+  private boolean supervise() {
+    requireSafe();
+    if (keepers.stream().anyMatch(each -> each.bad)) {
+      Membership members = log.membersAt(log.saved());
+      if (keepers.stream()
+          .filter(each -> each.bad || members.includes(each.endpoint.fingerprint()))
+          .allMatch(SimKeeper::isCurrent)) {
+        keepers.forEach(each -> each.bad = false);
       }
     }
+    if (nodes.stream().noneMatch(SimNode::isAlive)) {
+      startNode(node().machine, node().crash());
+    }
+    nodes.removeIf(each -> !each.isAlive());
+    if (node().serves() && node().writer.isStranded()) {
+      startNode(node().machine, node().stopInGoodOrder());
+    }
+    return true;
   }
 
-  private void mend() {
-    pipes().forEach(pipe -> pipe.stalled = false);
-    for (SimNode node : nodes) {
-      for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
-        if (node.connections.get(index).broken) {
-          node.reconnect(index);
-        }
+  /** Two of three keepers hold each save, and one may have been converted as blank. */
+  private void writeOldLog() {
+    long epoch = Position.FIRST_SEALED_EPOCH + 1;
+    Promise promise = CheapSignatures.KEY.notary().promise(epoch);
+    for (int seq = 0; seq < 4; seq++) {
+      Draft draft = new Draft(log.positions.getLast(), epoch, 0, Membership.NONE);
+      log.onWritten(
+          new Entry(
+              draft.previous(),
+              epoch,
+              CheapSignatures.KEY.notary().entry(draft, epoch, new byte[0], new StateDigest())));
+    }
+    List<Position> heads =
+        Stream.generate(() -> new Position(epoch, clock.between(1, 4))).limit(3).toList();
+    log.onSaved(heads.stream().sorted().toList().get(1));
+    for (int index = hasLiar() ? 0 : clock.between(0, 1); index < heads.size(); index++) {
+      List<Entry> tail = log.entriesAfter(0, heads.get(index));
+      keepers
+          .get(index)
+          .images
+          .add(
+              SimKeeper.Image.of(
+                  new Replica.Stored(promise, Position.START, Membership.NONE, tail, false)));
+    }
+  }
+
+  /** Up to two keepers never come back. The operator replaces them, and recovers if need be. */
+  private void recoverByHand() {
+    List<Endpoint> next = new ArrayList<>(wanted);
+    int gone = clock.between(0, 2);
+    for (int index = 0; index < gone; index++) {
+      keepers.get(index).crash();
+      keepers.get(index).goneForGood = true;
+      next.set(index, keepers.get(MOST_KEEPERS - 1 - index).endpoint);
+    }
+    want(next);
+    clock.runFor(30_000);
+    if (node().serves() && node().writer.canSave()) {
+      return;
+    }
+    SavedLog.check(gone > 0 || node().refused, "no progress, and no refusal either");
+    startNode(node().machine, node().stopInGoodOrder());
+    SimCache disk = node().cache;
+    Recovery found =
+        Recovery.survey(
+            list -> list.stream().map(this::survey).toList(),
+            CheapSignatures.KEY.id(),
+            wanted,
+            disk.lastSave(),
+            disk.watermark());
+    trace("the operator recovers", found);
+    SavedLog.check(found.isNeeded(), "no progress, and recover finds nothing to do");
+    if (found.mayLoseSaves()) {
+      log.giveUpBeyond(found.reachable());
+    }
+    disk.noteLastSave(found.decision());
+    closedInGoodOrder = true;
+  }
+
+  private Recovery.Disk survey(Endpoint keeper) {
+    KeeperProcess process = keeper(keeper).process;
+    return new Recovery.Disk(
+        keeper,
+        process == null
+            ? null
+            : process.acceptor.onProbe(CheapSignatures.KEY.id(), new Probe(Probe.CASUAL)));
+  }
+
+  /** Once the honest keepers are current, a liar can hold up neither a start nor a save. */
+  private void requireProgress() {
+    setLying(false);
+    await(
+        "a start",
+        () ->
+            nodes.size() == 1
+                && node().serves()
+                && node().writer.members().equals(new Membership(wanted))
+                && wanted.stream().map(this::keeper).allMatch(SimKeeper::isCurrent));
+    setLying(true);
+    clock.runFor(hasLiar() ? 3000 : 0);
+    startNode(node().machine, clock.percent(50) ? SimCache.Image.EMPTY : node().crash());
+    long goal = log.saved().seq() + 8;
+    await("saves", () -> log.saved().seq() >= goal);
+    Position saved = log.saved();
+    await(
+        "every keeper",
+        () ->
+            wanted.stream()
+                .map(this::keeper)
+                .allMatch(each -> each.liar != null || !each.mayHide(saved)));
+  }
+
+  private void setLying(boolean lying) {
+    keepers.stream()
+        .flatMap(each -> Stream.ofNullable(each.liar))
+        .forEach(liar -> liar.relents = !lying);
+  }
+
+  private void await(String what, BooleanSupplier done) {
+    for (long end = clock.now() + RECOVERY_MILLIS; !done.getAsBoolean(); clock.runFor(200)) {
+      if (clock.now() > end) {
+        throw new AssertionError("no progress with " + what + ": " + nodes + keepers);
       }
     }
-  }
-
-  private void demandProgress() {
-    peerPipes.forEach(pipe -> pipe.stalled = false);
-    SimNode node = nodes.getLast();
-    nodes.retainAll(List.of(node));
-    for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
-      node.reconnect(index);
-    }
-    long before = referee.end().seq();
-    settle(before);
-    if (liar != null && mayStall && !isSettledAfter(before)) {
-      requireNamed(liar);
-      liar.replace();
-      restart(keepers.indexOf(liar), false);
-      settle(before);
-    }
-    assertThat(isSettledAfter(before)).as("progress once the faults stop, with %s", liar).isTrue();
-  }
-
-  /** An honest keeper's status names the liar, and blames the other only for a pledge. */
-  private void requireNamed(SimLiar guilty) {
-    Set<SimKeeper> named = new HashSet<>();
-    for (int index = 0; index < Writer.KEEPERS; index++) {
-      for (Holdup holdup : keepers.get(index).replica.holdups()) {
-        if (!keepers.get(index).equals(guilty)
-            && holdup.reason() != Holdup.Reason.WAITS_FOR_THIRD) {
-          named.add(keepers.get((index + holdup.peer() + 1) % Writer.KEEPERS));
-        }
-      }
-    }
-    assertThat(named).as("named for the stall").containsExactly(guilty);
-  }
-
-  private void settle(long before) {
-    for (int step = 0; step < QUIET_STEPS && !isSettledAfter(before); step++) {
-      if (!nodes.getLast().alive) {
-        startNode();
-      } else if (nodes.getLast().appended <= before) {
-        nodes.getLast().append();
-      }
-      work(false);
-    }
-  }
-
-  private boolean isSettledAfter(long before) {
-    return referee.end().seq() > before
-        && keepers.stream()
-            .filter(keeper -> !keeper.equals(liar))
-            .map(keeper -> keeper.replica)
-            .allMatch(replica -> replica.counts() && replica.committed().equals(referee.end()));
-  }
-
-  private void work(boolean appending) {
-    if (liar != null) {
-      liar.lying |= keepers.stream().allMatch(keeper -> keeper.replica.counts());
-    }
-    for (Pipe pipe : pipes()) {
-      pipe.deliver(random.nextInt(4));
-    }
-    for (SimKeeper keeper : keepers) {
-      if (random.nextInt(8) == 0) {
-        keeper.tick();
-      }
-      if (random.nextBoolean()) {
-        keeper.sync();
-      }
-    }
-    for (SimNode node : nodes) {
-      if (node.alive && random.nextInt(6) == 0) {
-        node.tick();
-      }
-      if (node.alive && appending && random.nextInt(6) == 0) {
-        node.append();
-      }
-    }
-  }
-
-  private void fault() {
-    int index = random.nextInt(Writer.KEEPERS);
-    SimNode node = pick(nodes);
-    int dice = random.nextInt(100);
-    if (dice < 6) {
-      crash(index);
-    } else if (dice < 9) {
-      startNode();
-    } else if (dice < 10) {
-      node.alive = false;
-    } else if (dice < 25) {
-      if (node.alive && (node.connections.get(index).broken || dice < 12)) {
-        node.reconnect(index);
-      }
-    } else if (dice < 45) {
-      pick(pipes()).stalled = true;
-    } else {
-      pick(pipes()).stalled = false;
-      pick(pipes()).stalled = false;
-    }
-  }
-
-  private void crash(int index) {
-    SimKeeper keeper = keepers.get(index);
-    mayStall |= liar != null && !keeper.equals(liar) && liar.canHoldUpAMerge();
-    boolean othersWhole =
-        keepers.stream().noneMatch(other -> other.damaged && !other.equals(keeper));
-    restart(index, (liar == null || keeper.equals(liar)) && othersWhole && random.nextInt(3) > 0);
-  }
-
-  private void restart(int index, boolean loseDisk) {
-    keepers.get(index).crash(loseDisk);
-    nodes.forEach(node -> node.connections.get(index).broken = true);
-    for (int peer = 0; peer < Replica.PEERS; peer++) {
-      int other = (index + peer + 1) % Writer.KEEPERS;
-      peerPipes.get(Replica.PEERS * index + peer).reset();
-      peerPipes.get(Replica.PEERS * other + 1 - peer).reset();
-    }
-  }
-
-  private void startNode() {
-    if (!rivals) {
-      nodes.forEach(node -> node.alive = false);
-    }
-    if (nodes.size() == 3) {
-      nodes.removeFirst();
-    }
-    Position disk = nodes.isEmpty() || random.nextBoolean() ? Position.START : pick(nodes).disk;
-    nodes.add(new SimNode(++started, keepers, referee, disk));
-  }
-
-  private List<Pipe> pipes() {
-    List<Pipe> pipes = new ArrayList<>(peerPipes);
-    for (SimNode node : nodes) {
-      for (SimNode.Connection connection : node.connections) {
-        pipes.add(connection.up);
-        pipes.add(connection.down);
-      }
-    }
-    return pipes;
-  }
-
-  private <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
   }
 }

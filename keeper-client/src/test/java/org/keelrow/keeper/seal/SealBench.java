@@ -6,9 +6,10 @@ import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Records;
@@ -28,19 +29,13 @@ public final class SealBench {
     writes(node, "a party's record, rewritten", Records.Kind.PARTY, 100, true);
     writes(node, "a request or events, new", Records.Kind.REQUEST, 60, false);
 
-    Notary notary = new Notary(node);
-    Proofs proofs = new Proofs(node.fingerprint(), notary.promise(0), false);
-    Writer writer =
-        new Writer(
-            (_, _) -> {},
-            _ -> notary.promise(Position.FIRST_SEALED_EPOCH),
-            proofs,
-            1,
-            Position.START);
+    Notary notary = new LogKey(node).notary();
+    Proofs proofs = new LogKey(node).proofs();
+    Draft draft = new Draft(Position.START, Position.FIRST_SEALED_EPOCH, 0, Membership.NONE);
     StateDigest digest = new StateDigest();
-    byte[] writes = notary.entry(writer, writer.epoch(), new byte[0], digest);
-    Entry entry = new Entry(Position.START, writer.epoch(), writes);
-    time("an entry, signed", writes.length, _ -> notary.entry(writer, 1, new byte[0], digest));
+    byte[] writes = notary.entry(draft, draft.epoch(), new byte[0], digest);
+    Entry entry = new Entry(Position.START, draft.epoch(), writes);
+    time("an entry, signed", writes.length, _ -> notary.entry(draft, 1, new byte[0], digest));
     time("an entry, checked", writes.length, _ -> proofs.savedBefore(entry).orElseThrow());
   }
 
@@ -49,7 +44,7 @@ public final class SealBench {
     byte[] value = new byte[bytes];
     new Random(1).nextBytes(value);
     byte[] key = Records.key(1, kind, new byte[kind == Records.Kind.PARTY ? 0 : 32]);
-    Sealer sealer = new Sealer(node, holding(old ? value.clone() : null));
+    Sealer sealer = new Sealer(new LogKey(node), holding(old ? value.clone() : null));
     List<Write> batch = List.of(new Write(key, value));
     Sealer.Batch first = sealer.seal(batch);
     sealer.onStored(first);

@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Status;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
@@ -28,21 +32,19 @@ class PacketTest {
           new Write(new byte[] {0, 0, 0, 2, 2}, null));
   private static final List<Entry> ENTRIES =
       List.of(new Entry(AT, AT.epoch() + 1, Writes.encode(WRITES)));
+  private static final List<Endpoint> KEEPERS = List.of(new Endpoint(Address.loopback(7100), NODE));
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Fence(1, Promise.unproven(2)),
-          new Message.Fence(1, PROVEN),
-          new Message.Append(1, 2, AT, 3, 4, ENTRIES),
-          new Message.State(1, -5, true, PROVEN, AT, Message.State.NO_MATCH),
-          new Message.Probe(-9, AT, Message.Pledge.KEEP, 0),
-          new Message.Probe(-9, AT, Message.Pledge.GIVE, -3),
+          new Message.Fence(1, Promise.unproven(2), List.of()),
+          new Message.Fence(1, PROVEN, KEEPERS),
+          new Message.Append(1, 2, AT, 3, 4, true, ENTRIES),
+          new Message.State(1, -5, Status.CURRENT, PROVEN, AT, Message.State.NO_MATCH, true),
+          new Message.Probe(-9),
           new Message.OverQuota("full"),
-          new Message.LastEpoch(7),
           new Message.Room(7),
-          new Message.Summary(Promise.unproven(4), AT, Position.START, false, false, false, 0),
-          new Message.Summary(PROVEN, AT, AT, true, false, false, -3),
-          new Message.Summary(PROVEN, AT, AT, true, true, false, -3),
-          new Message.Sent(AT),
+          new Message.Summary(0, Status.BLANK, Promise.NONE, AT, Membership.NONE, true),
+          new Message.Summary(
+              -3, Status.CATCHING_UP, PROVEN, AT, new Membership(KEEPERS, KEEPERS), false),
           new Message.Fetch(List.of(AT, Position.START)),
           new Message.Entries(AT, 7, ENTRIES),
           new Message.Copy(AT, 3, true, Writes.encode(WRITES)),

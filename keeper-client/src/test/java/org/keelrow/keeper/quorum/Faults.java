@@ -1,0 +1,169 @@
+package org.keelrow.keeper.quorum;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.keelrow.net.Endpoint;
+
+/** Strikes a simulation at random, as far as its kind allows. */
+record Faults(Simulation world, SimClock clock) {
+  void strike() {
+    SimKeeper keeper = clock.oneOf(world.keepers);
+    switch (clock.between(0, 15)) {
+      case 0, 1 -> restart(keeper);
+      case 2, 3, 4 -> spoilDisk(keeper);
+      case 5 -> isolate(clock.between(0, Simulation.MACHINES - 1), pause());
+      case 6 ->
+          IntStream.range(0, 12)
+              .forEach(_ -> world.pipe(anyMachine(), anyMachine()).stall(pause()));
+      case 7 -> partition();
+      case 8 -> world.node().disconnect(keeper.endpoint);
+      case 9, 10 -> restartNode();
+      case 11 -> startRival();
+      case 12 -> forgetAVote(keeper);
+      case 13 -> saveAtTheFewest();
+      case 14 -> changeKeepers();
+      default -> rareFault();
+    }
+  }
+
+  private void restart(SimKeeper keeper) {
+    keeper.crash();
+    clock.after(clock.percent(70) ? clock.between(1, 100) : pause(), keeper::start);
+  }
+
+  private void spoilDisk(SimKeeper keeper) {
+    if (keeper.liar != null || !world.maySpoil(keeper)) {
+      return;
+    }
+    if (world.kind == Simulation.Kind.DISASTER) {
+      keeper.replaceDisk(SimKeeper.Image.EMPTY);
+    } else if (clock.percent(15)) {
+      keeper.crash();
+      keeper.replaceDisk(keeper.images.getLast().withDamage());
+    } else {
+      keeper.replaceDisk(
+          world.hasLiar() || clock.percent(30)
+              ? SimKeeper.Image.EMPTY
+              : clock.recentOf(keeper.images));
+    }
+    restart(keeper);
+  }
+
+  private void isolate(int machine, long millis) {
+    for (int other = 0; other < Simulation.MACHINES; other++) {
+      cut(machine, other, millis);
+    }
+  }
+
+  private void cut(int one, int other, long millis) {
+    world.pipe(one, other).stall(millis);
+    world.pipe(other, one).stall(millis);
+  }
+
+  /** A liar is on both sides. */
+  private void partition() {
+    int sides = clock.random.nextInt();
+    long millis = pause();
+    for (int one = 0; one < Simulation.MACHINES; one++) {
+      for (int other = 0; other < one; other++) {
+        if (((sides >> one) & 1) != ((sides >> other) & 1) && !lies(one) && !lies(other)) {
+          cut(one, other, millis);
+        }
+      }
+    }
+    if (clock.percent(50)) {
+      startRival();
+    }
+  }
+
+  private void restartNode() {
+    SimNode node = world.node();
+    SimCache.Image disk = clock.percent(30) ? node.stopInGoodOrder() : node.crash();
+    world.startNode(node.machine, mayUseOtherDisks() && clock.percent(50) ? otherDisk(disk) : disk);
+  }
+
+  private void startRival() {
+    if (mayUseOtherDisks()) {
+      world.startNode(
+          clock.between(Simulation.MOST_KEEPERS, Simulation.MACHINES - 1),
+          otherDisk(world.node().cache.torn(clock)));
+    }
+  }
+
+  private boolean mayUseOtherDisks() {
+    return world.kind != Simulation.Kind.DISASTER && !world.log.saved().equals(Position.START);
+  }
+
+  private SimCache.Image otherDisk(SimCache.Image own) {
+    return switch (clock.between(0, 4)) {
+      case 0, 1 -> SimCache.Image.EMPTY;
+      case 2 -> SimCache.Image.EMPTY.withNote(own.note()); // Its records could not be read.
+      case 3 -> own.withoutARecord();
+      default -> clock.recentOf(world.backups);
+    };
+  }
+
+  /** Only this keeper gets the next entry, and it loses its disk before the node notices. */
+  private void forgetAVote(SimKeeper keeper) {
+    SimNode node = world.node();
+    long millis = clock.between(300, 2500);
+    for (SimKeeper other : world.keepers) {
+      if (!other.equals(keeper)) {
+        world.pipe(node.machine, other.index).stall(millis + clock.between(0, 300));
+      }
+    }
+    node.write();
+    clock.after(
+        30,
+        () -> {
+          cut(node.machine, keeper.index, millis + 500);
+          spoilDisk(keeper);
+        });
+  }
+
+  /** Some keepers miss the next saves, and then the others are struck. */
+  private void saveAtTheFewest() {
+    int millis = clock.between(100, 800);
+    isolate(clock.oneOf(world.keepers).index, millis);
+    isolate(anyMachine(), millis);
+    world.node().write();
+    clock.runFor(millis);
+    spoilDisk(clock.oneOf(world.keepers));
+    spoilDisk(clock.oneOf(world.keepers));
+    isolate(clock.oneOf(world.keepers).index, pause());
+    restartNode();
+  }
+
+  private void changeKeepers() {
+    if (world.kind == Simulation.Kind.CHANGES
+        || (world.kind == Simulation.Kind.UPGRADE && world.isListed())) {
+      List<Endpoint> all =
+          new ArrayList<>(world.keepers.stream().map(each -> each.endpoint).toList());
+      Collections.shuffle(all, clock.random);
+      world.want(all.subList(0, clock.percent(70) ? 4 : clock.between(5, 6)));
+    }
+  }
+
+  private void rareFault() {
+    if (world.kind == Simulation.Kind.DISASTER && clock.percent(50)) {
+      world.keepers.stream().filter(_ -> clock.percent(80)).forEach(this::spoilDisk);
+    } else if (clock.percent(50)) {
+      world.keepers.forEach(this::restart);
+      restartNode();
+    }
+  }
+
+  private boolean lies(int machine) {
+    return machine < world.keepers.size() && world.keepers.get(machine).liar != null;
+  }
+
+  private int anyMachine() {
+    return clock.between(0, Simulation.MACHINES - 1);
+  }
+
+  private long pause() {
+    return clock.between(50, clock.percent(25) ? 6000 : 1000);
+  }
+}
