@@ -12,7 +12,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
-import org.keelrow.node.CleanStop;
+import org.keelrow.node.NodeData;
 
 /**
  * How one of a supervisor's processes is doing, in its own words if it answers.
@@ -37,7 +37,7 @@ public record Condition(long pid, String version, List<Problem> problems) {
     }
     boolean supervised = RunLock.holder(site).isPresent();
     Condition down = silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
-    return home.isNode() && new CleanStop(config).wasFenced()
+    return home.isNode() && new NodeData(config.data()).wasFenced()
         ? down.with(Problem.fault("fenced", "has stopped, as a newer copy of it has started"))
         : down;
   }

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
@@ -26,48 +26,65 @@ import org.keelrow.net.TomlFiles;
  * Edits who a machine's processes talk to. Each edit is safe to repeat, and to run beside others.
  */
 public record Rewiring(Site site) {
-  /** Makes those of a node's keepers that run here serve it, and returns them. */
-  public List<Home> serve(Served node) {
-    return serve(node, List.of());
-  }
-
   /**
-   * The same for a node that had other identities, of which the last one served gives the quota.
+   * Makes those of a node's keepers that run here serve it, and returns them. They shut out any
+   * other identity that they had for its log, and keep its quota.
    */
-  public List<Home> serve(Served node, Collection<Fingerprint> was) {
+  public List<Home> serve(Served node) {
     checkKeepers(node.keepers());
-    return EditLock.during(site, () -> addServed(node, was));
+    return EditLock.during(site, () -> addServed(node));
   }
 
-  private List<Home> addServed(Served node, Collection<Fingerprint> was) {
+  private List<Home> addServed(Served node) {
     List<Home> keepers =
-        site.homes().stream()
-            .filter(
-                home ->
-                    home.config().role() == Role.KEEPER && lists(node.keepers(), home.endpoint()))
-            .toList();
+        keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
     for (Home keeper : keepers) {
-      ProcessConfig config = keeper.config();
-      List<Served> serves = new ArrayList<>(config.serves());
-      serves.removeIf(earlier -> earlier.fingerprint().equals(node.fingerprint()));
-      Integer quotaMb = node.quotaMb();
-      if (quotaMb == null) {
-        quotaMb =
-            lastOf(config, List.of(node.fingerprint()))
-                .or(() -> lastOf(config, was))
-                .map(Served::quotaMb)
-                .orElse(null);
-      }
-      serves.add(new Served(node.fingerprint(), node.keepers(), quotaMb));
-      save(keeper, with(config, config.ledger(), config.keepers(), serves));
+      Integer quotaMb =
+          node.quotaMb() != null
+              ? node.quotaMb()
+              : served(keeper, node).map(Served::quotaMb).orElse(null);
+      put(keeper, node.withQuota(quotaMb));
     }
     return keepers;
   }
 
-  private static Optional<Served> lastOf(ProcessConfig keeper, Collection<Fingerprint> nodes) {
-    return keeper.serves().reversed().stream()
-        .filter(served -> nodes.contains(served.fingerprint()))
-        .findFirst();
+  /** Gives a node here another list of keepers, and makes those that run here serve it. */
+  public List<Home> use(Home node, List<Endpoint> keepers) {
+    checkKeepers(keepers);
+    return EditLock.during(
+        site,
+        () -> {
+          List<Home> serving = addServed(node.asServed().withKeepers(keepers));
+          ProcessConfig config = node.config();
+          save(node, with(config, config.ledger(), keepers, config.serves()));
+          return serving;
+        });
+  }
+
+  /** Every node that a keeper here serves, once for each such keeper. */
+  public List<Served> served() {
+    return keepers().stream().flatMap(keeper -> keeper.config().serves().stream()).toList();
+  }
+
+  List<Home> keepers() {
+    return site.homes().stream().filter(home -> home.config().role() == Role.KEEPER).toList();
+  }
+
+  private static Optional<Served> served(Home keeper, Served node) {
+    return keeper.config().serves().stream()
+        .filter(known -> known.logId().equals(node.logId()))
+        .findAny();
+  }
+
+  /** A log has one identity, and an identity one log. */
+  private static void put(Home keeper, Served node) {
+    ProcessConfig config = keeper.config();
+    List<Served> serves = new ArrayList<>(config.serves());
+    serves.removeIf(
+        known ->
+            known.logId().equals(node.logId()) || known.fingerprint().equals(node.fingerprint()));
+    serves.add(node);
+    save(keeper, with(config, config.ledger(), config.keepers(), serves));
   }
 
   /** The nodes that had a quota at a keeper which was retired here, with its successor's card. */
@@ -78,7 +95,7 @@ public record Rewiring(Site site) {
         .filter(config -> Identity.read(config.identity()).fingerprint().equals(old.fingerprint()))
         .flatMap(config -> config.serves().stream())
         .filter(node -> node.quotaMb() != null)
-        .map(node -> new Served(node.fingerprint(), joined(node, old, next), node.quotaMb()))
+        .map(node -> node.withKeepers(joined(node, old, next)))
         .toList();
   }
 
@@ -99,8 +116,7 @@ public record Rewiring(Site site) {
         site,
         () -> {
           Optional<Home> found =
-              site.homes().stream()
-                  .filter(home -> home.config().role() == Role.KEEPER)
+              keepers().stream()
                   .filter(home -> home.endpoint().fingerprint().equals(keeper))
                   .findAny();
           found.ifPresent(home -> addQuota(home, node));
@@ -109,13 +125,9 @@ public record Rewiring(Site site) {
   }
 
   private static void addQuota(Home keeper, Served node) {
-    ProcessConfig config = keeper.config();
-    Optional<Served> known = lastOf(config, List.of(node.fingerprint()));
+    Optional<Served> known = served(keeper, node);
     if (known.map(Served::quotaMb).isEmpty()) {
-      List<Served> serves = new ArrayList<>(config.serves());
-      known.ifPresent(serves::remove);
-      serves.add(new Served(node.fingerprint(), known.orElse(node).keepers(), node.quotaMb()));
-      save(keeper, with(config, config.ledger(), config.keepers(), serves));
+      put(keeper, known.orElse(node).withQuota(node.quotaMb()));
     }
   }
 
@@ -148,10 +160,7 @@ public record Rewiring(Site site) {
       ProcessConfig config = home.config();
       List<Served> serves =
           config.serves().stream()
-              .map(
-                  node ->
-                      new Served(
-                          node.fingerprint(), swapped(node.keepers(), old, next), node.quotaMb()))
+              .map(node -> node.withKeepers(swapped(node.keepers(), old, next)))
               .toList();
       ProcessConfig edited =
           with(
@@ -184,8 +193,8 @@ public record Rewiring(Site site) {
   }
 
   static void checkKeepers(List<Endpoint> keepers) {
-    if (keepers.size() != 3 || keepers.stream().map(Endpoint::fingerprint).distinct().count() < 3) {
-      throw new DeployException("A node has three different keepers.");
+    if (!KeeperCount.isAllowed(keepers.stream().map(Endpoint::fingerprint).toList())) {
+      throw new DeployException("A node has four or six different keepers.");
     }
   }
 

@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Warnings;
-import org.keelrow.node.IdentityFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,7 +108,7 @@ public final class Supervisor {
         .isPresent();
   }
 
-  private static final class Slot {
+  private final class Slot {
     private final Home home;
     private final Warnings complaints = new Warnings(LOG);
     private @Nullable Child child;
@@ -116,6 +116,7 @@ public final class Supervisor {
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
     private boolean retired;
+    private @Nullable Fingerprint startedAs;
     private boolean recorded;
 
     Slot(Home home) {
@@ -143,7 +144,7 @@ public final class Supervisor {
       if (RunLock.isHurried(home)) {
         pause = FIRST_PAUSE;
         // Under a new identity it has no rival.
-        retired &= !Files.exists(new IdentityFiles(home.identityFile()).next());
+        retired = retired && home.endpoint().fingerprint().equals(startedAs);
       }
       if (retired || lived < pause.toNanos()) {
         return;
@@ -153,6 +154,8 @@ public final class Supervisor {
               ? FIRST_PAUSE
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
+      new Upgrade(site, LOG::info).beforeStartOf(home);
+      startedAs = home.endpoint().fingerprint();
       child = new Child(home);
       child.start();
       LOG.info("Started {} as process {}", home.name(), child.pid());

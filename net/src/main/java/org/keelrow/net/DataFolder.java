@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** A process's claim to its data folder. The system drops it when the process ends. */
-final class DataFolder implements AutoCloseable {
+public final class DataFolder implements AutoCloseable {
   private final FileChannel lock;
 
   private DataFolder(FileChannel lock) {
@@ -19,7 +19,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Makes the folder private, and refuses one that a running process uses. */
-  static DataFolder claim(Path folder) {
+  public static DataFolder claim(Path folder) {
     try {
       PlainFiles.createFolder(folder);
       FileChannel lock = FileChannel.open(folder.resolve("process.lock"), CREATE, WRITE);

@@ -1,8 +1,5 @@
 package org.keelrow.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.stream.Collectors.joining;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -20,9 +17,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.Date;
-import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
@@ -32,10 +27,8 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import org.bouncycastle.util.io.pem.PemHeader;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A process's TLS key and self-signed certificate, kept together in one PEM file. Peers pin its
@@ -43,15 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Identity {
   private static final Instant NEVER = Instant.parse("9999-12-31T23:59:59Z");
-
-  /**
-   * A block that holds the file of the identity before, or a blank line if that is lost. It comes
-   * first, so that a release which knows no change of identity refuses the file.
-   */
-  private static final String PREDECESSOR = "KEELROW PREVIOUS IDENTITY";
-
-  /** A header of that block, for each identity under which the ledger had listed the node. */
-  private static final String LISTED = "Listed";
 
   private final PrivateKey privateKey;
   private final X509Certificate certificate;
@@ -94,45 +78,26 @@ public final class Identity {
   }
 
   public static Identity read(Path file) {
-    try (PemReader reader = new PemReader(new StringReader(PrivateFiles.read(file)))) {
+    try {
+      return parse(PrivateFiles.read(file));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(file, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reads what {@link #text} gives, or throws {@link IllegalArgumentException}. */
+  public static Identity parse(String pem) {
+    try (PemReader reader = new PemReader(new StringReader(pem))) {
       PemObject key = reader.readPemObject();
-      if (key != null && key.getType().equals(PREDECESSOR)) {
-        key = reader.readPemObject();
-      }
       PemObject certificate = reader.readPemObject();
       if (key == null || certificate == null) {
-        throw new ConfigException(file, "must hold a PEM private key and then its certificate");
+        throw new IllegalArgumentException("must hold a PEM private key and then its certificate");
       }
       return new Identity(
           KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
           certificate.getContent());
     } catch (GeneralSecurityException | IOException | IllegalStateException e) {
-      throw new ConfigException(file, "is not an identity file: " + e.getMessage());
-    }
-  }
-
-  /**
-   * The text of the identity that a file's is replacing. It is blank if that one is lost, and null
-   * if the file is of no change.
-   */
-  public static @Nullable String predecessorIn(Path file) {
-    PemObject block = predecessorBlock(file);
-    return block == null ? null : new String(block.getContent(), US_ASCII);
-  }
-
-  /** What {@link #writeSucceeding} was told that the ledger listed. */
-  public static List<Fingerprint> listedIn(Path file) {
-    PemObject block = predecessorBlock(file);
-    List<?> headers = block == null ? List.of() : block.getHeaders();
-    return headers.stream().map(each -> Fingerprint.parse(((PemHeader) each).getValue())).toList();
-  }
-
-  private static @Nullable PemObject predecessorBlock(Path file) {
-    try (PemReader reader = new PemReader(new StringReader(PrivateFiles.read(file)))) {
-      PemObject first = reader.readPemObject();
-      return first != null && first.getType().equals(PREDECESSOR) ? first : null;
-    } catch (IOException | IllegalStateException e) {
-      throw new ConfigException(file, "is not an identity file: " + e.getMessage());
+      throw new IllegalArgumentException("is not an identity file: " + e.getMessage(), e);
     }
   }
 
@@ -140,21 +105,14 @@ public final class Identity {
     PrivateFiles.write(file, text());
   }
 
-  /** Writes it as the successor of another, which is null if it is lost. */
-  public void writeSucceeding(
-      @Nullable Identity before, Collection<Fingerprint> listed, Path file) {
-    String earlier = before == null ? "\n" : before.text();
-    String headers = listed.stream().map(each -> LISTED + ": " + each + "\n").collect(joining());
-    PrivateFiles.write(file, pem(PREDECESSOR, headers, earlier.getBytes(US_ASCII)) + text());
-  }
-
-  private String text() {
-    return pem("PRIVATE KEY", "", privateKey.getEncoded()) + certificatePem();
+  /** The private key and the certificate, in PEM. */
+  public String text() {
+    return pem("PRIVATE KEY", privateKey.getEncoded()) + certificatePem();
   }
 
   public String certificatePem() {
     try {
-      return pem("CERTIFICATE", "", certificate.getEncoded());
+      return pem("CERTIFICATE", certificate.getEncoded());
     } catch (CertificateException e) {
       throw new IllegalStateException("cannot encode the certificate", e);
     }
@@ -184,8 +142,8 @@ public final class Identity {
             .toArray(GeneralName[]::new));
   }
 
-  private static String pem(String type, String headers, byte[] content) {
+  private static String pem(String type, byte[] content) {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
-    return "-----BEGIN " + type + "-----\n" + headers + body + "\n-----END " + type + "-----\n";
+    return "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n";
   }
 }

@@ -28,7 +28,8 @@ import org.keelrow.protocol.doc.Amounts;
 
 /** One network of real processes goes through faults that it must report or mend. */
 class StatusTest extends OnAMachineTestBase {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final List<String> KEEPERS =
+      List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
 
   @Test
   void readyMeansThatItCanDoItsJob() throws Exception {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Parameters;
 /** Adding and replacing keepers while the network runs. */
 @Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
+  private static final String NODE =
+      "As 'keelrow join' printed it: its fingerprint, a slash, and the id of its log";
+
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin Screen screen) {
     screen.say(Cards.of(process.newcomers().addKeeper(process.server())));
@@ -30,7 +34,7 @@ public final class KeeperCommands {
 
   @Command(description = "Make this machine's keepers serve a node")
   void serve(
-      @Parameters(paramLabel = "NODE", description = "The node's fingerprint") Fingerprint node,
+      @Parameters(paramLabel = "NODE", description = NODE) String name,
       @Option(
               names = "--keepers",
               paramLabel = "CARD",
@@ -38,11 +42,6 @@ public final class KeeperCommands {
               required = true,
               description = "The cards of all of its keepers")
           List<Endpoint> keepers,
-      @Option(
-              names = "--log",
-              paramLabel = "ID",
-              description = "The id of its log, which is in log.id in its folder")
-          Optional<Fingerprint> log,
       @Option(
               names = "--quota-mb",
               paramLabel = "KEEPER=MB",
@@ -59,8 +58,8 @@ public final class KeeperCommands {
           }
         });
     List<Served> before = rewiring.served();
-    Fingerprint logId = log.or(() -> logOf(node, before)).orElse(node);
-    Served served = new Served(node, logId, keepers, null);
+    Served served = named(name, before).withKeepers(keepers);
+    Fingerprint node = served.fingerprint();
     List<Home> serving = rewiring.serve(served);
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
@@ -73,21 +72,32 @@ public final class KeeperCommands {
         });
     serving.forEach(keeper -> screen.say(keeper.name() + " serves node " + node.brief() + "."));
     before.stream()
-        .filter(old -> old.logId().equals(logId) && !old.fingerprint().equals(node))
+        .filter(old -> old.logId().equals(served.logId()) && !old.fingerprint().equals(node))
         .map(old -> old.fingerprint().brief())
         .distinct()
         .forEach(
             old -> screen.say("It takes over the log of node " + old + ", which is shut out."));
-    if (log.isEmpty() && logOf(node, before).isEmpty()) {
-      screen.note("Without --log, that suits only a node that was made by 0.6.0 or earlier.");
+    if (served.log() == null) {
+      screen.note("A name with no log's id suits only a node that was made by 0.6.0 or earlier.");
     }
   }
 
-  private static Optional<Fingerprint> logOf(Fingerprint node, List<Served> served) {
-    return served.stream()
-        .filter(one -> one.fingerprint().equals(node))
-        .map(Served::logId)
-        .findAny();
+  /** A name with no log's id means the log that is served here for that node, if any. */
+  private static Served named(String name, List<Served> known) {
+    List<Fingerprint> parts;
+    try {
+      parts = Stream.of(name.split("/", 2)).map(Fingerprint::parse).toList();
+    } catch (IllegalArgumentException e) {
+      throw Failure.usage(String.valueOf(e.getMessage()));
+    }
+    Fingerprint node = parts.getFirst();
+    return parts.size() == 2
+        ? new Served(node, parts.getLast(), List.of(), null)
+        : known.stream()
+            .filter(one -> one.fingerprint().equals(node))
+            .findAny()
+            .orElse(new Served(node, List.of()))
+            .withQuota(null);
   }
 
   @Command(description = "Give a node of this machine another list of keepers, longer or shorter")
@@ -113,9 +123,10 @@ public final class KeeperCommands {
 
   @Command(description = "Make this machine's keepers stop serving and defending a node")
   void forget(
-      @Parameters(paramLabel = "NODE", description = "The node's fingerprint") Fingerprint node,
+      @Parameters(paramLabel = "NODE", description = NODE) String name,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
+    Fingerprint node = named(name, List.of()).fingerprint();
     List<Home> keepers = new Rewiring(folder.existing()).forget(node);
     if (keepers.isEmpty()) {
       screen.say("No keeper here serves node " + node.brief() + ".");
@@ -166,7 +177,7 @@ public final class KeeperCommands {
   static String serveCommand(Served node) {
     return "keelrow keeper serve "
         + node.fingerprint()
-        + " --log "
+        + "/"
         + node.logId()
         + " --keepers "
         + node.keepers().stream().map(Cards::of).collect(joining(","));

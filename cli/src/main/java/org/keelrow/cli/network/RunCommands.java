@@ -14,8 +14,10 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
+import org.keelrow.deploy.Upgrade;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
+import org.keelrow.net.Version;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,6 +39,26 @@ public final class RunCommands {
 
   @Command(
       description =
+          "Convert this machine's folder from an earlier release. It is safe to interrupt and repeat")
+  static void upgrade(@Mixin SiteOption folder, @Mixin Screen screen) {
+    Site site = folder.existing();
+    if (RunLock.holder(site).isPresent()) {
+      throw Failure.refused("This machine is running. Stop it with 'keelrow down' first.");
+    }
+    new Upgrade(
+            site,
+            change -> {
+              screen
+                  .effects()
+                  .sending("Some of it is converted. Put that right, and run it again.");
+              screen.say(change);
+            })
+        .convertAll();
+    screen.say(site.folder() + " is ready for " + Version.CURRENT + ".");
+  }
+
+  @Command(
+      description =
           "Restart one process, so that it reads its config again, and wait until it serves")
   static void restart(
       @Parameters(paramLabel = "PROCESS", description = "As 'keelrow status' names it") String name,
@@ -51,6 +73,12 @@ public final class RunCommands {
     List<String> before = RunLock.lastStarted(home);
     RunLock.hurry(home);
     RunLock.process(site, home).ifPresent(RunCommands::end);
+    awaitRestart(site, home, before, screen);
+  }
+
+  /** Waits until the supervisor has started another process than that one, and it serves. */
+  static void awaitRestart(Site site, Home home, List<String> before, Screen screen) {
+    String name = home.name();
     Background.await(
         () -> !RunLock.lastStarted(home).equals(before),
         Supervisor.LONGEST_PAUSE.plus(Supervisor.STOP_PATIENCE),
@@ -82,7 +110,7 @@ public final class RunCommands {
   }
 
   /** A frozen process never acts on the first signal. */
-  private static void end(ProcessHandle process) {
+  static void end(ProcessHandle process) {
     process.destroy();
     process
         .onExit()
