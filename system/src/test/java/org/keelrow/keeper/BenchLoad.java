@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
@@ -45,7 +46,7 @@ final class BenchLoad implements AutoCloseable {
         recordsPerNode * 2 / 7; // A contract has two ends, and its lease about five parties.
     ThreadLocalRandom.current().nextBytes(noise);
     for (Identity identity : identities) {
-      nodes.add(new Node(identity));
+      nodes.add(new Node(identity, MapCache.ofNewLog(identity)));
     }
   }
 
@@ -67,14 +68,14 @@ final class BenchLoad implements AutoCloseable {
     return drive(
         perSecond,
         started ->
-            started % 1000 != 0 || nodes.stream().anyMatch(node -> node.log.keepersInStep() < 3),
+            started % 1000 != 0 || nodes.stream().anyMatch(node -> node.log.keepersInStep() < 4),
         this::startUpdate);
   }
 
   String restoreOne() throws InterruptedException {
     Node old = nodes.removeFirst();
     old.close();
-    nodes.addFirst(new Node(old.transport.identity()));
+    nodes.addFirst(new Node(old.transport.identity(), new MapCache()));
     return nodes.getFirst().restored + " records";
   }
 
@@ -132,7 +133,7 @@ final class BenchLoad implements AutoCloseable {
   }
 
   private final class Node implements KeeperLog.Listener {
-    final MapCache cache = new MapCache();
+    final MapCache cache;
     final Queue<Write> unsaved = new ConcurrentLinkedQueue<>();
     final Transport transport;
     final KeeperLog log;
@@ -140,9 +141,10 @@ final class BenchLoad implements AutoCloseable {
     long saved;
     final long restored;
 
-    Node(Identity identity) throws InterruptedException {
+    Node(Identity identity, MapCache cache) throws InterruptedException {
+      this.cache = cache;
       transport = new Transport(identity, null, 1);
-      log = KeeperLog.open(transport, keepers, cache, this);
+      log = KeeperLog.open(transport, new LogKey(identity), keepers, cache, this);
       restored = cache.records.size();
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;

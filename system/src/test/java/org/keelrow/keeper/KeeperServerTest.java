@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,9 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;

@@ -1,5 +1,9 @@
 package org.keelrow.keeper;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,18 +15,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Recovery;
+import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.store.Write;
 
 /** Keepers on real sockets and disks, which a test can stop, wipe and roll back. */
 public final class Keepers implements AutoCloseable {

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.protocol.store.Write;
 
 /** A disk that holds the only copy of some saves is neither overwritten nor passed over. */

@@ -1,6 +1,8 @@
 package org.keelrow.keeper;
 
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;

@@ -3,6 +3,7 @@ package org.keelrow.keeper;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.seal.Junction;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
 

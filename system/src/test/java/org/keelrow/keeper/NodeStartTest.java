@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -15,11 +16,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.client.StartRefused;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
 
 /** A node starts on real keepers, from a disk or at a time that is not the usual one. */

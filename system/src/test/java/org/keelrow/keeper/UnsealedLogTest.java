@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.codec.Out;

@@ -174,7 +174,6 @@ public final class Vault implements AutoCloseable {
     copy.accounts().forEach(account -> accounts.note(shelf, account));
     observers.forEach(Observer::onCopy);
     checkpointWanted = true;
-    return true;
   }
 
   /** The accounts that it has held records of: a live view that only grows, for any thread. */

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Writes;
@@ -118,9 +117,9 @@ public final class DiskBench {
     entryBytes += bytes;
     if (entryBytes >= ENTRY_BYTES) {
       long began = System.nanoTime();
-      Replica replica = VaultTest.merged(vault);
+      Replica replica = vault.replica(VaultTest.NODE);
       List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(entry)));
-      replica.onAppend(new Message.Append(1, 1, Position.START, 1, replica.head().seq(), entries));
+      VaultTest.send(vault, 1, Position.START, replica.head().seq(), entries);
       vault.sync();
       longestNanos = Math.max(longestNanos, System.nanoTime() - began);
       entry.clear();

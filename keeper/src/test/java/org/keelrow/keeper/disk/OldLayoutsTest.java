@@ -28,11 +28,18 @@ class OldLayoutsTest {
   private static final byte[] OLD = {1};
   private static final byte[] NEW = {2};
 
-  @TempDir Path folder;
+  private final Path data;
+  private final Path folder;
+
+  OldLayoutsTest(@TempDir Path data) {
+    this.data = data;
+    folder = data.resolve("records");
+  }
 
   @Test
   void channelsOfLayout2AreFoundAndCopiedOnceAndStayRewritten() throws Exception {
     writeLayout2();
+    new OldFolder(data, LIMITS).convert();
     try (Database database = new Database(folder, LIMITS)) {
       for (int id = 0; id < EACH; id++) {
         assertThat(database.get(SPACE, key(Records.Kind.CHANNEL, id))).isEqualTo(OLD);

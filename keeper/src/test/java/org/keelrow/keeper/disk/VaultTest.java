@@ -19,13 +19,16 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.quorum.Acceptor;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
@@ -34,7 +37,7 @@ import org.keelrow.protocol.store.Write;
 
 class VaultTest {
   private static final Blob PROOF = new Blob(new byte[] {1, 2, 3});
-  private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
+  static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
   private static final Limits TINY = new Limits(1 << 10, 3, 1 << 20);
   private static final Limits SHORT = new Limits(1 << 10, 8, 1 << 20);
   private static final Object READER = new Object();
@@ -77,7 +80,7 @@ class VaultTest {
   void theNewsThatTheLastEntryIsSavedOutlastsARestart() throws IOException {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 0, "saved");
-      vault.replica(NODE).onAppend(new Message.Append(1, 1, Position.START, 1, 1, List.of()));
+      send(vault, 1, Position.START, 1, List.of());
       vault.sync();
     }
     try (Vault vault = new Vault(folder, TINY)) {
@@ -91,20 +94,23 @@ class VaultTest {
       append(vault, 1, 1, "first");
       append(vault, 1, 2, "second");
       append(vault, 1, 2, "tail");
+      vault.replica(NODE).setBlank(false);
+      vault.sync();
       vault.replica(NODE).setCondition(Replica.Condition.DAMAGED);
-      assertThat(vault.replica(NODE).counts()).isFalse();
       try (IncomingCopy copy = vault.beginCopy()) {
         copy.add(writes("mended"));
         copy.finish();
-        assertThat(vault.install(NODE, copy, new Position(1, 1))).isFalse();
-        assertThat(vault.install(NODE, copy, new Position(1, 2))).isTrue();
+        assertThat(install(vault, copy, new Position(1, 1))).isFalse();
+        assertThat(install(vault, copy, new Position(1, 2))).isTrue();
       }
-      assertThat(vault.replica(NODE).counts()).isTrue();
+      assertThat(vault.replica(NODE).condition()).isEqualTo(Replica.Condition.SOUND);
+      assertThat(new HeldLogs(folder).all()).as("until the tail is on disk again").isEmpty();
       vault.sync();
     }
     try (Vault vault = new Vault(folder, TINY)) {
       assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 3));
       assertThat(vault.values(KEY)).containsExactly("mended".getBytes(UTF_8));
+      assertThat(vault.replica(NODE).isBlank()).isFalse();
     }
   }
 
@@ -115,7 +121,7 @@ class VaultTest {
       append(vault, 1, 1, "never saved");
       Position adopted = new Position(1, 1);
       List<Entry> start = List.of(new Entry(adopted, 2, new byte[0]));
-      vault.replica(NODE).onAppend(new Message.Append(1, 2, adopted, 2, 2, start));
+      send(vault, 2, adopted, 2, start);
       vault.sync();
     }
     try (Vault vault = new Vault(folder, TINY)) {
@@ -161,7 +167,7 @@ class VaultTest {
       assertThat(vault.values(KEY)).containsExactly("old".getBytes(UTF_8));
       copy.add(writes("copied"));
       copy.finish();
-      assertThat(vault.install(NODE, copy, copied)).isTrue();
+      assertThat(install(vault, copy, copied)).isTrue();
       vault.sync();
     }
     try (Vault vault = new Vault(folder, TINY)) {
@@ -202,7 +208,7 @@ class VaultTest {
             .toList();
     try (Vault vault = new Vault(folder, TINY)) {
       var entry = new Entry(Position.START, 1, Writes.encode(writes));
-      merged(vault).onAppend(new Message.Append(1, 1, Position.START, 1, 1, List.of(entry)));
+      send(vault, 1, Position.START, 1, List.of(entry));
       vault.sync();
       append(vault, 1, 2, "later");
       vault.awaitStored();
@@ -261,7 +267,7 @@ class VaultTest {
       append(vault, 1, 1, "first");
       Replica replica = vault.replica(NODE);
       List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(crowd)));
-      replica.onAppend(new Message.Append(1, 1, Position.START, 1, 2, entries));
+      send(vault, 1, Position.START, 2, entries);
       append(vault, 1, 3, "later");
       vault.awaitStored();
       assertThat(vault.accounts().size()).isEqualTo(most);
@@ -275,37 +281,52 @@ class VaultTest {
     }
   }
 
+  @Test
+  void aLogIsBlankThroughRestartsUntilItHasCaughtUpAndThatIsOnDisk() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 1, "some");
+      vault.replica(NODE).setBlank(false);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).isBlank()).isTrue();
+      vault.replica(NODE).setBlank(false);
+      vault.sync();
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).isBlank()).isFalse();
+      assertThat(vault.replica(Fingerprint.parse("1".repeat(64))).isBlank()).isTrue();
+    }
+  }
+
   static void append(Vault vault, long epoch, long saved, String value) {
-    Replica replica = merged(vault);
-    List<Entry> entries = List.of(new Entry(replica.head(), epoch, writes(value)));
-    replica.onAppend(new Message.Append(1, epoch, Position.START, 1, saved, entries));
+    List<Entry> entries = List.of(new Entry(vault.replica(NODE).head(), epoch, writes(value)));
+    send(vault, epoch, Position.START, saved, entries);
     vault.sync();
   }
 
-  @Test
-  void whatItHeldBeforeItWasFencedOutlastsRestarts() throws IOException {
-    try (Vault vault = new Vault(folder, TINY)) {
-      append(vault, 1, 0, "saved, and not known to be");
-      vault.replica(NODE).promise(new Promise(2, PROOF));
-      vault.sync();
-    }
-    for (int restart = 0; restart < 2; restart++) {
-      try (Vault vault = new Vault(folder, TINY)) {
-        assertThat(vault.replica(NODE).stored().fencedAt()).isEqualTo(new Position(1, 1));
-      }
-    }
+  static void send(Vault vault, long epoch, Position adopted, long saved, List<Entry> entries) {
+    Replica replica = vault.replica(NODE);
+    replica.promise(Promise.unproven(epoch));
+    new Acceptor(NODE, 1, replica, new Proofs(NODE), new Alone())
+        .onAppend(new Message.Append(1, epoch, adopted, adopted.seq() + 1, saved, false, entries));
   }
 
-  /** A replica takes no entry before it has heard from its peers. */
-  static Replica merged(Vault vault) {
+  private static boolean install(Vault vault, IncomingCopy copy, Position at) {
     Replica replica = vault.replica(NODE);
-    for (int peer = 0; peer < Replica.PEERS; peer++) {
-      replica.onSummary(
-          peer,
-          new Message.Summary(Promise.NONE, Position.START, Position.START, false, false, false, 0),
-          new Proofs(NODE));
+    replica.promise(Promise.unproven(at.epoch()));
+    return replica.install(at, Membership.NONE, List.of(), () -> vault.install(NODE, copy, at));
+  }
+
+  private record Alone() implements Acceptor.Host {
+    @Override
+    public boolean send(Endpoint peer, Message.Probe probe) {
+      return false;
     }
-    return replica;
+
+    @Override
+    public boolean pull(Endpoint peer) {
+      return false;
+    }
   }
 
   private static byte[] writes(String value) {
