@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.Peers.ServedLog;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.disk.Vault;
