@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +33,8 @@ public record Upgrade(Site site, Consumer<String> report) {
         KeeperUpgrade.convert(keeper.config());
       }
       site.homes().stream().filter(Home::isNode).forEach(this::convertNode);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot convert a keeper's folder", e);
     }
   }
 

@@ -32,9 +32,9 @@ class RocksCacheTest {
     Path records = running.resolve("records");
     try (RocksCache cache = new RocksCache(records)) {
       cache.noteEpoch(7);
-      assertThat(RocksCache.holdsALog(records)).isFalse();
+      assertThat(RocksCache.watermarkIn(records)).isNull();
       cache.apply(List.of(new Write(KEPT, KEPT)), LATER);
-      assertThat(RocksCache.holdsALog(records)).isTrue();
+      assertThat(RocksCache.watermarkIn(records)).isNotNull();
       cache.setAside(null);
       assertThat(cache.get(KEPT)).isNull();
       assertThat(cache.watermark()).isNull();
