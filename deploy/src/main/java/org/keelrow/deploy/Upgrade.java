@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.keeper.KeeperUpgrade;
 import org.keelrow.net.Address;
+import org.keelrow.net.DataFolder;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -29,12 +30,25 @@ public record Upgrade(Site site, Consumer<String> report) {
   /** Converts every process, and keeps the machine from starting meanwhile. */
   public void convertAll() {
     try (var _ = RunLock.take(site)) {
-      for (Home keeper : new Rewiring(site).keepers()) {
-        KeeperUpgrade.convert(keeper.config());
-      }
+      new Rewiring(site).keepers().forEach(Upgrade::convertKeeper);
       site.homes().stream().filter(Home::isNode).forEach(this::convertNode);
+    }
+  }
+
+  private static void convertKeeper(Home keeper) {
+    ProcessConfig config = keeper.config();
+    try {
+      String owner =
+          Files.getOwner(Files.exists(config.data()) ? config.data() : keeper.folder()).getName();
+      if (!ProcessHandle.current().info().user().orElse(owner).equals(owner)) {
+        throw new DeployException(
+            "Run this as " + owner + ", or " + keeper.name() + " could not use its new files.");
+      }
+      try (var _ = DataFolder.claim(config.data())) {
+        KeeperUpgrade.convert(config);
+      }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot convert a keeper's folder", e);
+      throw new UncheckedIOException("cannot convert " + config.data(), e);
     }
   }
 

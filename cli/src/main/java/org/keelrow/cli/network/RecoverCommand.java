@@ -63,7 +63,7 @@ public final class RecoverCommand implements Runnable {
     screen.show(table(found));
     screen.blank();
     if (!found.isNeeded()) {
-      screen.say("Its keepers have every save, so there is nothing to recover.");
+      screen.say(name + " can go on by itself, so there is nothing to recover.");
       return;
     }
     explain(found);
@@ -139,7 +139,7 @@ public final class RecoverCommand implements Runnable {
     }
   }
 
-  private void apply(NodeRecovery recovery, Recovery found) throws InterruptedException {
+  private void apply(NodeRecovery recovery, Recovery found) {
     Site site = folder.existing();
     Home node = recovery.node();
     List<String> before = RunLock.lastStarted(node);
