@@ -91,12 +91,12 @@ final class KeeperChoice {
     return own.stream().map(machines::get).toList();
   }
 
-  /** Each node that it already keeps with one of the others counts as one more to keep. */
+  /** Each node that it already keeps with its closest partner counts as one more to keep. */
   private double workWith(int machine, double cost, List<Integer> others) {
     int shared =
         others.stream()
             .mapToInt(other -> keptTogether.getOrDefault(Set.of(machine, other), 0))
-            .sum();
+            .max().orElse(0);
     return (work[machine] + cost) / machines.get(machine).cores() + cost * shared;
   }
 }

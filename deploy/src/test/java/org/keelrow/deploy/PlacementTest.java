@@ -183,7 +183,7 @@ class PlacementTest {
     Placement placement = place(300, 3, 60, 237);
     List<Machine> apart = placement.machinesApart();
 
-    assertThat(apart).hasSizeGreaterThanOrEqualTo(50).doesNotHaveDuplicates();
+    assertThat(apart).hasSizeGreaterThanOrEqualTo(38).doesNotHaveDuplicates();
     assertThat(placement.nodes(Map.of()))
         .allMatch(
             node ->
