@@ -56,21 +56,5 @@
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-rules</artifactId>
     </dependency>
-    <!-- The tests start these as processes. -->
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-ledger</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-keeper</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-node</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

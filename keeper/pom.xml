@@ -21,11 +21,6 @@
       <artifactId>keelrow-ledger-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-ledger</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
     </dependency>

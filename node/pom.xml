@@ -44,15 +44,5 @@
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-ledger</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-keeper</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -1,15 +1,18 @@
 package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.deploy.Ports;
 
 /** One machine's folder of real processes, which a test drives as its operator would. */
+@Execution(CONCURRENT)
 abstract class OnAMachineTestBase {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 

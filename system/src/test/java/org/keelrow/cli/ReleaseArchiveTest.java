@@ -1,6 +1,7 @@
 package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.File;
 import java.nio.charset.StandardCharsets;
@@ -10,9 +11,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.net.Version;
 
 /** The release archive, unpacked away from the checkout. */
+@Execution(CONCURRENT)
 class ReleaseArchiveTest {
   @TempDir Path folder;
 

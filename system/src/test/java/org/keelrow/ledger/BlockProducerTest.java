@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -12,12 +13,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.chain.Item;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class BlockProducerTest {
   @TempDir Path folder;
 

@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.client.ReplicaState;
@@ -27,6 +30,8 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
 /** Whole replicas that fail, as their clients see it. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class FaultsTest {
   private static final int BLOCK_MS = 200;
 

@@ -2,17 +2,22 @@ package org.keelrow.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Item;
 
 /** A ledger goes on from an old disk, which lacks a transfer that a follower has seen. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class LostBlocksTest {
   @TempDir Path folder;
 

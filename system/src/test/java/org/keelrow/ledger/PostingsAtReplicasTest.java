@@ -2,15 +2,20 @@ package org.keelrow.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Posting;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class PostingsAtReplicasTest {
   @Test
   void theyOutliveTheLogInASnapshot(@TempDir Path folder) throws Exception {

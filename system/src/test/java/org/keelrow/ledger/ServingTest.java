@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Following;
@@ -54,6 +55,7 @@ import org.keelrow.protocol.rules.Refused;
 /** Three healthy replicas, used well and badly. Each test has accounts of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(SAME_THREAD)
+@Timeout(180)
 class ServingTest {
   /** Enough that a snapshot takes several frames. */
   private static final int ACCOUNTS = 3000;

@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Request;
@@ -20,6 +23,8 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 
 /** Clients ask a replica process for several times its heap. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class SmallHeapTest {
   private static final String[] FLAGS = {
     "-Xmx96m", "-XX:+ExitOnOutOfMemoryError", "-XX:TieredStopAtLevel=1"

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,9 @@ import java.util.zip.ZipInputStream;
 import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -36,6 +39,8 @@ import org.keelrow.rules.StandardRules;
  * Three replicas that 0.4.0 stopped at block 34, after ten transfers of 10 from account 0 to 1.
  * Their snapshots are at different entries, and one has a shorter log.
  */
+@Execution(CONCURRENT)
+@Timeout(180)
 class UpgradeTest {
   private static final RuleBook FULL = StandardRules.BOOK;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.FAR_HUB;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Problem;
 import org.keelrow.node.CleanStop;
@@ -43,6 +45,7 @@ import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
 @Timeout(240)
+@Execution(CONCURRENT)
 class WaitingNodeOnNetworkTest {
   @Test
   void aNodeThatWaitsForItsKeepersAnswersAStaleClaimFromItsDisk(@TempDir Path folder)

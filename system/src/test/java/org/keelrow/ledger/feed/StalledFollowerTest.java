@@ -2,6 +2,7 @@ package org.keelrow.ledger.feed;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +11,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
@@ -22,6 +25,8 @@ import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 
 /** Followers that stop reading. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class StalledFollowerTest {
   private final Feed feed = new Feed();
 

@@ -3,19 +3,24 @@ package org.keelrow.ledger.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class DamagedFilesTest {
   private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
   private static final int ENTRIES_PER_SNAPSHOT = 30;

@@ -1,13 +1,18 @@
 package org.keelrow.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** A follower's entries that were never committed reach past a snapshot that it is then sent. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class OverruledEntriesTest {
   private static final TermIndex SNAPSHOT = TermIndex.valueOf(100, 5);
 

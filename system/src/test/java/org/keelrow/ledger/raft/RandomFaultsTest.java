@@ -1,6 +1,7 @@
 package org.keelrow.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.keelrow.ledger.Await;
@@ -25,6 +28,8 @@ import org.keelrow.ledger.Disks;
  * fixes the faults but not the threads' timing. For more, set {@code -Draft.seeds=200}, and {@code
  * -Draft.first} for others.
  */
+@Execution(CONCURRENT)
+@Timeout(180)
 class RandomFaultsTest {
   private static final int FAULTS = 16;
 

@@ -2,6 +2,7 @@ package org.keelrow.ledger.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,13 +12,17 @@ import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
 
 /** What a replica does about its files while it runs. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class RunningDiskTest {
   private static final int NO_SNAPSHOTS = 1_000_000;
 

@@ -2,15 +2,20 @@ package org.keelrow.ledger.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.Await;
 import org.keelrow.net.Problem;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class SlowDiskTest {
   private static final int NO_SNAPSHOTS = 1_000_000;
 
