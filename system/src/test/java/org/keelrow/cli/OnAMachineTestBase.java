@@ -1,6 +1,7 @@
 package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,11 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Home;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 
 /** One machine's folder of real processes, which a test drives as its operator would. */
+@Execution(CONCURRENT)
 abstract class OnAMachineTestBase {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 

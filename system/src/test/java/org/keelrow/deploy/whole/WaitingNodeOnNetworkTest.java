@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.FAR_HUB;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.NodeRecovery;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
@@ -46,6 +48,7 @@ import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
 @Timeout(240)
+@Execution(CONCURRENT)
 class WaitingNodeOnNetworkTest {
   @Test
   void aNodeThatWaitsForItsKeepersAnswersAStaleClaimFromItsDisk(@TempDir Path folder)
