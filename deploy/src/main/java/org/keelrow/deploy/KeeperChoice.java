@@ -96,7 +96,8 @@ final class KeeperChoice {
     int shared =
         others.stream()
             .mapToInt(other -> keptTogether.getOrDefault(Set.of(machine, other), 0))
-            .max().orElse(0);
+            .max()
+            .orElse(0);
     return (work[machine] + cost) / machines.get(machine).cores() + cost * shared;
   }
 }
