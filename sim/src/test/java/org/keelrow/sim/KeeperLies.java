@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Promise;
-import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.store.Write;
@@ -21,12 +21,11 @@ final class KeeperLies {
   private final Dice dice;
   private final Supplier<List<Entry>> log;
 
-  private final RecordCipher cipher = new RecordCipher(Quorum.NODE);
-
   /** The order of hidden keys depends on the node's identity, which no seed decides. */
   private final Comparator<Write> byRealKey =
       Comparator.comparing(
-          write -> cipher.open(new Write(write.key(), null)).key(), Arrays::compareUnsigned);
+          write -> Quorum.KEY.cipher().open(new Write(write.key(), null)).key(),
+          Arrays::compareUnsigned);
 
   KeeperLies(Dice dice, Supplier<List<Entry>> log) {
     this.dice = dice;
@@ -37,16 +36,21 @@ final class KeeperLies {
     return switch (truth) {
       case Message.State state when dice.percent(2) ->
           new Message.State(
-              state.round(), state.view(), true, later(state.promise()), state.head(), -1);
+              state.stamp(),
+              state.session(),
+              Status.CURRENT,
+              later(state.promise()),
+              state.head(),
+              -1,
+              false);
       case Message.Summary summary when dice.percent(5) ->
           new Message.Summary(
+              summary.incarnation(),
+              Status.CURRENT,
               later(summary.promise()),
               summary.head(),
-              summary.confirmed(),
-              false,
-              false,
-              false,
-              0);
+              summary.members(),
+              false);
       case Message.Copy copy when dice.percent(70) ->
           new Message.Copy(copy.position(), 0, true, tampered(copy.writes()));
       case Message.Entries next when !next.entries().isEmpty() && dice.percent(60) -> {

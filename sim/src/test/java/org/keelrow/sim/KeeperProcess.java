@@ -1,28 +1,38 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.keelrow.keeper.quorum.Acceptor;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Write;
 
 /**
- * One keeper: the production replica and watchtower, hosted by the same contract as in a server.
+ * One keeper: the production acceptor and watchtower, hosted by the same contract as in a server.
  */
-final class KeeperProcess implements Replica.Storage, Source {
+final class KeeperProcess implements Replica.Storage, Acceptor.Host, Source {
   /** The disk after one sync. Its committed entries are the first of that log. */
   private record Image(Replica.Stored stored, List<Entry> log) {}
 
@@ -30,35 +40,37 @@ final class KeeperProcess implements Replica.Storage, Source {
   int life;
 
   boolean up;
+  final Endpoint endpoint;
 
   private final World world;
   private final Host host;
   private final Quorum quorum;
-  private final int index;
+
   private final String name;
   private final Dice dice;
   private final List<Image> images = new ArrayList<>();
   private final List<Runnable> afterSync = new ArrayList<>();
-  private final List<Pipe> toPeers;
+  private final Map<Endpoint, Pipe> toPeers = new HashMap<>();
   private final UnaryOperator<Message> told;
   private Replica replica;
+  private Acceptor acceptor;
   private Lookout lookout;
   private List<Entry> log = new ArrayList<>();
   private Disk records = new Disk();
-  private long writerHeardAt = -Clock.BLOCK;
-  private long age;
 
   KeeperProcess(World world, Host host, Quorum quorum, int index, boolean lies) {
     this.world = world;
     this.host = host;
     this.quorum = quorum;
-    this.index = index;
+
     name = "keeper" + host.account + (char) ('a' + index);
     dice = world.dice.fork();
     told = lies ? new KeeperLies(dice, this::entries)::told : UnaryOperator.identity();
-    toPeers = List.of(new Pipe(world.clock), new Pipe(world.clock));
+    endpoint =
+        new Endpoint(Address.loopback(index), Fingerprint.parse(String.valueOf(index).repeat(64)));
     images.add(new Image(Replica.Stored.EMPTY, log));
-    replica = new Replica(0, Replica.Stored.EMPTY, this);
+    replica = new Replica(Replica.Stored.EMPTY, this);
+    acceptor = new Acceptor(endpoint.fingerprint(), 0, replica, Quorum.KEY.proofs(), this);
     lookout = new Lookout(world, host.keepers, name, this::values);
     world.chain.watchers.add(block -> lookout.onBlock(block));
     world.clock.after(0, this::start);
@@ -67,7 +79,7 @@ final class KeeperProcess implements Replica.Storage, Source {
   }
 
   boolean isWhole() {
-    return up && replica.counts();
+    return up && acceptor.status() == Status.CURRENT;
   }
 
   void crash() {
@@ -83,7 +95,7 @@ final class KeeperProcess implements Replica.Storage, Source {
     int back = dice.below(Math.min(images.size(), dice.oneOf(2, 6, Integer.MAX_VALUE)));
     Image old = dice.percent(10) ? images.getFirst() : images.get(images.size() - 1 - back);
     images.add(old);
-    Position head = new Replica(0, old.stored, this).head();
+    Position head = new Replica(old.stored, this).head();
     world.trace.log(name, "gets an old disk, at", head);
     return head;
   }
@@ -95,7 +107,11 @@ final class KeeperProcess implements Replica.Storage, Source {
     Image image = images.getLast();
     log = new ArrayList<>(image.log.subList(0, (int) image.stored.committed().seq()));
     records = replay(log);
-    replica = new Replica(dice.between(1, Long.MAX_VALUE / 2), image.stored, this);
+    replica = new Replica(image.stored, this);
+    long incarnation = dice.between(1, Long.MAX_VALUE / 2);
+    acceptor =
+        new Acceptor(endpoint.fingerprint(), incarnation, replica, Quorum.KEY.proofs(), this);
+    acceptor.seed(quorum.endpoints());
     lookout = new Lookout(world, host.keepers, name, this::values);
     lookout.read(world.chain.ledger.snapshot(List.of(host.account)));
   }
@@ -127,91 +143,86 @@ final class KeeperProcess implements Replica.Storage, Source {
   }
 
   void fromNode(Message message, Consumer<Message.State> reply) {
-    writerHeardAt = world.clock.now();
-    if (message instanceof Message.Sent sent) {
-      replica.onSent(sent);
-      return;
-    }
     Message.State state =
-        message instanceof Message.Fence fence
-            ? replica.onFence(fence)
-            : replica.onAppend((Message.Append) message);
+        requireNonNull(
+            message instanceof Message.Fence fence
+                ? acceptor.onFence(fence)
+                : acceptor.onAppend((Message.Append) message));
     whenSynced(() -> reply.accept((Message.State) told.apply(state)));
   }
 
   void onNodeGone() {
-    writerHeardAt = -Clock.BLOCK;
+    acceptor.onNodeGone();
   }
 
   @Override
   public void promise(Promise promise) {}
 
   @Override
+  public void blank(boolean blank) {}
+
+  @Override
   public void append(Entry entry, long committed) {
     quorum.requireWritten(entry);
+    whenSynced(() -> lookout.onSave(Writes.decode(entry.writes())));
   }
 
   @Override
   public void commit(Entry entry) {
     quorum.requireSaved(entry.position());
     log.add(entry);
-    List<Write> writes = Writes.decode(entry.writes());
-    records.apply(writes);
-    lookout.onSave(writes);
+    records.apply(Writes.decode(entry.writes()));
   }
 
   @Override
-  public void share() {
-    whenSynced(
-        () -> replica.shared().forEach(entry -> lookout.onSave(Writes.decode(entry.writes()))));
+  public Membership membersIn(Entry entry) {
+    return Seal.membersIn(entry);
   }
 
+  @Override
+  public boolean send(Endpoint peer, Message.Probe probe) {
+    ask(
+        peer,
+        other -> other.acceptor.onProbe(endpoint.fingerprint(), probe),
+        reply -> acceptor.onSummary(peer.fingerprint(), (Message.Summary) reply));
+    return quorum.keeper(peer).up;
+  }
+
+  @Override
+  public boolean pull(Endpoint peer) {
+    Message.Fetch fetch = new Message.Fetch(replica.fetchAfter(null));
+    ask(
+        peer,
+        other -> other.upload(fetch),
+        reply -> replica.onEntries(Quorum.KEY.proofs().proven((Message.Entries) reply)));
+    return true;
+  }
+
+  /** An unsaved write never hides an earlier value. */
   private List<byte[]> values(byte[] key) {
-    return Stream.of(records.get(key), replay(replica.shared()).get(key))
+    return Stream.concat(
+            Stream.of(records), replica.tail().stream().map(entry -> replay(List.of(entry))))
+        .map(disk -> disk.get(key))
         .filter(Objects::nonNull)
         .toList();
   }
 
   private boolean tick() {
-    if (!up) {
-      return true;
-    }
-    replica.tick();
-    boolean fed = world.clock.now() - writerHeardAt <= Clock.BLOCK;
-    if (!fed) {
-      replica.onWriterSilent();
-    }
-    if (!replica.isInStep()) {
-      replica
-          .nextSource()
-          .ifPresent(peer -> send(peer, new Message.Fetch(replica.fetchAfter(null))));
-    }
-    boolean settled =
-        fed
-            ? replica.isInStep()
-            : replica.counts() && replica.shared().size() == replica.stored().tail().size();
-    if (++age % 10 == 0 || !settled || replica.isUnsureOfPeers()) {
-      List<Message.Probe> probes = replica.probes();
-      for (int peer = 0; peer < Replica.PEERS; peer++) {
-        send(peer, probes.get(peer));
-      }
+    if (up) {
+      acceptor.tick();
     }
     return true;
   }
 
-  private void fromPeer(int peer, Message message) {
-    switch (message) {
-      case Message.Probe probe -> {
-        Message.Summary summary = replica.onProbe(peer, probe);
-        if (summary != null) {
-          send(peer, summary);
-        }
-      }
-      case Message.Summary summary -> replica.onSummary(peer, summary, Quorum.PROOFS);
-      case Message.Fetch fetch -> send(peer, upload(fetch));
-      case Message.Entries entries -> replica.onEntries(Quorum.PROOFS.proven(entries));
-      default -> throw new AssertionError(message);
-    }
+  private void ask(
+      Endpoint peer, Function<KeeperProcess, Message> answer, Consumer<Message> onReply) {
+    KeeperProcess other = quorum.keeper(peer);
+    deliver(
+        other,
+        () -> {
+          Message reply = other.told.apply(answer.apply(other));
+          other.deliver(this, () -> onReply.accept(reply));
+        });
   }
 
   /** It retains its whole log, so it never has to send a peer a copy. */
@@ -227,16 +238,16 @@ final class KeeperProcess implements Replica.Storage, Source {
     return new Message.Entries(replica.head(), replica.committed().seq(), next);
   }
 
-  private void send(int peer, Message message) {
-    KeeperProcess to = quorum.keepers.get((index + peer + 1) % Writer.KEEPERS);
+  private void deliver(KeeperProcess to, Runnable action) {
     int addressed = to.life;
     Runnable arrival =
         () -> {
           if (to.up && to.life == addressed) {
-            to.fromPeer(1 - peer, told.apply(message));
+            action.run();
           }
         };
-    whenSynced(() -> toPeers.get(peer).deliver(world.clock.now() + dice.between(1, 5), arrival));
+    Pipe pipe = toPeers.computeIfAbsent(to.endpoint, _ -> new Pipe(world.clock));
+    whenSynced(() -> pipe.deliver(world.clock.now() + dice.between(1, 5), arrival));
   }
 
   private void whenSynced(Runnable action) {

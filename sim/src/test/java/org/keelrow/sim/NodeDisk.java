@@ -34,11 +34,6 @@ final class NodeDisk implements Cache {
   }
 
   @Override
-  public boolean hasDamagedRecords() {
-    return false;
-  }
-
-  @Override
   public long lastEpoch() {
     return epoch;
   }

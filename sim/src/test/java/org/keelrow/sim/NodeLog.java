@@ -1,28 +1,31 @@
 package org.keelrow.sim;
 
-import java.io.IOException;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.client.Appender;
+import org.keelrow.keeper.client.Start;
+import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Message;
-import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.seal.Sealer;
-import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.store.Write;
 
 /**
- * One life of a node's log: the production writer, sealer and restore, and its connections to a
+ * One life of a node's log: the production start, writer and sealer, and its connections to a
  * {@link Quorum}.
  */
-final class NodeLog {
+final class NodeLog implements Start.Host {
   private static final int WINDOW_BYTES = 1 << 20;
-  private static final int START_BITS = 20;
+  private static final long FIRST_MILLIS = 1_800_000_000_000L;
 
   /** It lasts for one life of its keeper. */
   private record Connection(int life, Pipe up, Pipe down) {}
@@ -35,12 +38,11 @@ final class NodeLog {
   private final Quorum quorum;
   private final Dice dice;
   private final Writer writer;
-  private final NodeDisk disk = new NodeDisk();
-  private final Restore restore = new Restore(Quorum.NODE, disk);
-  private final Sealer sealer = new Sealer(Quorum.NODE, disk);
-  private StateDigest digest = new StateDigest();
-  private long origin;
-  private final List<@Nullable Connection> connections = new ArrayList<>();
+  private final NodeDisk disk;
+  private final Sealer sealer;
+  private final Start start;
+  private @Nullable Appender appender;
+  private final Map<Endpoint, Connection> connections = new HashMap<>();
   private final NavigableMap<Long, Runnable> whenSaved = new TreeMap<>();
   private @Nullable Consumer<NodeLog> whenRestored;
   private boolean closed;
@@ -51,20 +53,10 @@ final class NodeLog {
     this.quorum = quorum;
     this.whenRestored = whenRestored;
     dice = world.dice.fork();
-    int start = ++quorum.nodesStarted;
-    // As in a node, the clock puts an epoch above one that a dead copy still has on its way.
-    writer =
-        new Writer(
-            this::send,
-            floor -> {
-              long now = (Position.FIRST_SEALED_EPOCH >> START_BITS) + world.clock.now();
-              return Quorum.NOTARY.promise(
-                  Math.max((floor >> START_BITS) + 1, now) << START_BITS | start);
-            },
-            Quorum.PROOFS,
-            WINDOW_BYTES,
-            Position.START);
-    quorum.keepers.forEach(_ -> connections.add(null));
+    disk = quorum.nodeDisk();
+    sealer = Sealer.brief(Quorum.KEY, disk);
+    start = new Start(this, this, Quorum.KEY, disk, quorum.endpoints(), WINDOW_BYTES);
+    writer = start.writer();
     world.clock.after(1, this::tick);
     world.clock.every(Quorum.TICK, this::tick);
   }
@@ -73,9 +65,10 @@ final class NodeLog {
   void save(List<Write> writes, Runnable saved) {
     if (writer.phase() == Writer.Phase.WRITING) {
       Sealer.Batch batch = sealer.seal(writes);
+      Draft draft = writer.draft();
+      writer.append(draft, requireNonNull(appender).sign(draft, List.of(batch)).writes());
       whenSaved.put(
-          writer.append(
-              Quorum.NOTARY.entry(writer, origin, batch.run(), digest.add(batch.change()))),
+          draft.position().seq(),
           () -> {
             cache.apply(writes);
             sealer.onStored(batch);
@@ -89,20 +82,45 @@ final class NodeLog {
     quorum.keepers.forEach(KeeperProcess::onNodeGone);
   }
 
-  private boolean tick() {
-    for (int index = 0; index < Writer.KEEPERS && !closed; index++) {
-      KeeperProcess keeper = quorum.keepers.get(index);
-      Connection connection = connections.get(index);
-      if (connection != null && connection.life != keeper.life) {
-        connections.set(index, null);
-        writer.onDisconnected(index);
-      } else if (connection == null && keeper.up) {
-        connections.set(
-            index, new Connection(keeper.life, new Pipe(world.clock), new Pipe(world.clock)));
-        writer.onConnected(index);
-      }
+  @Override
+  public void use(List<Endpoint> keepers) {}
+
+  @Override
+  public Source connect(Endpoint keeper) {
+    return quorum.keeper(keeper);
+  }
+
+  @Override
+  public void inBackground(Endpoint keeper, Runnable refill) {
+    quorum.keeper(keeper).refill(disk.end());
+  }
+
+  @Override
+  public long millis() {
+    return FIRST_MILLIS + world.clock.now();
+  }
+
+  @Override
+  public int random(int bound) {
+    return ++quorum.nodesStarted % bound;
+  }
+
+  private void dial(KeeperProcess keeper) {
+    Connection connection = connections.get(keeper.endpoint);
+    if (connection != null && connection.life != keeper.life) {
+      connections.remove(keeper.endpoint);
+      writer.onDisconnected(keeper.endpoint);
+    } else if (connection == null && keeper.up) {
+      connections.put(
+          keeper.endpoint,
+          new Connection(keeper.life, new Pipe(world.clock), new Pipe(world.clock)));
+      writer.onConnected(keeper.endpoint);
     }
+  }
+
+  private boolean tick() {
     if (!closed) {
+      quorum.keepers.forEach(this::dial);
       writer.tick();
       goOnStarting();
     }
@@ -110,40 +128,26 @@ final class NodeLog {
   }
 
   private void goOnStarting() {
-    writer.nextSource().ifPresent(this::read);
-    if (writer.mayAdopt()) {
-      digest = restore.digest();
-      origin = restore.originOr(writer.epoch());
-      writer.adopt(Quorum.NOTARY.entry(writer, origin, new byte[0], digest));
-    }
-    for (int index = 0; index < Writer.KEEPERS; index++) {
-      if (writer.needsRefill(index)) {
-        quorum.keepers.get(index).refill(restore.reached());
-      }
-    }
-  }
-
-  private void read(int index) {
     try {
-      restore.from(quorum.keepers.get(index), Objects.requireNonNull(writer.claimOf(index)));
-    } catch (IOException e) {
-      world.trace.log("node" + host.account, "cannot restore:", String.valueOf(e.getMessage()));
+      while (whenRestored != null && start.step()) {
+        world.trace.log("node" + host.account, "has read up to", disk.end());
+      }
     } catch (InterruptedException e) {
       throw new IllegalStateException("nothing here waits", e);
     }
-    writer.onRead(index, restore.reached());
   }
 
-  private void send(int index, Message message) {
-    Connection connection = connections.get(index);
-    if (connection == null) {
-      return;
-    }
+  @Override
+  public void send(Endpoint to, Message message) {
+    Connection connection = requireNonNull(connections.get(to));
     if (message instanceof Message.Append append) {
       append.entries().forEach(quorum::onWritten);
     }
-    KeeperProcess keeper = quorum.keepers.get(index);
-    long stalled = index == 0 ? host.receiptsStalledUntil : host.savesStalledUntil;
+    KeeperProcess keeper = quorum.keeper(to);
+    long stalled =
+        keeper.equals(quorum.keepers.getFirst())
+            ? host.receiptsStalledUntil
+            : host.savesStalledUntil;
     connection.up.deliver(
         Math.max(world.clock.now(), stalled) + dice.between(1, host.saveTicks),
         () -> {
@@ -153,27 +157,28 @@ final class NodeLog {
                 state ->
                     connection.down.deliver(
                         world.clock.now() + dice.between(1, 5),
-                        () -> onState(index, connection, state)));
+                        () -> onState(to, connection, state)));
           }
         });
   }
 
-  private void onState(int index, Connection connection, Message.State state) {
-    if (closed || !connection.equals(connections.get(index))) {
+  private void onState(Endpoint from, Connection connection, Message.State state) {
+    if (closed || !connection.equals(connections.get(from))) {
       return;
     }
-    writer.onState(index, state);
+    writer.onState(from, state);
     if (writer.phase() != Writer.Phase.WRITING) {
       goOnStarting();
       return;
     }
     quorum.onSaved(writer.saved());
     if (whenRestored != null) {
-      Consumer<NodeLog> start = whenRestored;
+      Consumer<NodeLog> serve = whenRestored;
       whenRestored = null;
+      appender = start.finish();
       cache = disk.records;
       quorum.requireWhole(cache);
-      start.accept(this);
+      serve.accept(this);
     }
     while (!closed && !whenSaved.isEmpty() && whenSaved.firstKey() <= writer.saved().seq()) {
       whenSaved.pollFirstEntry().getValue().run();

@@ -8,18 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.seal.Notary;
-import org.keelrow.keeper.seal.Proofs;
-import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.seal.Junction;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.protocol.store.Write;
 
 /**
- * One party's three keepers, each with the production replica, and the referee of their log: all
+ * One party's four keepers, each with the production acceptor, and the referee of their log: all
  * that anyone takes to be saved must be one history. In some schedules one of them lies.
  */
 final class Quorum {
@@ -27,10 +28,9 @@ final class Quorum {
   static final long TICK = Clock.BLOCK / 10;
 
   /** No schedule depends on which key it is. */
-  static final Identity NODE = Identity.generate();
+  static final LogKey KEY = new LogKey(Identity.generate());
 
-  static final Notary NOTARY = new Notary(NODE);
-  static final Proofs PROOFS = new Proofs(NODE.fingerprint(), NOTARY.promise(0), false);
+  private static final int KEEPERS = 4;
 
   final List<KeeperProcess> keepers;
 
@@ -42,7 +42,8 @@ final class Quorum {
   private final World world;
   private final Host host;
   private final Dice dice;
-  private final RecordCipher cipher = new RecordCipher(NODE);
+  private final NodeDisk firstDisk = new NodeDisk();
+
   private final Map<Position, Entry> written = new HashMap<>();
   private final List<Position> saved = new ArrayList<>(List.of(Position.START));
 
@@ -50,9 +51,10 @@ final class Quorum {
     this.world = world;
     this.host = host;
     dice = world.dice.fork();
-    int liar = dice.below(2 * Writer.KEEPERS);
+    firstDisk.noteLastSave(LastSave.ofNewLog(KEY.id()).encode());
+    int liar = dice.below(2 * KEEPERS);
     keepers =
-        IntStream.range(0, Writer.KEEPERS)
+        IntStream.range(0, KEEPERS)
             .mapToObj(index -> new KeeperProcess(world, host, this, index, index == liar))
             .toList();
   }
@@ -65,7 +67,7 @@ final class Quorum {
     if (!keepers.stream().allMatch(KeeperProcess::isWhole)) {
       return;
     }
-    List<KeeperProcess> struck = dice.shuffled(keepers).subList(0, dice.oneOf(1, 1, 1, 2, 3));
+    List<KeeperProcess> struck = dice.shuffled(keepers).subList(0, dice.oneOf(1, 1, 1, 2, 3, 4));
     for (KeeperProcess keeper : struck) {
       keeper.crash();
       if (keeper.equals(struck.getFirst()) && dice.percent(70)) {
@@ -74,6 +76,19 @@ final class Quorum {
       long most = struck.size() == 1 ? ticks : Math.min(ticks, 2 * TICK);
       world.clock.after(dice.between(1, most), keeper::start);
     }
+  }
+
+  /** A node keeps the disk with which it joined until its log has begun. */
+  NodeDisk nodeDisk() {
+    return saved.size() > 1 ? new NodeDisk() : firstDisk;
+  }
+
+  List<Endpoint> endpoints() {
+    return keepers.stream().map(keeper -> keeper.endpoint).toList();
+  }
+
+  KeeperProcess keeper(Endpoint endpoint) {
+    return keepers.get(endpoint.address().port());
   }
 
   void onWritten(Entry entry) {
@@ -88,8 +103,8 @@ final class Quorum {
       saved.add(position);
       host.keepers.save(
           Writes.decode(entry.writes()).stream()
-              .filter(write -> !Seal.isKey(write.key()))
-              .map(cipher::open)
+              .filter(write -> !Seal.isKey(write.key()) && Junction.of(write.key()) == null)
+              .map(KEY.cipher()::open)
               .toList());
     }
     requireSaved(position);
@@ -115,8 +130,10 @@ final class Quorum {
 
   /** A node that has restored must hold all that is saved, and nothing else. */
   void requireWhole(Disk restored) {
+    List<Write> ofParty =
+        restored.all().stream().filter(write -> Junction.of(write.key()) == null).toList();
     Check.SAVES_KEPT.that(
-        Arrays.equals(Writes.encode(restored.all()), Writes.encode(host.keepers.disk.all())),
+        Arrays.equals(Writes.encode(ofParty), Writes.encode(host.keepers.disk.all())),
         "%s restored records that it never had together",
         host);
   }

@@ -20,6 +20,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.keelrow.deploy.Child;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.node.Node;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.ledger.Totals;
@@ -50,6 +53,7 @@ class BoundariesTest {
                     "java.nio.channels..",
                     "org.slf4j..",
                     "org.keelrow.net..")
+                .and(not(belongToAnyOf(Address.class, Endpoint.class, Fingerprint.class)))
                 .or(
                     belongToAnyOf(
                         Thread.class,
@@ -60,6 +64,8 @@ class BoundariesTest {
                         SecureRandom.class,
                         ThreadLocalRandom.class,
                         Clock.class)))
+        .orShould()
+        .callMethod(Address.class, "resolve")
         .check(PRODUCT);
   }
 

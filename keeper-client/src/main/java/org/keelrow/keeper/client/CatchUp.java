@@ -82,7 +82,8 @@ public final class CatchUp {
   public void run() throws IOException, InterruptedException {
     if (disk.call(Replica::condition) == Replica.Condition.DAMAGED) {
       // A peer that is asked for a copy makes a fresh one, so a later try may do.
-      if (!(peer.fetch(List.of()) instanceof Copy first && copy(first))) {
+      if (!(peer.fetch(List.of()) instanceof Copy first
+          && (copy(first) || goBackTo(first, disk.call(Replica::head))))) {
         throw new IOException("its copy is older than the damaged records here");
       }
       return;
@@ -93,7 +94,7 @@ public final class CatchUp {
           switch (peer.fetch(after)) {
             case Entries claimed -> take(claimed, after);
             case Copy first ->
-                copy(first) || goBackTo(first)
+                copy(first) || goBackTo(first, disk.call(Replica::head).next())
                     ? disk.call(replica -> replica.fetchAfter(null))
                     : List.of();
             default -> throw new IOException("the keeper sent something else than was asked");
@@ -115,14 +116,16 @@ public final class CatchUp {
     return download(first, List.of());
   }
 
-  /** Takes an earlier copy, if the entries after it prove that our records were never saved. */
-  private boolean goBackTo(Copy offered) throws IOException, InterruptedException {
-    Position head = disk.call(Replica::head);
-    if (!head.isSealed()) {
+  /**
+   * Takes an earlier copy and the entries up to a goal, since our records are damaged or were never
+   * saved.
+   */
+  private boolean goBackTo(Copy offered, Position goal) throws IOException, InterruptedException {
+    if (!goal.isSealed()) {
       return false;
     }
     List<Entry> after =
-        proofs.proven(new Entries(head, 0, peer.entriesAfter(offered, head.next()))).entries();
+        proofs.proven(new Entries(goal, 0, peer.entriesAfter(offered, goal))).entries();
     if (after.isEmpty() || !disk.call(replica -> replica.wantsCopy(offered.position(), after))) {
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
@@ -17,7 +18,7 @@ import org.keelrow.protocol.codec.Out;
  * @param isFinal whether nothing later was confirmed: the log is new, or was closed in good order,
  *     or an operator has given up the rest. Only then may the node's disk refill blank keepers.
  * @param sawLoss whether the node or its operator had seen that the keepers lost the log
- * @param attempt the last epoch that tried to go on from a final position, or 0
+ * @param attempt the last start that tried to go on from a final position, if any
  * @param lost the keepers whose disks that operator declared lost
  */
 public record LastSave(
@@ -25,13 +26,15 @@ public record LastSave(
     Position position,
     boolean isFinal,
     boolean sawLoss,
-    long attempt,
+    Junction attempt,
     List<Fingerprint> lost) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
   /** It is rewritten in place, within one sector. */
   private static final int BYTES = 480;
+
+  private static final Junction NO_ATTEMPT = new Junction(Position.START, 0);
 
   static final int MOST_LOST = 2 * Membership.MOST;
 
@@ -41,15 +44,15 @@ public record LastSave(
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
-    return new LastSave(log, end, true, false, 0, List.of());
+    return new LastSave(log, end, true, false, NO_ATTEMPT, List.of());
   }
 
   public static LastSave afterLoss(Fingerprint log, Position end, List<Fingerprint> lost) {
-    return new LastSave(log, end, true, true, 0, lost);
+    return new LastSave(log, end, true, true, NO_ATTEMPT, lost);
   }
 
   public static LastSave running(Fingerprint log, Position saved) {
-    return new LastSave(log, saved, false, false, 0, List.of());
+    return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of());
   }
 
   /** A note that is missing, or is of another log, says nothing. */
@@ -66,12 +69,19 @@ public record LastSave(
     return format < FORMAT
         ? running(log, position)
         : new LastSave(
-            log, position, in.flag(), in.flag(), in.i64(), in.list(MOST_LOST, Packet::readNode));
+            log,
+            position,
+            in.flag(),
+            in.flag(),
+            new Junction(Packet.readPosition(in), in.count()),
+            in.list(MOST_LOST, Packet::readNode));
   }
 
   public byte[] encode() {
     Out out = new Out().u8(FORMAT).raw(log.bytes()).i64(position.epoch()).i64(position.seq());
-    out.flag(isFinal).flag(sawLoss).i64(attempt).count(lost.size());
+    Packet.put(out.flag(isFinal).flag(sawLoss), attempt.from())
+        .count(attempt.epoch())
+        .count(lost.size());
     lost.forEach(keeper -> out.raw(keeper.bytes()));
     return Arrays.copyOf(out.toBytes(), BYTES);
   }
@@ -81,10 +91,11 @@ public record LastSave(
     return isFinal
         && !position.isAfter(end)
         && (end.epoch() == position.epoch()
-            || end.equals(new Position(attempt, position.seq() + 1)));
+            || end.equals(attempt.from())
+            || end.equals(new Position(attempt.epoch(), attempt.from().seq() + 1)));
   }
 
-  LastSave movedTo(Position end, long nextAttempt) {
-    return new LastSave(log, end, isFinal, sawLoss, nextAttempt, lost);
+  LastSave with(Junction nextAttempt) {
+    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, lost);
   }
 }

@@ -187,14 +187,13 @@ public final class Start {
 
   private void adopt() {
     Draft draft = writer.draft();
+    Junction junction = new Junction(draft.previous(), draft.epoch());
     if (note.isFinalFor(draft.previous())) {
       cache.sync();
-      cache.noteLastSave(note.movedTo(draft.previous(), draft.epoch()).encode());
+      cache.noteLastSave(note.with(junction).encode());
     }
     List<Write> writes =
-        draft.previous().equals(Position.START)
-            ? List.of()
-            : List.of(new Junction(draft.previous(), draft.epoch()).write());
+        draft.previous().equals(Position.START) ? List.of() : List.of(junction.write());
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
     Appender.Signed first = appender.sign(draft, List.of(Sealer.brief(key, cache).seal(writes)));
     opening = new Opening(appender, writes, first.after());

@@ -15,6 +15,7 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.keeper.seal.StateDigest;
@@ -125,7 +126,7 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
     restore.reach(new Watermark(key.id(), first, 0, digest, Membership.NONE, false), List.of());
     if (accepted) {
       cache.sync();
-      cache.noteLastSave(note.movedTo(first, 0).encode());
+      cache.noteLastSave(note.with(new Junction(first, 0)).encode());
     }
   }
 

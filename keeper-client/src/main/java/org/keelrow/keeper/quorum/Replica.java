@@ -188,16 +188,18 @@ public final class Replica {
    * was then never saved, but copied from a liar.
    */
   public boolean wantsCopy(Position copy, List<Entry> after) {
+    boolean mends = condition == Condition.DAMAGED;
     Position last = copy;
     for (Entry entry : after) {
-      if (!entry.previous().equals(last) || entry.position().equals(committed())) {
+      if (!entry.previous().equals(last) || (!mends && entry.position().equals(committed()))) {
         return false;
       }
       last = entry.position();
     }
     return !refusing
         && last.epoch() <= promise.epoch()
-        && (last.isAfter(head()) || (condition == Condition.DAMAGED && holds(copy)));
+        && (last.isAfter(head())
+            || (mends && (after.isEmpty() ? holds(copy) : last.equals(head()))));
   }
 
   /**

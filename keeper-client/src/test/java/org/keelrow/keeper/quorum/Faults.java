@@ -2,15 +2,19 @@ package org.keelrow.keeper.quorum;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelrow.net.Endpoint;
 
 /** Strikes a simulation at random, as far as its kind allows. */
 record Faults(Simulation world, SimClock clock) {
   void strike() {
     SimKeeper keeper = clock.oneOf(world.keepers);
-    switch (clock.between(0, 15)) {
+    switch (clock.between(0, 17)) {
       case 0, 1 -> restart(keeper);
       case 2, 3, 4 -> spoilDisk(keeper);
       case 5 -> isolate(clock.between(0, Simulation.MACHINES - 1), pause());
@@ -24,7 +28,24 @@ record Faults(Simulation world, SimClock clock) {
       case 12 -> forgetAVote(keeper);
       case 13 -> saveAtTheFewest();
       case 14 -> changeKeepers();
+      case 15 -> stallBulk();
+      case 16 -> wakeAnOldCopy();
       default -> rareFault();
+    }
+  }
+
+  /**
+   * The node is about to write an entry that changes its keepers. Only the new ones may hear it.
+   */
+  void onChange(SimNode node, Membership members) {
+    if (clock.percent(50)) {
+      Membership latest = members.isJoint() ? new Membership(members.next()) : members;
+      Set<Integer> side = new HashSet<>(Set.of(node.machine));
+      latest.keepers().stream()
+          .skip(clock.between(0, 1))
+          .forEach(each -> side.add(world.keeper(each).index));
+      split(side, clock.between(1000, 6000));
+      clock.after(clock.between(0, 500), this::startRival);
     }
   }
 
@@ -63,16 +84,42 @@ record Faults(Simulation world, SimClock clock) {
   }
 
   /** A liar is on both sides. */
-  private void partition() {
-    int sides = clock.random.nextInt();
-    long millis = pause();
-    for (int one = 0; one < Simulation.MACHINES; one++) {
-      for (int other = 0; other < one; other++) {
-        if (((sides >> one) & 1) != ((sides >> other) & 1) && !lies(one) && !lies(other)) {
+  private void split(Set<Integer> side, long millis) {
+    for (int one : side) {
+      for (int other = 0; other < Simulation.MACHINES; other++) {
+        if (!side.contains(other) && !lies(one) && !lies(other)) {
           cut(one, other, millis);
         }
       }
     }
+  }
+
+  /** Votes get through, but nobody can fetch from these keepers. */
+  private void stallBulk() {
+    long until = clock.now() + clock.between(500, 5000);
+    world.keepers.stream().filter(_ -> clock.percent(80)).forEach(each -> each.busyUntil = until);
+  }
+
+  /** The node is replaced while it is paused, and wakes among keepers that have forgotten that. */
+  private void wakeAnOldCopy() {
+    int old = world.node().machine;
+    List<SimKeeper> some =
+        Stream.generate(() -> clock.oneOf(world.keepers)).distinct().limit(3).toList();
+    isolate(old, 3000);
+    isolate(some.getFirst().index, 3000);
+    startRival();
+    clock.runFor(2900);
+    some.stream().skip(1).forEach(this::spoilDisk);
+    split(Set.of(old, some.get(0).index, some.get(1).index, some.get(2).index), 1500);
+  }
+
+  private void partition() {
+    split(
+        IntStream.range(0, Simulation.MACHINES)
+            .filter(_ -> clock.percent(50))
+            .boxed()
+            .collect(Collectors.toSet()),
+        pause());
     if (clock.percent(50)) {
       startRival();
     }
@@ -149,6 +196,10 @@ record Faults(Simulation world, SimClock clock) {
   private void rareFault() {
     if (world.kind == Simulation.Kind.DISASTER && clock.percent(50)) {
       world.keepers.stream().filter(_ -> clock.percent(80)).forEach(this::spoilDisk);
+      if (clock.percent(30)) {
+        world.closedInGoodOrder = false;
+        world.startNode(world.node().machine, SimCache.Image.EMPTY);
+      }
     } else if (clock.percent(50)) {
       world.keepers.forEach(this::restart);
       restartNode();

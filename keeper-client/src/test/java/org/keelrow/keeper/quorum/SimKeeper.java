@@ -45,6 +45,7 @@ final class SimKeeper {
   boolean bad;
 
   boolean goneForGood;
+  long busyUntil;
   private final Simulation world;
 
   SimKeeper(Simulation world, int index) {

@@ -62,7 +62,8 @@ final class SimNode implements Start.Host {
     began = clock.now();
     cache = new SimCache(disk);
     sealer = Sealer.brief(KEY, cache);
-    start = new Start(this, this, KEY, cache, world.wanted, clock.percent(50) ? 300 : 3000);
+    start =
+        new Start(this, this, KEY, cache, world.configFor(cache), clock.percent(50) ? 300 : 3000);
     writer = start.writer();
     world.trace(this, "starts");
     clock.after(0, this::tick);
@@ -108,6 +109,9 @@ final class SimNode implements Start.Host {
         List.of(new Write(Records.prefix(clock.between(1, 3), Records.Kind.PARTY), value));
     Sealer.Batch batch = sealer.seal(writes);
     Draft draft = writer.draft();
+    if (writer.isChangeDue()) {
+      world.onChange(this, draft.members());
+    }
     Appender.Signed entry = appender.sign(draft, List.of(batch));
     world.log.onWritten(new Entry(draft.previous(), draft.epoch(), entry.writes()));
     unsaved.add(new Unsaved(writes, batch, entry.after()));
@@ -185,7 +189,7 @@ final class SimNode implements Start.Host {
     if (!alive) {
       return false;
     }
-    writer.want(world.wanted);
+    writer.want(world.configFor(cache));
     writer.keepers().forEach(this::dial);
     writer.tick();
     if (!serves()) {

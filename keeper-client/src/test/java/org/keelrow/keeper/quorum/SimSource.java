@@ -44,6 +44,7 @@ record SimSource(Simulation world, int from, BooleanSupplier alive, SimKeeper ke
   private KeeperProcess reach() throws IOException {
     KeeperProcess process = keeper.process;
     if (process == null
+        || keeper.busyUntil > world.clock.now()
         || world.pipe(from, keeper.index).isStalled()
         || world.pipe(keeper.index, from).isStalled()
         || (from < world.keepers.size() && !process.admits(world.keepers.get(from)))) {

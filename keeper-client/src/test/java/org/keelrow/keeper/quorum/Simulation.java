@@ -55,6 +55,7 @@ final class Simulation {
 
   private final List<Pipe> pipes;
   private final List<SimNode> nodes = new ArrayList<>();
+  private boolean nodeIsAway;
   private int shortestList = Membership.MOST;
 
   Simulation(long seed) {
@@ -134,6 +135,15 @@ final class Simulation {
     shortestList = Math.min(shortestList, list.size());
   }
 
+  /** A node with an empty disk cannot find its log unless its config names one of its keepers. */
+  List<Endpoint> configFor(SimCache disk) {
+    Membership members = disk.watermark() == null ? log.membersAt(log.saved()) : Membership.NONE;
+    return members.isNone()
+            || wanted.stream().map(Endpoint::fingerprint).anyMatch(members::includes)
+        ? wanted
+        : members.keepers();
+  }
+
   boolean hasLiar() {
     return keepers.stream().anyMatch(each -> each.liar != null);
   }
@@ -157,6 +167,12 @@ final class Simulation {
     if (!position.equals(log.saved())) {
       log.onSaved(position);
       requireSafe();
+    }
+  }
+
+  void onChange(SimNode node, Membership members) {
+    if (clock.now() < FAULT_MILLIS) {
+      new Faults(this, clock).onChange(node, members);
     }
   }
 
@@ -186,6 +202,9 @@ final class Simulation {
           .allMatch(SimKeeper::isCurrent)) {
         keepers.forEach(each -> each.bad = false);
       }
+    }
+    if (nodeIsAway) {
+      return true;
     }
     if (nodes.stream().noneMatch(SimNode::isAlive)) {
       startNode(node().machine, node().crash());
@@ -268,6 +287,20 @@ final class Simulation {
   /** Once the honest keepers are current, a liar can hold up neither a start nor a save. */
   private void requireProgress() {
     setLying(false);
+    if (kind == Kind.DISKS && clock.percent(50)) {
+      nodeIsAway = true;
+      nodes.forEach(SimNode::crash);
+      await(
+          "no node",
+          () ->
+              !isListed()
+                  || keepers.stream()
+                      .allMatch(
+                          each ->
+                              each.liar != null
+                                  || (each.isCurrent() && !each.mayHide(log.saved()))));
+      nodeIsAway = false;
+    }
     await(
         "a start",
         () ->
