@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.Recovery;
@@ -26,6 +28,7 @@ import org.rocksdb.Status;
 
 /** Several keepers set their files aside at once, and those files may hold the only copy. */
 @Timeout(120)
+@Execution(CONCURRENT)
 class DamagedKeepersTest {
   private final Keepers keepers;
   private final MapCache disk = new MapCache();

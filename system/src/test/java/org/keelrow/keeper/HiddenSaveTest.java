@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.StartRefused;
@@ -21,6 +23,7 @@ import org.keelrow.protocol.codec.Blob;
 
 /** A node never starts without a confirmed save, however few of its holders can be reached. */
 @Timeout(120)
+@Execution(CONCURRENT)
 class HiddenSaveTest {
   private static final int LIAR = 0;
 

@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.disk.Vault;
@@ -26,6 +28,7 @@ import org.keelrow.protocol.store.Write;
 
 /** A disk that holds the only copy of some saves is neither overwritten nor passed over. */
 @Timeout(120)
+@Execution(CONCURRENT)
 class LastCopyTest {
   @TempDir Path folder;
   private Keepers keepers;

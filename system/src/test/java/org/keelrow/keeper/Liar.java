@@ -65,6 +65,6 @@ final class Liar implements FrameHandler, AutoCloseable {
   }
 
   private State state(long stamp, long epoch, long matched) {
-    return new State(stamp, 1, Status.CURRENT, Promise.unproven(epoch), head, matched);
+    return new State(stamp, 1, Status.CURRENT, Promise.unproven(epoch), head, matched, false);
   }
 }

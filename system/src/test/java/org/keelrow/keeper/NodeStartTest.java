@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.StartRefused;
@@ -29,6 +31,7 @@ import org.keelrow.net.Transport;
 
 /** A node starts on real keepers, from a disk or at a time that is not the usual one. */
 @Timeout(120)
+@Execution(CONCURRENT)
 class NodeStartTest {
   @TempDir Path folder;
   private Keepers keepers;

@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,10 +12,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.net.Endpoint;
 
 /** Two keepers in each of three sites: 0 and 1, 2 and 3, and 4 and 5. */
 @Timeout(120)
+@Execution(CONCURRENT)
 class SixKeepersTest {
   private final Keepers keepers;
   private final MapCache disk = new MapCache();

@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.quorum.Position;
@@ -26,6 +28,7 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 @Timeout(120)
+@Execution(CONCURRENT)
 class WatchTest {
   private static final int ACCOUNT = 42;
   private static final int CHANNEL = 7;
