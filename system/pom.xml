@@ -12,7 +12,7 @@
   <description>The tests on real networks, which run side by side (tests only)</description>
 
   <properties>
-    <system.forks>0.5C</system.forks>
+    <system.forks>0.625C</system.forks>
   </properties>
 
   <dependencies>
@@ -43,6 +43,8 @@
         </executions>
         <configuration>
           <forkCount>${system.forks}</forkCount>
+          <runOrder>alphabetical</runOrder>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <archive>${project.basedir}/../cli/target/${archive.name}.tar.gz</archive>
           </systemPropertyVariables>
