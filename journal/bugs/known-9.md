@@ -1,5 +1,7 @@
 # known-9: a keeper that was stopped beside an absent one stranded its node
 
+This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
+
 **Found by** a model that tested the known issues of 0.5.0.
 
 **How it showed.** With one keeper gone, a second was stopped in good order and the node was killed. Each then waited for the other.

@@ -1,4 +1,6 @@
-# read-4: one lying keeper hides a save while its honest holder is away (partly open)
+# read-4: one lying keeper hides a save while its honest holder is away
+
+This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
 
 **Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code.
 

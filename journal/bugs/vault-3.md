@@ -1,4 +1,6 @@
-# vault-3: a node with a slow disk starts without saves that all three keepers lost (open)
+# vault-3: a node with a slow disk starts without saves that all three keepers lost
+
+This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
 
 **Found by** a model that tested keepers on real processes, before 0.6.0 was released.
 
