@@ -4,6 +4,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.6.0, by kind
 
+- [The quorum rested on one keeper](one-shared-keeper.md): read-4, vault-3, known-9, disk-1 and disk-2.
+
 ## Bugs of 0.5.0, and of the fixes to it
 
 - [admin-1](admin-1.md): A restore brought back a revoked token.
@@ -199,7 +201,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
 - [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible against many accounts).
 - [read-3](read-3.md): A node that never ran 0.4 took made-up records.
-- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away (partly open).
+- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away.
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
 - [read-6](read-6.md): Leases that never armed kept newcomers out, and a restart forgot what a neighbour had cost.
 - [read-7](read-7.md): The ledger was upgraded under an old node.
@@ -289,7 +291,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [user-7](user-7.md): A blotter offered a trade again after a person had withdrawn or rejected it.
 - [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
 - [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.
-- [vault-3](vault-3.md): A node with a slow disk starts without saves that all three keepers lost (open).
+- [vault-3](vault-3.md): A node with a slow disk starts without saves that all three keepers lost.
 - [vault-4](vault-4.md): Files that were put back counted for a node that was off the list.
 - [vault-5](vault-5.md): A put-back was not noticed when only unlisted nodes had marks.
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.
