@@ -62,8 +62,10 @@ abstract class OnOneNodeTestBase extends OnAMachineTestBase {
 
   /** Saves a policy unlike any before, and returns it. */
   String save() {
-    keelrow("policy --budget %d --as alice".formatted(++saves)).done();
-    return keelrow("policy --as alice").done();
+    keelrow("policy --trust-limit %d --as alice".formatted(++saves)).done();
+    String policy = keelrow("policy --as alice").done();
+    assertThat(policy).contains("up to $" + saves + ".00");
+    return policy;
   }
 
   /** Waits until it is ready, on the keepers of its config and with all of them in step. */
