@@ -107,6 +107,7 @@ class KeptMachineTest extends OnAMachineTestBase {
             fourth.configFile(), fourth.resourcesFile(), fourth.identityFile(), node.logIdFile());
     for (int unwritten = 0; unwritten <= lastWrittenFirst.size(); unwritten++) {
       configs.forEach((file, text) -> PlainFiles.write(file, text.getBytes(UTF_8)));
+      Folders.delete(fourth.data());
       lastWrittenFirst.subList(0, unwritten).forEach(PlainFiles::deleteTree);
       keelrow("upgrade").done();
 
