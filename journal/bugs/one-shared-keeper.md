@@ -18,11 +18,10 @@ Any two quorums now share two keepers, and a keeper has one rule for every kind 
 | [read-4](read-4.md) | A liar hid a save from a node with an empty disk, once the honest holder had been away for 10 s. | A start needs three keepers however long that takes, and one of them is an honest holder. | `HiddenSaveTest.aLiarCannotHideASaveWhileItsHonestHoldersAreAway` |
 | [vault-3](vault-3.md) | A node with a slow disk crashed, and refilled three empty keepers without its last saves. | After a crash a node's disk refills nobody until its operator accepts that. | `HiddenSaveTest.aNodeWithASlowDiskDoesNotStartWithoutASaveThatAllKeepersLost` |
 | [known-9](known-9.md) | A keeper that was killed beside an absent one waited for it. | It and the two others are a quorum. A stop and a kill no longer differ. | `KeeperServerTest.aKeeperThatWasKilledCountsAgainThoughItsNodeAndAnotherAreDown` |
-| [disk-1](disk-1.md) | Two keepers whose reads had failed left a node that was down waiting for its operator. | They copy from the other two, and need no old files. | `DamagedKeepersTest.aNodeThatIsDownLosesNothingWhileReadsFailAtTwoKeepersThatCatchUpForAnother` |
+| [disk-1](disk-1.md) | Two keepers whose reads had failed left a node that was down waiting for its operator. | Two copy from the other two. If more failed, each takes that node's records back once it can read them. | `DamagedKeepersTest.aKeeperTakesBackItsFilesForOneNodeThoughItHasCaughtUpForAnother` |
 | [disk-2](disk-2.md) | All keepers set files aside, and their running node saved nothing more. | The node stops in good order, starts again and refills them. | `DamagedKeepersTest.aRunningNodeBringsBackKeepersThatSetTheirFilesAside` |
 
-Each test is a port of one that was expected to fail in 0.6.0. That of disk-1 used to ask that the files be taken back, and now asks that the node gets
-all its records with no operator.
+Each test is a port of one that was expected to fail in 0.6.0. That of disk-1 now fails reads at all four keepers.
 
 ## How a keeper knows that it is blank
 
@@ -35,8 +34,10 @@ all its records with no operator.
 The note is written after the sync of what it speaks for. It is removed while a copy replaces records whose later entries must be stored again.
 
 The design had a keeper never return to files that it had set aside. But shared storage can fail reads at all keepers at once ([retry-1](retry-1.md)), and
-no quorum helps with that: a member that is away would have no defence until an operator came. So one rule of `Mending` stays, in `DamagedFiles`. A
-keeper that is still blank for every log has voted on nothing since, and returns to a set that can be read again.
+no quorum helps with that: a member that is away would have no defence until an operator came. The first build kept the rule of 0.6.0, that a keeper
+which is blank for every log swaps its files back. But a running node now refills its keepers within seconds, so disk-1 came back for their other nodes.
+`DamagedFiles` therefore takes back one log at a time: it opens the old set beside the new, checks the records against their seal and copies them. A
+keeper that is blank for a log has voted on nothing since, so this is as safe as a restart, and needs none.
 
 The design also let any disk that was closed in good order refill blank keepers. Porting the test of retry-1 showed that an old backup is such a disk.
 So keepers that have files aside are refilled only by a node that saw them go blank while it ran, or on the operator's word.
@@ -57,5 +58,4 @@ next start, so the node goes on from it unless a quorum without that keeper stil
 
 - Three keepers went on while one was away and another came back empty, on a pledge and the remaining keeper's word. Four wait for the absent one
   then, since that word may be a lie. Six go on. `KeeperServerTest.whileAnotherIsDownAnEmptyKeeperCopiesAndDoesNotVote` and `SixKeepersTest` have both.
-- If reads fail at a quorum of keepers, and a running node refills them before the outage ends, their files stay aside. Their other nodes then wait for
-  an operator to move those files back, or to recover them.
+- Taking records back needs room for a second copy of them.

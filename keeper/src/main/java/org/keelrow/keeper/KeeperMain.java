@@ -24,6 +24,7 @@ public final class KeeperMain implements AutoCloseable {
   private final ConfigWatch reloader;
   private final Monitor monitor;
   private final Scrubber scrubber;
+  private final Scrubber takeBack;
 
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
@@ -37,7 +38,8 @@ public final class KeeperMain implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
-    scrubber = new Scrubber(damage, server::check);
+    scrubber = new Scrubber(damage, server.vault()::check);
+    takeBack = new Scrubber(damage, _ -> server.takeBackReadableFiles());
     ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
@@ -87,6 +89,7 @@ public final class KeeperMain implements AutoCloseable {
   public void close() throws IOException {
     monitor.close();
     scrubber.close();
+    takeBack.close();
     reloader.close();
     watch.close();
     ledger.close();

@@ -3,7 +3,6 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Address;
@@ -12,7 +11,6 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
-import org.rocksdb.RocksDBException;
 
 /** A keeper's backup service: holds the logs of the nodes that it serves. */
 public final class KeeperServer implements AutoCloseable {
@@ -39,7 +37,7 @@ public final class KeeperServer implements AutoCloseable {
     Roster roster = Roster.of(nodes);
     this.transport = transport;
     damaged = new DamagedFiles(data);
-    damaged.sortOut();
+    damaged.setAside();
     vault = new Vault(data, limits);
     loop = new SyncLoop(vault, transport.identity());
     peers = new Peers(transport, vault, loop, damaged);
@@ -94,10 +92,8 @@ public final class KeeperServer implements AutoCloseable {
     new Figures(vault, loop, peers, quotas).addTo(scrape);
   }
 
-  /** One pass of the scrubber. */
-  void check(Scrubber scrubber) throws IOException, RocksDBException {
-    damaged.stopIfReadableAgain();
-    vault.check(scrubber);
+  void takeBackReadableFiles() throws IOException, InterruptedException {
+    damaged.takeBack(vault, loop, peers.roster().byLog().keySet());
   }
 
   Vault vault() {

@@ -13,14 +13,14 @@ public final class KeeperUpgrade {
   /** It needs no other process, and can be interrupted and repeated. */
   public static void convert(ProcessConfig config) throws IOException {
     DamagedFiles damaged = new DamagedFiles(config.data());
-    damaged.sortOut();
+    damaged.setAside();
     try {
       new OldFolder(config.data(), Limits.DEFAULT).convert();
     } catch (IOException | RuntimeException e) {
       if (!new Damage(config.data()).note(e)) {
         throw e;
       }
-      damaged.sortOut();
+      damaged.setAside();
     }
   }
 }

@@ -64,6 +64,17 @@ final class SyncLoop implements AutoCloseable {
     return CompletableFuture.supplyAsync(task, this::execute).join();
   }
 
+  /** From another thread: runs a task, and waits until its changes are on disk. */
+  void runAndSync(Runnable task) {
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    execute(
+        () -> {
+          task.run();
+          afterSync(() -> synced.complete(true));
+        });
+    synced.join();
+  }
+
   /** From a task: runs this once all changes so far are on disk. */
   void afterSync(Runnable reply) {
     afterSync.add(reply);

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,9 +24,8 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
 
 /**
- * However often a keeper sets files aside, it deletes no node's last saves, and it is blank for
- * just those nodes whose last saves its files lack. Every start checks both. A save here is an
- * empty file.
+ * However often a keeper sets files aside, it deletes no node's last saves, and knows which files
+ * have them. Every start checks both. A save here is an empty file.
  */
 class DamagedFilesTest {
   private final List<Fingerprint> nodes =
@@ -77,36 +77,6 @@ class DamagedFilesTest {
     assertThat(tables()).contains("whole");
   }
 
-  @Test
-  void theFilesOfALongOutageComeBackByThemselves() throws IOException {
-    for (int i = 0; i < 4; i++) {
-      failReads();
-    }
-    endOutage();
-    assertThat(new HeldLogs(data).all()).hasSameElementsAs(nodes);
-  }
-
-  @Test
-  void theyComeBackThoughACrashFellBetweenTheirTwoFolders() throws IOException {
-    Path entries = Files.createFile(data.resolve("log/entries"));
-    failReads();
-    deleteLinks();
-    Files.delete(data.resolve("log"));
-    Files.move(new Damage(data).aside().sets().getFirst().resolve("log"), data.resolve("log"));
-    start();
-    assertThat(new HeldLogs(data).all()).hasSameElementsAs(nodes);
-    assertThat(entries).exists();
-  }
-
-  @Test
-  void filesThatServeANewNodeAreNotDisplacedByThoseThatCanBeReadAgain() throws IOException {
-    failReads();
-    Fingerprint added = Identity.generate().fingerprint();
-    save(added);
-    endOutage();
-    assertThat(new HeldLogs(data).all()).containsExactly(added);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void anyOrderOfFaultsAndRepairsWillDo(int seed) throws IOException {
@@ -122,18 +92,18 @@ class DamagedFilesTest {
   }
 
   private void start() throws IOException {
-    new DamagedFiles(data).sortOut();
+    new DamagedFiles(data).setAside();
     Files.createDirectories(data.resolve("log"));
     Files.createDirectories(data.resolve("records"));
-    List<String> all = names();
-    List<Fingerprint> held = new HeldLogs(data).all();
+    Map<Fingerprint, Path> holders = new HashMap<>();
+    new DamagedFiles(data)
+        .lastHolders()
+        .forEach((set, logs) -> logs.forEach(log -> holders.put(log, set)));
+    new HeldLogs(data).all().forEach(log -> holders.put(log, data));
     lastSaves.forEach(
-        (node, save) -> {
-          assertThat(all).as("the files that are kept").contains(save);
-          assertThat(held.contains(node))
-              .as("whether it holds node %d", nodes.indexOf(node))
-              .isEqualTo(Files.exists(data.resolve("records").resolve(save)));
-        });
+        (node, save) ->
+            assertThat(requireNonNull(holders.get(node)).resolve("records").resolve(save))
+                .exists());
   }
 
   private void save(Fingerprint node) {
@@ -154,14 +124,10 @@ class DamagedFilesTest {
   }
 
   private void endOutage() throws IOException {
-    deleteLinks();
-    start();
-  }
-
-  private void deleteLinks() throws IOException {
     for (Path link : files().stream().filter(Files::isSymbolicLink).toList()) {
       Files.delete(link);
     }
+    start();
   }
 
   private void crash(String why) throws IOException {

@@ -22,6 +22,7 @@ import org.keelrow.keeper.client.StartRefused;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.net.PlainFiles;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -180,9 +181,7 @@ class DamagedKeepersTest {
 
     keepers.start(2);
     keepers.assertRestores(disk);
-    try (TestNode wiped = keepers.startNode(keepers.otherNode, new MapCache())) {
-      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(others.records);
-    }
+    assertOtherNodeRestores(others);
   }
 
   /** In a long outage of reads, a keeper sets aside its new, empty files too. */
@@ -200,20 +199,52 @@ class DamagedKeepersTest {
     keepers.assertRestores(disk);
   }
 
-  @Test
-  void keepersTakeBackFilesThatCanBeReadAgain() throws Exception {
-    failReads(0, 1, 2, 3);
-    for (int keeper : keepers.all()) {
-      assertThat(keepers.committed(keeper)).isEqualTo(Position.START);
-      DamagedFiles files = new DamagedFiles(keepers.data(keeper));
-      files.stopIfReadableAgain();
-      endOutage(keeper);
-      assertThatThrownBy(files::stopIfReadableAgain).hasMessageContaining("take back");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void keepersTakeBackFilesThatCanBeReadAgain(int timesSetAside) throws Exception {
+    for (int time = 0; time < timesSetAside; time++) {
+      failReads(0, 1, 2, 3);
     }
+    for (int keeper : keepers.all()) {
+      keepers.get(keeper).takeBackReadableFiles();
+      assertThat(keepers.at(keeper, Replica::isBlank)).isTrue();
+    }
+    takeBack(0, 1, 2, 3);
     keepers.stopAll();
     keepers.startAll();
     keepers.assertRestores(disk);
-    assertThat(keepers.data(0).resolve("damaged")).doesNotExist();
+    assertThat(setsOf(0)).as("only unused sets are left").hasSize(Math.min(timesSetAside - 1, 2));
+  }
+
+  @Test
+  void aKeeperTakesBackItsFilesForOneNodeThoughItHasCaughtUpForAnother() throws Exception {
+    MapCache others = new MapCache();
+    TestNode other = keepers.startNode(keepers.otherNode, others);
+    other.save(1);
+    keepers.awaitAllCurrent(keepers.otherNode);
+    failReads(0, 1, 2, 3);
+    Keepers.await("the other node is told", () -> other.keepersLost);
+    other.stopInGoodOrder();
+    try (TestNode again = keepers.startNode(keepers.otherNode, others)) {
+      again.save(1);
+    }
+
+    takeBack(0, 1, 2, 3);
+    keepers.assertRestores(disk);
+    assertOtherNodeRestores(others);
+  }
+
+  private void takeBack(int... some) throws Exception {
+    for (int keeper : some) {
+      endOutage(keeper);
+      keepers.get(keeper).takeBackReadableFiles();
+    }
+  }
+
+  private void assertOtherNodeRestores(MapCache expected) throws InterruptedException {
+    try (TestNode wiped = keepers.startNode(keepers.otherNode, new MapCache())) {
+      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(expected.records);
+    }
   }
 
   private void damage(int... some) throws IOException {

@@ -39,7 +39,7 @@ public record Aside(Path data, String name) {
     return set;
   }
 
-  /** Deletes what is left of a set whose files are in use again, and the folder with the last. */
+  /** Deletes a set whose records are in use again, and the folder with the last. */
   public void drop(Path set) throws IOException {
     PlainFiles.deleteTree(set);
     if (sets().isEmpty()) {

@@ -83,6 +83,9 @@ public record Damage(Path data) {
   public boolean note(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof Found || (cause instanceof RocksDBException rocks && isDamage(rocks))) {
+        if (String.valueOf(cause.getMessage()).contains(aside().folder().toString())) {
+          return noteInSet(cause);
+        }
         if (!isNoted() || isOfFailedRead(data)) {
           LOG.error("A file in {} is damaged or unreadable: {}", data, cause.getMessage());
           PlainFiles.write(data.resolve(NOTE), (cause.getMessage() + "\n").getBytes(UTF_8));
@@ -146,6 +149,17 @@ public record Damage(Path data) {
 
   public Aside aside() {
     return new Aside(data, "damaged");
+  }
+
+  /** Damage in files that are already aside says nothing against those in use. */
+  private boolean noteInSet(Throwable found) {
+    try {
+      return aside().sets().stream()
+          .filter(set -> String.valueOf(found.getMessage()).contains(set.toString()))
+          .anyMatch(set -> new Damage(set).note(found));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + aside().folder(), e);
+    }
   }
 
   private static boolean isOfFailedRead(Path folder) {

@@ -39,7 +39,7 @@ public final class Scrubber implements AutoCloseable {
   /** Reads everything once, and calls {@link #restIfDue} often. */
   @FunctionalInterface
   public interface Pass {
-    void run(Scrubber scrubber) throws IOException, RocksDBException;
+    void run(Scrubber scrubber) throws IOException, RocksDBException, InterruptedException;
   }
 
   private final Damage damage;
@@ -100,7 +100,7 @@ public final class Scrubber implements AutoCloseable {
         }
         took = System.nanoTime() - began;
       }
-    } catch (CancellationException closed) {
+    } catch (CancellationException | InterruptedException closed) {
       LOG.debug("Stopped checking {}", damage.data());
     } finally {
       ended.complete(true);

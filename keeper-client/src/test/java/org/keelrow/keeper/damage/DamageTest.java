@@ -75,6 +75,18 @@ class DamageTest {
     assertThat(damage.note(ioError("While pread offset 0 len 99: 000009.sst"))).isTrue();
   }
 
+  @Test
+  void damageInFilesThatAreAsideIsNotedOnlyThere(@TempDir Path data) throws IOException {
+    Damage damage = new Damage(data);
+    Path set = Files.createDirectories(data.resolve("damaged/earlier"));
+    new Damage(set).note(ioError("While pread offset 0 len 99: 000009.sst"));
+    assertThat(Damage.isReadableAgain(set)).isTrue();
+
+    damage.note(new Damage.Found(set.resolve("log/file") + " has a bad record"));
+    assertThat(damage.isNoted()).isFalse();
+    assertThat(Damage.isReadableAgain(set)).isFalse();
+  }
+
   private static RocksDBException ioError(String what) {
     String message = what + ": Input/output error";
     return new RocksDBException(

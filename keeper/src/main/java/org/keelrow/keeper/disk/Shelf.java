@@ -129,6 +129,20 @@ final class Shelf implements Replica.Storage {
     space = newSpace;
   }
 
+  /** It has voted on nothing since it held this, so with this it is no longer blank. */
+  void takeBack(Replica.Stored old, Runnable useRecords) {
+    if (replica.isBlank()) {
+      replica.promise(old.promise());
+      Position head = old.tail().isEmpty() ? old.committed() : old.tail().getLast().position();
+      if (head.isAfter(replica.head())) {
+        replica.restartFrom(old.committed(), old.members());
+        useRecords.run();
+        old.tail().forEach(entry -> replica.replay(entry, old.committed().seq()));
+      }
+      replica.setBlank(false);
+    }
+  }
+
   void replay(Change change, long address) {
     if (change instanceof Change.Appended appended) {
       index.add(appended.entry(), address);

@@ -13,12 +13,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Aside;
+import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
@@ -83,7 +86,17 @@ public final class Vault implements AutoCloseable {
     database = new Database(folder.resolve("records"), limits);
     log = new AppendLog(folder.resolve("log"), limits);
     writeBehind = new WriteBehind(database, limits);
-    recover();
+    try {
+      recover();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Opens files that were set aside, with only the heap of a full copy. Any thread may call it. */
+  public Vault openBeside(Path set) throws IOException {
+    return new Vault(set, new Limits(limits.segmentBytes(), limits.segments(), limits.copyBytes()));
   }
 
   public void observe(Observer observer) {
@@ -174,6 +187,31 @@ public final class Vault implements AutoCloseable {
     copy.accounts().forEach(account -> accounts.note(shelf, account));
     observers.forEach(Observer::onCopy);
     checkpointWanted = true;
+  }
+
+  /**
+   * Makes good a blank log from the files that last held it. Any thread but its own may call it.
+   *
+   * @param ownThread runs a task on this vault's thread, and waits for it
+   */
+  public void takeBack(Fingerprint node, Vault aside, Executor ownThread)
+      throws IOException, InterruptedException {
+    aside.compareWithSeal(node).run();
+    Replica.Stored old = aside.replica(node).stored();
+    if (old.blank() || aside.replica(node).condition() != Replica.Condition.SOUND) {
+      throw new Damage.Found(aside.folder + " has lost records of log " + node.brief());
+    }
+    try (IncomingCopy copy = beginCopy();
+        Upload records = aside.upload(this, node, List.of())) {
+      Message.Copy part;
+      do {
+        part = (Message.Copy) records.read();
+        copy.add(part.writes());
+      } while (!part.last());
+      copy.finish();
+      ownThread.execute(
+          () -> shelf(node).takeBack(old, () -> install(node, copy, old.committed())));
+    }
   }
 
   /** The accounts that it has held records of: a live view that only grows, for any thread. */
