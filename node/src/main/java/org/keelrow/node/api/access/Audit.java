@@ -145,6 +145,10 @@ public final class Audit implements AutoCloseable {
       return;
     }
     late.note(entry.build());
+    Caller caller = tokens.withId(entry.getToken());
+    if (caller != null && TradingLimits.applyTo(caller)) {
+      caller.earlierUse().read(entry.build());
+    }
     if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true))) {
       add(entry);
     }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
@@ -56,7 +55,18 @@ class TokensTest {
   }
 
   @Test
-  @ExpectedToFail("roll-2: only an entry with a negative at_risk ends an older trail's count")
+  void noRefusedRepeatEndsTheCountOfAnOlderDealThatStands() {
+    EarlierUse use = new EarlierUse();
+    var deal = AuditEntry.newBuilder().setKey(1).setRequestId("a");
+    var failed = deal.clone().setOutcome(Result.Outcome.FAILED);
+    use.read(deal.clone().setAtRisk(60).build());
+    use.read(failed.setDetail("REQUEST_REUSED: no").build());
+    use.read(deal.clone().setOutcome(Result.Outcome.DONE).build());
+    use.read(failed.setDetail("NOT_FOUND: no").build());
+    assertThat(use.total(0)).isEqualTo(60);
+  }
+
+  @Test
   void aDealThatAnOlderTrailCountedStopsCountingOnceItHasFailed() {
     EarlierUse use = new EarlierUse();
     var deal = AuditEntry.newBuilder().setKey(1).setRequestId("a");
