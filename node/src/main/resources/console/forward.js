@@ -107,6 +107,7 @@ export function effectOf(contract, { kind, operation, effect }) {
     kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own)],
     kind !== 'SETTLE' && ['You could then win', mostLost(effect, theirs)],
     ['Worth to you', `${change(effect.against_published)} ${against}`],
+    BigInt(effect.interest) > 0n && ['More interest for you', `up to ${dollars(effect.interest)} to the hubs, until maturity`],
   ];
 }
 

@@ -176,6 +176,11 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
+  public boolean changesOnlyCollateral(Blob operation) {
+    return ForwardOperation.of(operation) instanceof ForwardOperation.Collateral;
+  }
+
+  @Override
   public Manner manner(Blob operation) {
     return ForwardOperation.of(operation) instanceof ForwardOperation.Mark
         ? Manner.MARK

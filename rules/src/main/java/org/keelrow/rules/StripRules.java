@@ -182,6 +182,11 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
+  public boolean changesOnlyCollateral(Blob operation) {
+    return StripOperation.of(operation).operation() instanceof ForwardOperation.Collateral;
+  }
+
+  @Override
   public Manner manner(Blob operation) {
     return forward.manner(StripOperation.of(operation).operation().toBlob());
   }

@@ -285,8 +285,11 @@ class HubPriceTest {
     assertRefused(reroute(List.of(HUB), BAIT - 1), Refusal.RATE_TOO_LOW);
     scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, BAIT - 1)));
     assertRefused(reroute(List.of(HUB), null), Refusal.RATE_TOO_LOW);
-    assertRefused(
-        scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)), Refusal.RATE_TOO_LOW);
+    Clients.Request bobs = scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY));
+    world.run(1);
+    long ask = scene.view(ALICE, contract).asks().getFirst().step().id();
+    scene.done(scene.clients.ask(ALICE, new Command.Decide(contract, ask, true)));
+    assertRefused(bobs, Refusal.RATE_TOO_LOW);
     scene.done(reroute(List.of(HUB), BAIT));
   }
 

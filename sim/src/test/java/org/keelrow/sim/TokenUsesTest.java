@@ -11,7 +11,6 @@ import static org.keelrow.sim.Scene.STAKE;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -86,7 +85,6 @@ class TokenUsesTest {
   }
 
   @Test
-  @ExpectedToFail("front-1: a deal notes its lease's interest only once that has armed")
   void soDoesOneThatIsWithdrawnBeforeItsLeaseHasArmed() {
     Hash contract = scene.open(8 * LEASE);
     var reroute = new Command.Reroute(contract, Route.via(PATH));

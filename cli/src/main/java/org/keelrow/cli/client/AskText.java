@@ -63,5 +63,10 @@ final class AskText {
             + (contract.getTerms().hasForward()
                 ? " if the index stays at its latest value, or with none at the forward's price"
                 : " against the contract as it stands"));
+    if (effect.getInterest() > 0) {
+      facts.row(
+          "  More interest for you",
+          "up to " + Dollars.of(effect.getInterest()) + " to the hubs, until maturity");
+    }
   }
 }

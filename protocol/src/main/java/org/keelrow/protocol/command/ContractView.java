@@ -1,6 +1,7 @@
 package org.keelrow.protocol.command;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
@@ -25,6 +26,7 @@ import org.keelrow.protocol.doc.Side;
  *     was agreed
  * @param price what the hubs may charge; null at the second end, and before the open
  * @param stays whether it takes a hand-off, and no other path, when a hub declines to renew
+ * @param askInterest by the id of each ask of the other end's, the most interest that it can cost
  */
 public record ContractView(
     Hash address,
@@ -43,7 +45,8 @@ public record ContractView(
     String reason,
     long progressedAt,
     @Nullable HubPrice price,
-    boolean stays) {
+    boolean stays,
+    Map<Long, Long> askInterest) {
 
   /** The reason of one that its ends settled at a gain of their choice. */
   public static final String BY_AGREEMENT = "settled by agreement";

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -8,14 +9,10 @@ import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 
 /**
- * What a party is about to ask for or approve, with the state on which it does so.
+ * A step that a party is about to ask for, approve or sign, with the state on which it does so.
  *
  * @param side the party's end
  * @param step null if only the hubs' price changes
- * @param ratePpm the most that the hubs may charge afterwards, or 0 if the other end pays them
- * @param risePpm how much of that is newly accepted, or is to be paid again after a hand-off
- * @param spareBlocks how long a second lease may earn interest beside the contract's own
- * @param principal the most that the hubs may come to lend without this deal
  */
 public record Deal(
     ContractTerms terms,
@@ -23,9 +20,28 @@ public record Deal(
     Side side,
     ContractVersion version,
     @Nullable Step step,
-    long ratePpm,
-    long risePpm,
-    long spareBlocks,
-    long principal,
+    Loan loan,
     long height,
-    Fixings fixings) {}
+    Fixings fixings) {
+  /**
+   * What the party pays the hubs for.
+   *
+   * @param lent the total of the contract's largest lease
+   * @param ratePpm the most that the hubs may charge now
+   * @param nextPpm the same after the deal, and no less than now
+   * @param restarts whether the deal starts the interest again, which a hand-off has ended
+   */
+  public record Loan(long lent, long ratePpm, long nextPpm, boolean restarts) {
+    /** For the second end, which pays nothing. */
+    public static final Loan NONE = new Loan(0, 0, 0, false);
+  }
+
+  public boolean opens() {
+    return version.lease().isZero();
+  }
+
+  /** Only for a deal that has a step. Throws as the rules do, if they refuse that. */
+  public AskEffect effect() {
+    return AskEffect.of(rules, terms.params(), version, Objects.requireNonNull(step), fixings);
+  }
+}

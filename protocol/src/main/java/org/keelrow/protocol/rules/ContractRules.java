@@ -122,6 +122,14 @@ public interface ContractRules {
   Manner manner(Blob operation);
 
   /**
+   * Whether an operation leaves the position as it is, and changes only what backs it. What it lets
+   * one end take out then counts against the other end's limits.
+   */
+  default boolean changesOnlyCollateral(Blob operation) {
+    return false;
+  }
+
+  /**
    * Whether the other end's standing policy accepts an operation of a manner other than {@code
    * NEGOTIATED}, given its tolerance around published prices.
    */

@@ -70,13 +70,17 @@ class AuditOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(end.getDetail()).startsWith("REJECTED");
   }
 
-  /** Alice's $100,000, and 150% a year on both ends' $300,000 until the latest maturity. */
+  /**
+   * Alice's $100,000, and 150% a year on both ends' $300,000 until the latest maturity and for 24
+   * minutes more.
+   */
   private static long riskAt(String id, long height) {
     var node = network.node("alice");
     var terms = requireNonNull(node.views(OneJvmNetwork.ALICE).contract(Hash.parse(id))).terms();
     long blocks = StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params()) - height;
     return 100_000_00
-        + Interest.cents(300_000_00, 1_500_000, blocks, node.network().params().blockMs());
+        + Interest.cents(300_000_00, 1_500_000, blocks, node.network().params().blockMs())
+        + Interest.cents(300_000_00, 1_500_000, 24, 60_000);
   }
 
   private static long atRisk(KeelrowClient trader) {

@@ -156,6 +156,21 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     }
   }
 
+  @Test
+  void anApproverIsShownTheInterestThatItsTokenThenCounts() throws Exception {
+    String id = opened("");
+    done("alice", "hand_off { id: '%s' }", id);
+    done("alice", "set_policy { trust_anyone: false }");
+    calls("bob").execute(request("bob", "reroute { contract: '%s' }".formatted(id)));
+    await("the ask", () -> contract("alice", id).getAsksCount() == 1);
+    var ask = contract("alice", id).getAsks(0);
+    long shown = ask.getEffect().getInterest();
+    assertThat(shown).isGreaterThan(50_00);
+    String approve = "decide { contract: '%s' ask: %d approve: true }".formatted(id, ask.getId());
+    assertThat(run(request("alice", approve)).getOutcome()).isEqualTo(Outcome.DONE);
+    assertThat(atRisk()).isBetween(shown - 1_00, shown);
+  }
+
   /** The operator's first try stands for one that a trading token could make on 0.5.0. */
   @Test
   void aRepeatOfAHandOffThatWasDoneIsDone() throws Exception {

@@ -131,7 +131,7 @@ final class Blotter {
         for (TradeNote next : part) {
           tellFormerCounterparty(former.getOrDefault(next.id(), next), next, notices);
         }
-        saver.accept(part, change.riskAtRate(part));
+        saver.accept(part, change.riskAtRate(part, host.network().params()));
       }
     }
     return change.receipt();

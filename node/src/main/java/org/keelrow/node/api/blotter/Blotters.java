@@ -98,7 +98,8 @@ public final class Blotters implements AutoCloseable {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
     if (TradingLimits.applyTo(caller)) {
-      count(caller, account, List.of(), change.riskAtRate(change.changes()));
+      count(
+          caller, account, List.of(), change.riskAtRate(change.changes(), host.network().params()));
     }
     if (change.changes().isEmpty()) {
       audit.done(caller, importEntry(account, List.of(), "changed"));

@@ -14,9 +14,10 @@ import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow.State;
-import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.contract.StepCost;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripTerms;
 
@@ -74,16 +75,17 @@ final class TradeImport {
   }
 
   /** What those of these changes could cost that are new, have new terms or are renewed. */
-  LongUnaryOperator riskAtRate(List<TradeNote> some) {
+  LongUnaryOperator riskAtRate(List<TradeNote> some, Params params) {
     return riskOf(
         some.stream().map(note -> commitments.get(note.id())).filter(Objects::nonNull).toList(),
-        matching);
+        matching,
+        params);
   }
 
   /**
    * The most that the opens of blotter rows could cost, given the most that the hubs may charge.
    */
-  private static LongUnaryOperator riskOf(List<Trade> rows, TradeMatching matching) {
+  private static LongUnaryOperator riskOf(List<Trade> rows, TradeMatching matching, Params params) {
     record Loan(long cents, long blocks) {}
     long collateral =
         rows.stream().mapToLong(Trade::ownCollateral).reduce(0, LongMath::saturatedAdd);
@@ -98,10 +100,10 @@ final class TradeImport {
                 row.ownCollateral() + row.theirCollateral(), last - matching.clock().height()));
       }
     }
-    long blockMs = matching.clock().blockMs();
+
     return ratePpm ->
         loans.stream()
-            .mapToLong(loan -> TradingLimits.interest(loan.cents, ratePpm, loan.blocks, blockMs))
+            .mapToLong(loan -> StepCost.interestOfNewLoan(loan.cents, ratePpm, loan.blocks, params))
             .reduce(collateral, LongMath::saturatedAdd);
   }
 

@@ -62,6 +62,7 @@ record AskMapping(Names names, Fixings fixings) {
         .setCollateral(TermsMapping.split(effect.collateral()))
         .setGain(view.side().pick(gain, -gain))
         .setAgainstPublished(effect.gainOf(view.side()))
+        .setInterest(step.by() == view.side() ? 0 : view.askInterest().getOrDefault(step.id(), 0L))
         .build();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -295,7 +296,8 @@ class TradeMatchingTest {
             reason,
             offeredAt,
             null,
-            false));
+            false,
+            Map.of()));
   }
 
   private void assertRejected(ContractView offer, String difference) {
@@ -374,6 +376,7 @@ class TradeMatchingTest {
         "",
         0,
         null,
-        false);
+        false,
+        Map.of());
   }
 }

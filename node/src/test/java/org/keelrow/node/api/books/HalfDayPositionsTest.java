@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.Position;
@@ -74,6 +75,7 @@ class HalfDayPositionsTest {
         "",
         0,
         null,
-        false);
+        false,
+        Map.of());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.Contract;
@@ -123,6 +124,7 @@ class MaturedMonthsTest {
         reason,
         progressedAt,
         null,
-        false);
+        false,
+        Map.of());
   }
 }

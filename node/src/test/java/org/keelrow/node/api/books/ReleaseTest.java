@@ -3,6 +3,7 @@ package org.keelrow.node.api.books;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
@@ -67,7 +68,8 @@ class ReleaseTest {
             "",
             0,
             null,
-            false);
+            false,
+            Map.of());
     return Release.ofPot(pot, contract, backing, height -> height, Params.DEFAULT, 300).backBy();
   }
 

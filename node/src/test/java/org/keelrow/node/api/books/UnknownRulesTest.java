@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.node.api.ScriptedHost;
@@ -40,7 +41,8 @@ class UnknownRulesTest {
             "",
             0,
             null,
-            false);
+            false,
+            Map.of());
     ScriptedHost host = new ScriptedHost(folder);
 
     var shown = new ViewMapping(host, new Names(host.directory())).show(view, false);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.node.api.ScriptedHost;
@@ -100,7 +101,8 @@ class ViewMappingTest {
             "",
             0,
             null,
-            false);
+            false,
+            Map.of());
     ScriptedHost host = new ScriptedHost(folder);
     return new ViewMapping(host, new Names(host.directory())).show(view, false).getValue();
   }

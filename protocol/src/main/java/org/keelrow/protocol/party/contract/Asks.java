@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Stored;
 
 /** What either end of a contract has asked for. Granted asks are in the order of their grants. */
@@ -14,6 +18,9 @@ final class Asks extends Stored.Part {
 
   /** The prices that this end's re-routes name. They are not sent, and end with their asks. */
   private Map<StepId, Long> prices;
+
+  /** Not sent either. An open has none, nor has an ask that the node made by itself. */
+  private Map<StepId, Consent> consents = Map.of();
 
   /** The ledger's time after which this end signs no open, if its owner set an end; otherwise 0. */
   private long openUntilMs;
@@ -42,6 +49,44 @@ final class Asks extends Stored.Part {
     next.put(id, ratePpm);
     prices = Map.copyOf(next);
     save();
+  }
+
+  @Nullable Consent consentTo(StepId id) {
+    return consents.get(id);
+  }
+
+  void consent(StepId id, Consent given) {
+    Map<StepId, Consent> next = new HashMap<>(consents);
+    next.put(id, given);
+    consents = Map.copyOf(next);
+    save();
+  }
+
+  Map<Long, Long> interestById(Side asker) {
+    return consents.entrySet().stream()
+        .filter(entry -> entry.getKey().by() == asker)
+        .collect(
+            Collectors.toUnmodifiableMap(
+                entry -> entry.getKey().id(), entry -> entry.getValue().interest()));
+  }
+
+  boolean hasConsents() {
+    return !consents.isEmpty();
+  }
+
+  void writeConsents(Out out) {
+    all.forEach(ask -> out.maybe(consentTo(StepId.of(ask.step()))));
+  }
+
+  void readConsents(In in) {
+    Map<StepId, Consent> read = new HashMap<>();
+    for (Ask ask : all) {
+      Consent given = in.maybe(Consent::read);
+      if (given != null) {
+        read.put(StepId.of(ask.step()), given);
+      }
+    }
+    consents = Map.copyOf(read);
   }
 
   /** No re-route that is open may take more than this, or make more the accepted price. */
@@ -81,11 +126,8 @@ final class Asks extends Stored.Part {
       return false;
     }
     all = List.copyOf(without(id));
-    if (prices.containsKey(id)) {
-      Map<StepId, Long> rest = new HashMap<>(prices);
-      rest.remove(id);
-      prices = Map.copyOf(rest);
-    }
+    prices = without(prices, id);
+    consents = without(consents, id);
     changed();
     return true;
   }
@@ -93,6 +135,7 @@ final class Asks extends Stored.Part {
   /** Drops a rejected ask that has expired, which leaves nothing to do. */
   void forget(Ask rejected) {
     all = List.copyOf(without(StepId.of(rejected.step())));
+    consents = without(consents, StepId.of(rejected.step()));
     save();
   }
 
@@ -100,5 +143,11 @@ final class Asks extends Stored.Part {
     List<Ask> rest = new ArrayList<>(all);
     rest.removeIf(ask -> StepId.of(ask.step()).equals(id));
     return rest;
+  }
+
+  private static <V> Map<StepId, V> without(Map<StepId, V> byAsk, StepId id) {
+    Map<StepId, V> rest = new HashMap<>(byAsk);
+    rest.remove(id);
+    return Map.copyOf(rest);
   }
 }

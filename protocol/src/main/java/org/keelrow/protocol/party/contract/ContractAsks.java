@@ -35,10 +35,14 @@ final class ContractAsks {
         < MOST_PER_END;
   }
 
-  /** The first end pays the hubs, so the second may not choose them or the term unapproved. */
+  /**
+   * The first end pays the hubs, so the second may not choose them or the term unapproved, nor
+   * start their interest again.
+   */
   static boolean needsApproval(ContractState contract, Ask ask) {
     return !ContractSteps.isPlainMove(contract, ask.step())
-        || (ask.step().by() == Side.SECOND && !ask.route().equals(Route.ANY));
+        || (ask.step().by() == Side.SECOND
+            && (!ask.route().equals(Route.ANY) || Consents.coverARestart(contract, ask.step())));
   }
 
   static void ask(ContractContext c, ContractState contract, Step step, Route route) {
@@ -101,7 +105,7 @@ final class ContractAsks {
 
   static void onGrant(ContractContext c, ContractState contract, long id) {
     Ask ask = contract.asks.get(new StepId(contract.side, id));
-    if (ask != null && ask.stage() != Ask.Stage.GRANTED) {
+    if (ask != null && ask.stage() != Ask.Stage.GRANTED && !endIfDearer(c, contract, ask)) {
       grant(c, contract, ask);
     }
   }
@@ -252,6 +256,14 @@ final class ContractAsks {
         ContractOutcomes.drop(c, contract, step, AskBases.STALE);
         continue;
       }
+      if (!own && ask.stage() == Ask.Stage.WAITING) {
+        if (contract.asks.consentTo(StepId.of(step)) == null) {
+          Consents.note(c, contract, step, Consent.By.PERSON); // Releases up to 0.6.0 saved none.
+        } else if (step.kind() == Step.Kind.MOVE) {
+          endIfDearer(c, contract, ask);
+        }
+        continue;
+      }
       boolean move = step.kind() == Step.Kind.MOVE;
       if (own && (ask.stage() != Ask.Stage.GRANTED || (move && contract.side == Side.SECOND))) {
         if (repeat) {
@@ -261,6 +273,16 @@ final class ContractAsks {
       } else if (own && !move && !contract.isDisputed()) {
         contract.inFlight.queue.putIfAbsent(StepId.of(step), step);
       }
+    }
+  }
+
+  private static boolean endIfDearer(ContractContext c, ContractState contract, Ask ask) {
+    try {
+      Consents.require(c, contract, ask.step());
+      return false;
+    } catch (Refused refused) {
+      ContractOutcomes.drop(c, contract, ask.step(), Reply.Failed.of(refused));
+      return true;
     }
   }
 
@@ -383,7 +405,8 @@ final class ContractAsks {
     AskBases.requireUnused(c, contract, step.id());
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
-    if (needsApproval(contract, asked)) {
+    boolean free = !needsApproval(contract, asked) && !Consents.restarts(c, contract, step);
+    if (!free) {
       c.askLimits.admit(c, contract);
     }
     if (c.contracts.get(contract.address) == null) {
@@ -392,9 +415,13 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.put(ask);
-    if (!needsApproval(contract, ask)
-        || DueOperations.isDue(c, contract, step)
-        || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step))) {
+    boolean due = DueOperations.isDue(c, contract, step);
+    boolean granted =
+        free || due || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step));
+    if (!due) {
+      Consents.note(c, contract, step, granted ? Consent.By.POLICY : Consent.By.PERSON);
+    }
+    if (granted) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {

@@ -181,7 +181,8 @@ final class ContractCommands {
     Runnable decision = () -> ContractAsks.decide(c, contract, decide);
     if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
-      deals.make(contract, ask.step(), null, decision);
+      Consents.require(c, contract, ask.step());
+      deals.agree(contract, ask.step(), null, decision);
     } else {
       decision.run();
     }
@@ -191,6 +192,9 @@ final class ContractCommands {
   static Reply.Done acceptRate(ContractContext c, Command.AcceptRate accept, TokenDeals deals) {
     ContractState contract = find(c, accept.contract());
     deals.make(contract, null, accept.ratePpm(), () -> HubPrices.accept(c, accept));
+    if (deals.limit() == null) {
+      Consents.onRateAccepted(c, contract);
+    }
     return new Reply.Done(contract.address, c.height(), null);
   }
 
@@ -215,7 +219,7 @@ final class ContractCommands {
       Ask.Scope scope,
       TokenDeals deals) {
     ContractAsks.tryOut(c, contract, step);
-    deals.make(
+    deals.agree(
         contract, step, scope.ratePpm(), () -> ContractAsks.ask(c, contract, step, route, scope));
   }
 

@@ -12,7 +12,6 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Credit;
@@ -103,9 +102,6 @@ final class ContractMoves {
         attemptOrWait(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
         c.pathFailures.armed(candidate);
-        if (move.step().by() == contract.side) {
-          c.requests.uses.sink(move.step().id(), interestIfUnused(c, candidate));
-        }
         // The owner may have lowered its price since the lease was drafted.
         HubPrices.require(candidate.ratePpm(), HubPrices.limit(c, contract, move.step()));
         contract.inFlight.queue.put(StepId.of(move.step()), move.step().onto(candidate.address()));
@@ -118,12 +114,6 @@ final class ContractMoves {
       }
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
     }
-  }
-
-  /** What an armed lease can cost until all the waits for one that backs nothing have ended. */
-  private static long interestIfUnused(ContractContext c, LeaseFacts lease) {
-    long lent = lease.terms().stakes().total();
-    return Interest.cents(lent, lease.ratePpm(), 2 * c.margins.stakeWait(), c.params.blockMs());
   }
 
   /** A hub will not renew the lease. If that is the backing one, looks for a path without it. */
@@ -259,6 +249,7 @@ final class ContractMoves {
             || ContractAsks.needsApproval(contract, move)
             || SpareStakes.count(c, contract) == 0,
         "an earlier lease of this contract has not ended yet");
+    Consents.require(c, contract, move.step());
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
     long limit = HubPrices.limit(c, contract, move.step());
     IntPredicate risen = hub -> HubPrices.hasRisen(c, contract, hub);
@@ -329,6 +320,11 @@ final class ContractMoves {
             stakes,
             move.route(),
             contract.funding.leasesMade()));
+    if (move.step().by() == contract.side) {
+      // From here on the lease may arm and earn interest, however the request ends.
+      c.requests.uses.sink(
+          move.step().id(), StepCost.interestOfSpareLease(stakes.total(), price, c.params));
+    }
   }
 
   /**

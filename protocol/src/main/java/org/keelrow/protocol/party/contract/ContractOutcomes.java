@@ -165,6 +165,7 @@ final class ContractOutcomes {
       ContractMoves.onEnding(contract, id); // The other end may use a move's id for another step.
     }
     boolean mark = ContractRepeats.isMark(c, contract, step);
+    boolean mayRestart = Consents.coverARestart(contract, step);
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);
@@ -189,7 +190,7 @@ final class ContractOutcomes {
       contract.explain(StepEvents.howSettled(step, asked));
     }
     if (!version.settled()) {
-      Resizes.onStep(c, contract, before, step);
+      Resizes.onStep(c, contract, before, step, mayRestart);
     }
   }
 

@@ -75,7 +75,8 @@ public final class ContractRecord {
         contract.reason(),
         contract.waits.since(),
         HubPrices.of(contract, leases),
-        contract.routing.stays());
+        contract.routing.stays(),
+        contract.asks.interestById(contract.side.other()));
   }
 
   /** What a stored contract's own record shows of this end's mark with this id. */
@@ -193,6 +194,9 @@ public final class ContractRecord {
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));
     }
+    if (!in.isDone()) {
+      contract.asks.readConsents(in);
+    }
     contract.inFlight.counted = contract.shownPhase();
     return contract;
   }
@@ -231,11 +235,14 @@ public final class ContractRecord {
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
     out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
-    if (!contract.untold.all().isEmpty()) {
+    if (!contract.untold.all().isEmpty() || contract.asks.hasConsents()) {
       out.count(contract.untold.all().size());
       for (UntoldSteps.Untold one : contract.untold.all()) {
         out.count(one.version()).choice(one.kind()).signed(one.amount()).text(one.text());
       }
+    }
+    if (contract.asks.hasConsents()) {
+      contract.asks.writeConsents(out);
     }
     return out.toBytes();
   }

@@ -51,6 +51,7 @@ final class ContractSteps {
         !lease.isZero() || step.kind() == Step.Kind.MOVE, "the contract is not open yet");
     Ask ask = step.isPathOnly() ? null : contract.asks.get(StepId.of(step));
     AskBases.requireCurrent(ask == null || !(changed || AskBases.isStale(contract, ask)));
+    Consents.require(c, contract, step);
     switch (step.kind()) {
       case APPLY -> {
         Blob next = signableAfter(step);

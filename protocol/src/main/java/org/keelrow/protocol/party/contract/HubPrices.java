@@ -139,6 +139,9 @@ final class HubPrices {
     if (contract.routing.price() != null && lease.equals(contract.versions.held().lease())) {
       setAsked(c, contract, 0);
     }
+    if (!contract.asks.isEmpty()) {
+      contract.markReady(); // They may now cost more.
+    }
   }
 
   static void accept(ContractContext c, Command.AcceptRate accept) {

@@ -7,7 +7,6 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.LeaseFacts;
-import org.keelrow.protocol.rules.ContractRules.Due;
 
 /**
  * Frees collateral that a contract no longer needs. Its first end tries to move it for as long as
@@ -20,10 +19,15 @@ final class Resizes {
 
   /**
    * A step of the held version may have changed the stakes that are needed, or has put the contract
-   * on a lease that was drafted before such a change. What was merely due never takes a handed-off
-   * contract back to hubs, since nobody asked for the interest to start again.
+   * on a lease that was drafted before such a change. A handed-off contract goes back to hubs only
+   * if this end consented to that with the step.
    */
-  static void onStep(ContractContext c, ContractState contract, ContractVersion before, Step step) {
+  static void onStep(
+      ContractContext c,
+      ContractState contract,
+      ContractVersion before,
+      Step step,
+      boolean mayRestart) {
     LeaseFacts backing = contract.side == Side.FIRST ? c.backing(contract) : null;
     if (backing == null
         || before.lease().isZero()
@@ -33,7 +37,7 @@ final class Resizes {
     }
     if (step.kind() == Step.Kind.MOVE || !backing.isHandedOff()) {
       contract.resize.restart(Resize.Need.WHILE_ON_HUBS);
-    } else if (!wasDue(c, contract, before, step)) {
+    } else if (mayRestart) {
       contract.resize.restart(Resize.Need.AFTER_HAND_OFF);
     }
   }
@@ -68,14 +72,6 @@ final class Resizes {
             c.margins.patience() / 2);
     // A whole month's strips fail together.
     resize.failed(c.height() + pause - contract.address.spread(pause / 2 + 1));
-  }
-
-  private static boolean wasDue(
-      ContractContext c, ContractState contract, ContractVersion before, Step step) {
-    Due due =
-        c.rulesOf(contract)
-            .due(contract.terms.params(), before.state(), c.directory.fixings(), c.height());
-    return due != null && due.operation().equals(step.operation());
   }
 
   private static boolean isWanted(ContractContext c, ContractState contract) {

@@ -3,10 +3,9 @@ package org.keelrow.protocol.party.contract;
 import java.time.Duration;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.AskEffect;
+import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.doc.Interest;
-import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -15,8 +14,7 @@ import org.keelrow.protocol.rules.Fixings;
  *
  * <p>One limit covers them all, so that many small deals can take no more than one large one. A
  * stake that trust puts up counts until its contract ends, and what was lost of it counts for good.
- * So does what an unwind or a settlement gives up against the published price, the interest that a
- * top-up adds, and a final gain that a top-up puts at risk again.
+ * So does the rest of each {@link StepCost}.
  */
 final class Trust {
   private Trust() {}
@@ -34,30 +32,29 @@ final class Trust {
             || isFair(c, contract, step, markBand(c, contract)))) {
       return false;
     }
-    AskEffect effect =
-        AskEffect.of(
-            c.rulesOf(contract),
-            contract.terms.params(),
-            contract.standing(),
-            step,
-            c.directory.datedFixings(c.params.blockMs()));
-    long stake = effect.stakes().of(contract.side);
-    long added = effect.staked(contract.side);
-    long raised = effect.raised(contract.side);
-    // A top-up that is approved again and again, and never signed, counts once.
-    long staked = Math.max(0, Math.min(added, stake - contract.funding.trustStake()));
-    // Whatever an open's price gives up comes out of its stake.
-    long conceded = open ? 0 : Math.max(0, -effect.gainOf(contract.side));
-    if (!limits.anyPrice() && raised > 0 && isOneSided(c, contract, effect)) {
+    Deal deal = Consents.deal(c, contract, step, null);
+    AskEffect effect = deal.effect();
+    if (!limits.anyPrice() && effect.raised(contract.side) > 0 && isOneSided(c, contract, effect)) {
       return false;
     }
-    conceded += raised - added + addedInterest(c, contract, effect);
-    if (staked + conceded > Math.max(0, limits.limit() - used(c))) {
+    StepCost cost = StepCost.of(deal, c.params);
+    // A top-up that is approved again and again, and never signed, counts its stake once.
+    long uncounted = effect.stakes().of(contract.side) - contract.funding.trustStake();
+    return charge(
+        c, contract, Math.clamp(uncounted, 0, cost.staked()), cost.total() - cost.staked());
+  }
+
+  /**
+   * Counts a stake and a cost against the limit, if trust covers them, and says whether it does.
+   */
+  static boolean charge(ContractContext c, ContractState contract, long staked, long lost) {
+    if (!isTrusted(c, contract)
+        || lost > Math.max(0, c.policy().trustLimits().limit() - used(c)) - staked) {
       return false;
     }
     contract.funding.stakeByTrust(staked);
     c.totals.trustStakes += staked;
-    c.self.loseByTrust(conceded);
+    c.self.loseByTrust(lost);
     return true;
   }
 
@@ -88,16 +85,6 @@ final class Trust {
   private static boolean isOneSided(ContractContext c, ContractState contract, AskEffect effect) {
     return effect.collateral().of(contract.side) > effect.collateral().of(contract.side.other())
         && !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
-  }
-
-  /** The first end pays the hubs for whatever either end adds, until maturity. */
-  private static long addedInterest(ContractContext c, ContractState contract, AskEffect effect) {
-    long added = effect.stakes().total() - effect.stakesBefore().total();
-    if (contract.side != Side.FIRST || added <= 0) {
-      return 0;
-    }
-    long life = Math.max(0, c.rulesOf(contract).maturity(contract.terms.params()) - c.height());
-    return Interest.cents(added, HubPrices.limit(c, contract), life, c.params.blockMs());
   }
 
   private static boolean isTrusted(ContractContext c, ContractState contract) {
