@@ -1,5 +1,8 @@
 package org.keelrow.net;
 
+import org.jspecify.annotations.Nullable;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.InetSocketAddress;
@@ -28,6 +31,23 @@ public record Address(String host, int port) {
   /** Looks the host up, which may block. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  /**
+   * What to bind: the first of the host's addresses that is this machine's, or else the one that it
+   * had last time. It may block.
+   */
+  public InetSocketAddress forListening() throws UnknownHostException {
+    return Resolver.SYSTEM.forListening(this);
+  }
+
+  /** The host as an IP address, or null if it is a name. */
+  public @Nullable InetAddress literal() {
+    try {
+      return InetAddress.ofLiteral(host);
+    } catch (IllegalArgumentException name) {
+      return null;
+    }
   }
 
   @JsonValue

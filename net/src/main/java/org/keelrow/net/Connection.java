@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -58,6 +60,10 @@ public final class Connection {
     return channel.remoteAddress() instanceof InetSocketAddress remote
         ? remote.getHostString()
         : "";
+  }
+
+  @Nullable InetAddress remoteIp() {
+    return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -30,6 +32,7 @@ final class FrameReader extends ByteToMessageDecoder {
   private static final int FORMAT = 1;
   private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
+  private static final AttributeKey<Throwable> FAILURE = AttributeKey.valueOf("keelrow.failure");
 
   private final Predicate<Fingerprint> admits;
   private final FrameHandler handler;
@@ -51,6 +54,11 @@ final class FrameReader extends ByteToMessageDecoder {
     this.admits = admits;
     this.handler = handler;
     this.tickMillis = tickMillis;
+  }
+
+  /** The first error on a channel, if it has had one. */
+  static @Nullable Throwable failureOf(Channel channel) {
+    return channel.attr(FAILURE).get();
   }
 
   @Override
@@ -161,6 +169,7 @@ final class FrameReader extends ByteToMessageDecoder {
         thrown instanceof DecoderException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
+    context.channel().attr(FAILURE).setIfAbsent(cause);
     Object remote = context.channel().remoteAddress();
     if (cause instanceof ProtocolException) {
       WARNINGS.warn("Closing the connection with {}: {}", remote, cause.getMessage());
@@ -188,7 +197,7 @@ final class FrameReader extends ByteToMessageDecoder {
         connection == null || connection.queuedBytes() > 0)) {
       case NOTHING -> {}
       case KEEP_ALIVE -> keepAlive(context);
-      case CLOSE_SILENT -> exceptionCaught(context, new IOException("the peer has gone silent"));
+      case CLOSE_SILENT -> exceptionCaught(context, new IOException("the peer does not answer"));
       case CLOSE_UNUSED -> context.close();
     }
   }

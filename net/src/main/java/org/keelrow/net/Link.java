@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -19,12 +20,23 @@ public final class Link implements AutoCloseable {
   private static final long FIRST_RETRY_MILLIS = 20;
   private static final long LAST_RETRY_MILLIS = 400;
 
+  enum Kind {
+    /** To a process that the config names. */
+    STANDING,
+    ON_DEMAND,
+    /** It stands, but uses no earlier address, and its failures are for its owner to report. */
+    PROBE
+  }
+
+  final Kind kind;
+
   private final Transport transport;
   private final EventLoop loop;
   private final Endpoint endpoint;
   private final FrameHandler handler;
   private final boolean standing;
   private volatile @Nullable Connection connection;
+  private volatile @Nullable String failure;
 
   // Guarded by this.
   private final List<byte[]> waiting = new ArrayList<>();
@@ -33,7 +45,7 @@ public final class Link implements AutoCloseable {
   private boolean closed;
 
   // Used on the loop only.
-  private @Nullable Channel channel;
+  private @Nullable Dial dial;
   private long retryMillis;
 
   Link(
@@ -41,12 +53,13 @@ public final class Link implements AutoCloseable {
       EventLoop loop,
       Endpoint endpoint,
       FrameHandler handler,
-      boolean standing) {
+      Kind kind) {
     this.transport = transport;
     this.loop = loop;
     this.endpoint = endpoint;
     this.handler = handler;
-    this.standing = standing;
+    this.kind = kind;
+    this.standing = kind != Kind.ON_DEMAND;
   }
 
   public Endpoint endpoint() {
@@ -56,6 +69,25 @@ public final class Link implements AutoCloseable {
   /** The open connection, if there is one now. */
   public @Nullable Connection connection() {
     return connection;
+  }
+
+  /** Why the latest dial that has ended failed, if it did. */
+  public @Nullable String failure() {
+    return failure;
+  }
+
+  /**
+   * Notes that the peer has dialled this process, so that this link may never have had to. If its
+   * name fails later, the address that it came from is worth a try.
+   */
+  public void onDialledBy(Connection theirs) {
+    transport.reachability.onConnected(endpoint);
+    String key = Candidates.keyOf(endpoint);
+    InetAddress from = theirs.remoteIp();
+    AddressBook book = transport.resolver.book;
+    if (from != null && endpoint.address().literal() == null && book.get(key) == null) {
+      book.put(key, from, false);
+    }
   }
 
   /**
@@ -93,39 +125,26 @@ public final class Link implements AutoCloseable {
     Transport.execute(
         loop,
         () -> {
-          if (channel != null) {
-            channel.close();
+          if (dial != null) {
+            dial.close();
           }
+          transport.reachability.onClosed(this);
         });
   }
 
   synchronized void startDialing() {
     if (!dialing && !closed) {
       dialing = true;
-      Transport.execute(loop, () -> loop.schedule(this::lookUp, retryMillis, MILLISECONDS));
+      Transport.execute(loop, () -> loop.schedule(this::dial, retryMillis, MILLISECONDS));
     }
   }
 
-  /** Anyone can publish a host name that is slow to look up, so no I/O thread waits for one. */
-  private void lookUp() {
-    Thread.startVirtualThread(
-        () -> {
-          InetSocketAddress address = endpoint.address().resolve();
-          Transport.execute(loop, () -> dial(address));
-        });
-  }
-
-  private synchronized void dial(InetSocketAddress address) {
+  private synchronized void dial() {
     if (!closed && !loop.isShuttingDown()) {
       retryMillis = Math.clamp(retryMillis * 2, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
-      Channel dialled = transport.dial(loop, address, endpoint.fingerprint(), new Relay());
-      // With no file descriptor to spare, Netty gives a stand-in that never opens and never closes.
-      if (dialled.isOpen()) {
-        channel = dialled;
-        dialled.closeFuture().addListener(_ -> onChannelClosed());
-      } else {
-        onChannelClosed();
-      }
+      Relay relay = new Relay();
+      dial = new Dial(transport, loop, this, relay, relay::onEnd);
+      dial.start();
     }
   }
 
@@ -152,8 +171,22 @@ public final class Link implements AutoCloseable {
   }
 
   private final class Relay implements FrameHandler {
+    private final long began = System.nanoTime();
+    private boolean hasOpened;
+
+    void onEnd(String why) {
+      onChannelClosed();
+      if (!hasOpened) {
+        failure = why;
+        transport.reachability.onFailed(Link.this, began, why);
+      }
+    }
+
     @Override
     public void onOpen(Connection opened) {
+      hasOpened = true;
+      failure = null;
+      transport.reachability.onConnected(endpoint);
       // Frames that caused the dial follow the handler's own. A standing link's handler may use it.
       if (standing) {
         onConnected(opened);

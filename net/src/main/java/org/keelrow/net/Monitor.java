@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import java.net.InetSocketAddress;
+import io.netty.util.NetUtil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -62,14 +64,17 @@ public final class Monitor implements AutoCloseable {
   public static Monitor start(ProcessConfig config, Problems problems, Consumer<Scrape> metrics) {
     Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
     problems.watch(() -> DiskSpace.problem(config.data()));
+    NetworkProblems.OF_PROCESS.reportTo(problems, config.listen());
     try {
-      var monitor = new Monitor(config, problems, metrics, HttpServer.create(address.resolve(), 0));
+      InetSocketAddress own = address.forListening();
+      var monitor = new Monitor(config, problems, metrics, HttpServer.create(own, 0));
       monitor.server.setExecutor(Thread::startVirtualThread);
       monitor.server.createContext("/", monitor::answer);
       monitor.server.start();
+      // With no name in it, so that the process can be asked while names do not resolve.
       Files.writeString(
           PlainFiles.createFolder(config.data()).resolve(ADDRESS_FILE),
-          "http://" + new Address(address.host(), monitor.port()));
+          "http://" + NetUtil.toSocketAddressString(own.getAddress().getHostAddress(), monitor.port()));
       return monitor;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot monitor at " + address + ": " + e.getMessage(), e);

@@ -43,6 +43,7 @@ public final class Service {
       }
       // Before anything is touched, since a second start must not harm the first.
       DataFolder data = DataFolder.claim(config.data());
+      Resolver.SYSTEM.book.keepIn(config.data().resolve("addresses"));
       LOG.info(
           "Starting {} {} on {}, version {}",
           kind,
@@ -72,6 +73,7 @@ public final class Service {
 
   private static void stop(AutoCloseable service, DataFolder data) {
     try (data) {
+      Resolver.SYSTEM.book.save();
       service.close();
       LOG.info("Stopped");
     } catch (Exception e) {

@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import java.net.UnknownHostException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -63,8 +64,11 @@ public final class Transport implements AutoCloseable {
   /** What is left for frames that wait for a dial. A link may hold as much as stays free. */
   final AtomicLong dialRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
 
+  final @Nullable Address proxy;
+  final Resolver resolver;
+  final Reachability reachability = new Reachability(this);
+
   private final Identity identity;
-  private final @Nullable InetSocketAddress proxy;
   private final long tickMillis;
   private final PeerBudget budget = new PeerBudget(Runtime.getRuntime().maxMemory());
   private final EventLoopGroup loops;
@@ -79,8 +83,13 @@ public final class Transport implements AutoCloseable {
   }
 
   Transport(Identity identity, @Nullable Address proxy, int threads, Duration tick) {
+    this(identity, proxy, threads, tick, Resolver.SYSTEM);
+  }
+
+  Transport(Identity identity, @Nullable Address proxy, int threads, Duration tick, Resolver resolver) {
     this.identity = identity;
-    this.proxy = proxy == null ? null : proxy.resolve();
+    this.proxy = proxy;
+    this.resolver = resolver;
     this.tickMillis = tick.toMillis();
     this.serverTls =
         tls(
@@ -94,6 +103,7 @@ public final class Transport implements AutoCloseable {
     this.loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
+    NetworkProblems.OF_PROCESS.add(reachability);
   }
 
   /** The transport that a config describes. */
@@ -141,6 +151,12 @@ public final class Transport implements AutoCloseable {
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
       budget.fitDescriptors(system.getMaxFileDescriptorCount());
     }
+    InetSocketAddress own;
+    try {
+      own = resolver.forListening(address);
+    } catch (UnknownHostException e) {
+      throw cannotListen(address, e);
+    }
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -148,45 +164,62 @@ public final class Transport implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new ConnectionLimit())
             .childHandler(pipeline(serverTls, null, admits, handler))
-            .bind(address.resolve())
+            .bind(own)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw new UncheckedIOException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(),
-          new IOException(bound.cause()));
+      throw cannotListen(address, bound.cause());
     }
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     return new Listener(
         bound.channel(), new Endpoint(new Address(address.host(), port), identity.fingerprint()));
   }
 
+  private static UncheckedIOException cannotListen(Address address, Throwable why) {
+    return new UncheckedIOException(
+        "cannot listen on " + address + ": " + Causes.inWords(why), new IOException(why));
+  }
+
   /** A link that dials now, and again whenever it is not connected, until it is closed. */
   public Link connect(Endpoint endpoint, FrameHandler handler) {
-    Link link = new Link(this, loops.next(), endpoint, handler, true);
-    link.startDialing();
-    return link;
+    return dialNow(endpoint, handler, Link.Kind.STANDING);
   }
 
   /** A link that dials only when it has a frame to send. */
   public Link connectOnDemand(Endpoint endpoint, FrameHandler handler) {
-    return new Link(this, loops.next(), endpoint, handler, false);
+    return new Link(this, loops.next(), endpoint, handler, Link.Kind.ON_DEMAND);
+  }
+
+  /** As {@link #connect}, but as a newcomer would, who knows no address that worked before. */
+  public Link probe(Endpoint endpoint, FrameHandler handler) {
+    return dialNow(endpoint, handler, Link.Kind.PROBE);
+  }
+
+  private Link dialNow(Endpoint endpoint, FrameHandler handler, Link.Kind kind) {
+    Link link = new Link(this, loops.next(), endpoint, handler, kind);
+    link.startDialing();
+    return link;
   }
 
   /** Closes every listener and connection, and stops the threads. */
   @Override
   public void close() {
+    NetworkProblems.OF_PROCESS.remove(reachability);
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(5000);
   }
 
-  Channel dial(EventLoop loop, InetSocketAddress address, Fingerprint peer, FrameHandler handler) {
+  /** How long a dial or a look-up may keep failing before that is reported. */
+  long patienceMillis() {
+    return 3 * tickMillis;
+  }
+
+  ChannelFuture dial(EventLoop loop, Dial.Route route, Predicate<Fingerprint> admits, FrameHandler handler) {
     return new Bootstrap()
         .group(loop)
         .disableResolver()
         .channel(NioSocketChannel.class)
-        .handler(pipeline(clientTls, address, peer::equals, handler))
-        .connect(address)
-        .addListener((ChannelFutureListener) Transport::closeIfFailed)
-        .channel();
+        .handler(pipeline(clientTls, route, admits, handler))
+        .connect(route.target())
+        .addListener((ChannelFutureListener) Transport::closeIfFailed);
   }
 
   private static void closeIfFailed(ChannelFuture dialled) {
@@ -205,18 +238,18 @@ public final class Transport implements AutoCloseable {
 
   private ChannelInitializer<Channel> pipeline(
       SslContext tls,
-      @Nullable InetSocketAddress dialled,
+      Dial.@Nullable Route dialled,
       Predicate<Fingerprint> admits,
       FrameHandler handler) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (dialled != null && proxy != null) {
-          channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
+        if (dialled != null && dialled.proxy() != null) {
+          channel.pipeline().addLast(new Socks5ProxyHandler(dialled.proxy()));
         }
         channel.config().setOptions(TCP_KEEP_ALIVES);
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        var share = budget.admit(channel, dialled != null ? dialled : channel.remoteAddress());
+        var share = budget.admit(channel, dialled != null ? dialled.target() : channel.remoteAddress());
         channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis, share));
       }
     };

@@ -27,6 +27,7 @@ import org.keelrow.protocol.command.Reply;
  */
 final class OwnAddress {
   private static final int TURNS_BETWEEN_TRIES = 10;
+  private static final int TURNS_WHILE_WELL = 60;
   private static final int MISSES_FOR_A_FAULT = 2;
 
   private final Host host;
@@ -41,12 +42,15 @@ final class OwnAddress {
 
   private volatile @Nullable String obstacle;
   private volatile @Nullable String deadAddress;
+  private volatile @Nullable String whyOwnFails;
 
   // Used by one thread at a time.
   private final Set<Integer> seen = new HashSet<>();
   private final Set<Integer> addressed = new HashSet<>();
   private final Map<String, Integer> misses = new HashMap<>();
   private int turnsToNextTry;
+  private int turnsToOwnTry;
+  private int ownMisses;
 
   OwnAddress(Host host, Submitter parties, Peers peers) {
     Address explicit = host.config().nodeSettings().address();
@@ -89,6 +93,18 @@ final class OwnAddress {
             .map(Map.Entry::getKey)
             .findAny()
             .orElse(null);
+    checkOwn();
+  }
+
+  /** The config can be wrong too, unless it gives the very IP address that the node has bound. */
+  private void checkOwn() throws InterruptedException {
+    boolean isBound = own.literal() != null && own.equals(host.config().listen());
+    if (!isBound && own.port() != 0 && --turnsToOwnTry < 0) {
+      String why = peers.whyNotHere(own);
+      ownMisses = why == null ? 0 : ownMisses + 1;
+      whyOwnFails = ownMisses >= MISSES_FOR_A_FAULT ? why : null;
+      turnsToOwnTry = why == null ? TURNS_WHILE_WELL : Math.min(ownMisses - 1, TURNS_BETWEEN_TRIES);
+    }
   }
 
   private void check(String listed, List<Integer> accounts) throws InterruptedException {
@@ -124,7 +140,7 @@ final class OwnAddress {
   }
 
   private void publish(int account) {
-    InetAddress ip = own.resolve().getAddress();
+    InetAddress ip = own.literal();
     if (own.port() == 0 || (ip != null && ip.isAnyLocalAddress())) {
       obstacle = "others cannot dial " + own + ", so set node.address";
       return;
@@ -146,7 +162,7 @@ final class OwnAddress {
   /** A host name or a forwarded port may be another way to write the same address. */
   private boolean leadsHere(String listed) throws InterruptedException {
     try {
-      return peers.leadsHere(Address.parse(listed));
+      return peers.whyNotHere(Address.parse(listed)) == null;
     } catch (IllegalArgumentException notAnAddress) {
       return false;
     }
@@ -161,7 +177,11 @@ final class OwnAddress {
               .formatted(dead, own));
     }
     if (misplaced.isEmpty()) {
-      return null;
+      // Only a warning, since some routers forward a port for all but those behind them.
+      String why = whyOwnFails;
+      return why == null
+          ? null
+          : Problem.warning("address", "cannot dial itself at %s (%s), so others may not reach it either".formatted(own, why));
     }
     String why = obstacle;
     return why == null

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -64,6 +66,7 @@ final class Peers {
 
     private int users;
     private volatile boolean moved;
+    private volatile @Nullable Connection noted;
 
     private Peer(Endpoint endpoint) {
       this.link = transport.connectOnDemand(endpoint, new Side(true));
@@ -80,6 +83,10 @@ final class Peers {
     /** Returns false if the frame was dropped at once. */
     boolean send(byte[] frame) {
       Connection theirs = moved ? null : invited.get(link.endpoint().fingerprint());
+      if (theirs != null && !theirs.equals(noted)) {
+        noted = theirs;
+        link.onDialledBy(theirs);
+      }
       Connection own = link.connection();
       Connection open = theirs != null && (leads || own == null) ? theirs : own;
       return open == null
@@ -108,10 +115,10 @@ final class Peers {
   }
 
   /**
-   * Whether a dial to an address reaches this very process. Another copy of the node has the same
+   * Why a dial to an address does not reach this very process, or null if it does. Another copy of the node has the same
    * certificate, so only the arrival here of a random frame proves it. It may block for seconds.
    */
-  boolean leadsHere(Address address) throws InterruptedException {
+  @Nullable String whyNotHere(Address address) throws InterruptedException {
     byte[] frame = (PROBE + UUID.randomUUID().toString()).getBytes(UTF_8);
     CountDownLatch arrived = new CountDownLatch(1);
     probes.put(new Blob(frame), arrived);
@@ -125,8 +132,13 @@ final class Peers {
           @Override
           public void onFrame(Connection connection, byte[] ignored) {}
         };
-    try (var _ = transport.connect(new Endpoint(address, self()), prober)) {
-      return arrived.await(PROBE_SECONDS, SECONDS);
+    try (Link link = transport.probe(new Endpoint(address, self()), prober)) {
+      if (arrived.await(PROBE_SECONDS, SECONDS)) {
+        return null;
+      }
+      return link.connection() != null
+          ? "another copy of this node answers there"
+          : Objects.requireNonNullElse(link.failure(), "the dial or its look-up gets no answer");
     } finally {
       probes.remove(new Blob(frame));
     }
