@@ -1,11 +1,14 @@
 package org.keelrow.net;
 
-import org.jspecify.annotations.Nullable;
-import java.net.UnknownHostException;
-import java.net.InetAddress;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code host:port}. Port 0 asks a listener for any free port. */
 public record Address(String host, int port) {
@@ -28,9 +31,13 @@ public record Address(String host, int port) {
     return new Address("127.0.0.1", port);
   }
 
-  /** Looks the host up, which may block. */
+  /** Looks the host up, and leaves it unresolved if that takes over a second. */
   public InetSocketAddress resolve() {
-    return new InetSocketAddress(host, port);
+    List<InetAddress> answer =
+        Resolver.SYSTEM.lookUp(this, true).copy().completeOnTimeout(List.of(), 1, SECONDS).join();
+    return answer.isEmpty()
+        ? InetSocketAddress.createUnresolved(host, port)
+        : new InetSocketAddress(answer.getFirst(), port);
   }
 
   /**

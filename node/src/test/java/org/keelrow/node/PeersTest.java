@@ -105,10 +105,10 @@ class PeersTest {
   void anotherCopyOfTheNodeIsNotTakenForIt() throws Exception {
     try (End old = new End(true);
         End moved = new End(old.transport.identity(), true)) {
-      assertThat(moved.peers.leadsHere(old.endpoint.address())).isFalse();
+      assertThat(moved.peers.whyNotHere(old.endpoint.address())).isNotNull();
       assertThat(old.heardOn).isEmpty();
-      assertThat(moved.peers.leadsHere(new Address("localhost", moved.endpoint.address().port())))
-          .isTrue();
+      assertThat(moved.peers.whyNotHere(new Address("localhost", moved.endpoint.address().port())))
+          .isNull();
     }
   }
 

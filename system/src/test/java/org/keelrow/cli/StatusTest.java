@@ -10,29 +10,18 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.keelrow.deploy.Blueprint;
-import org.keelrow.deploy.Blueprint.Node;
-import org.keelrow.deploy.Blueprint.Party;
-import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
-import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
-import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.doc.Amounts;
 
 /** One network of real processes goes through faults that it must report or mend. */
 class StatusTest extends OnAMachineTestBase {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
-
   @Test
   void readyMeansThatItCanDoItsJob() throws Exception {
-    Site site = Layout.write(blueprint(), folder);
+    Site site = Layout.write(TwoDesks.blueprint(ports, 0), folder);
     keelrow("up");
     aPartyWithNoMoneyForFeesShowsUntilItIsPaid(site.home("bob"));
     aWrongKeyShowsAndANewAddressIsPublished(site.home("alice"), site.home("bob"));
@@ -121,22 +110,5 @@ class StatusTest extends OnAMachineTestBase {
       var response = http.send(request.build(), BodyHandlers.ofString());
       return response.statusCode() + " " + response.body();
     }
-  }
-
-  private Blueprint blueprint() {
-    return new Blueprint(
-        new Params(200, 300, 90, 9000, Params.AS_MANY_AS_FIT, 1, 500),
-        null,
-        Stream.of("ledger-0", "ledger-1", "ledger-2").map(this::server).toList(),
-        KEEPERS.stream().map(this::server).toList(),
-        Stream.of("alice", "bob")
-            .map(name -> new Node(server(name), ports.next(), KEEPERS, Map.of()))
-            .toList(),
-        List.of(new Party("alice", "alice", 1_000_000, null), new Party("bob", "bob", 0, null)),
-        List.of(new Genesis.Channel(0, 1, new Amounts(100_000, 100_000))));
-  }
-
-  private Server server(String name) {
-    return new Server(name, ports.next(), null, Resources.LIGHT);
   }
 }
