@@ -1,15 +1,15 @@
 package org.keelrow.net;
 
-import java.net.InetSocketAddress;
-import io.netty.util.NetUtil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * plain HTTP. It asks for no token, so it must be given nothing private.
  */
 public final class Monitor implements AutoCloseable {
-  static final int MAX_CONNECTIONS = 256;
+  static final int MAX_CONNECTIONS = Descriptors.MONITOR.fit(256);
 
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String ADDRESS_FILE = "monitor.url";
@@ -34,6 +34,8 @@ public final class Monitor implements AutoCloseable {
   static {
     // The JDK's server takes its limits in no other way.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty(
+        "sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTIONS / 2));
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "8192");
     System.setProperty("sun.net.httpserver.maxReqTime", "5");
     System.setProperty("sun.net.httpserver.maxRspTime", "30");
@@ -74,7 +76,8 @@ public final class Monitor implements AutoCloseable {
       // With no name in it, so that the process can be asked while names do not resolve.
       Files.writeString(
           PlainFiles.createFolder(config.data()).resolve(ADDRESS_FILE),
-          "http://" + NetUtil.toSocketAddressString(own.getAddress().getHostAddress(), monitor.port()));
+          "http://"
+              + NetUtil.toSocketAddressString(own.getAddress().getHostAddress(), monitor.port()));
       return monitor;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot monitor at " + address + ": " + e.getMessage(), e);
@@ -96,11 +99,6 @@ public final class Monitor implements AutoCloseable {
     } catch (IOException | IllegalArgumentException down) {
       return Optional.empty();
     }
-  }
-
-  /** Whether a process with a monitor has ever run on this config's data. */
-  public static boolean hasRunFor(ProcessConfig process) {
-    return Files.exists(process.data().resolve(ADDRESS_FILE));
   }
 
   /** The port that it really got. */

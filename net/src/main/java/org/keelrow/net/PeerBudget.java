@@ -29,21 +29,17 @@ final class PeerBudget {
   private static final int ADDRESS_BYTES = 8;
 
   private final long mostBytes;
+  private final int mostConnections;
   private final AtomicLong bytes = new AtomicLong();
 
   // Guarded by this. The oldest connection of an address comes first.
   private final Map<String, Set<Share>> byAddress = new HashMap<>();
-  private long mostConnections;
   private int connections;
 
   PeerBudget(long heapBytes) {
     this.mostBytes = heapBytes / 4;
-    this.mostConnections = Math.min(MOST_CONNECTIONS, heapBytes / HEAP_BYTES_A_CONNECTION);
-  }
-
-  /** Leaves half of the process's file descriptors for its files and other sockets. */
-  synchronized void fitDescriptors(long descriptors) {
-    mostConnections = Math.min(mostConnections, descriptors / 2);
+    this.mostConnections =
+        Descriptors.PEERS.fit(Math.min(MOST_CONNECTIONS, heapBytes / HEAP_BYTES_A_CONNECTION));
   }
 
   synchronized Share admit(Channel channel, @Nullable SocketAddress remote) {

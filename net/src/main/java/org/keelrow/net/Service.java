@@ -41,6 +41,7 @@ public final class Service {
       if (config.role() != role) {
         throw new ConfigException(file, "role must be \"" + kind + "\"");
       }
+      Descriptors.requireEnough();
       // Before anything is touched, since a second start must not harm the first.
       DataFolder data = DataFolder.claim(config.data());
       Resolver.SYSTEM.book.keepIn(config.data().resolve("addresses"));

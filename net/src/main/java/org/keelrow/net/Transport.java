@@ -1,9 +1,7 @@
 package org.keelrow.net;
 
-import java.net.UnknownHostException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -26,8 +24,8 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -86,7 +84,8 @@ public final class Transport implements AutoCloseable {
     this(identity, proxy, threads, tick, Resolver.SYSTEM);
   }
 
-  Transport(Identity identity, @Nullable Address proxy, int threads, Duration tick, Resolver resolver) {
+  Transport(
+      Identity identity, @Nullable Address proxy, int threads, Duration tick, Resolver resolver) {
     this.identity = identity;
     this.proxy = proxy;
     this.resolver = resolver;
@@ -148,9 +147,6 @@ public final class Transport implements AutoCloseable {
 
   /** Accepts connections from the peers that {@code admits} lets in. */
   public Listener listen(Address address, Predicate<Fingerprint> admits, FrameHandler handler) {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      budget.fitDescriptors(system.getMaxFileDescriptorCount());
-    }
     InetSocketAddress own;
     try {
       own = resolver.forListening(address);
@@ -212,7 +208,8 @@ public final class Transport implements AutoCloseable {
     return 3 * tickMillis;
   }
 
-  ChannelFuture dial(EventLoop loop, Dial.Route route, Predicate<Fingerprint> admits, FrameHandler handler) {
+  ChannelFuture dial(
+      EventLoop loop, Dial.Route route, Predicate<Fingerprint> admits, FrameHandler handler) {
     return new Bootstrap()
         .group(loop)
         .disableResolver()
@@ -249,7 +246,8 @@ public final class Transport implements AutoCloseable {
         }
         channel.config().setOptions(TCP_KEEP_ALIVES);
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        var share = budget.admit(channel, dialled != null ? dialled.target() : channel.remoteAddress());
+        var share =
+            budget.admit(channel, dialled != null ? dialled.target() : channel.remoteAddress());
         channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis, share));
       }
     };

@@ -1,6 +1,7 @@
 package org.keelrow.node.api;
 
 import java.time.Duration;
+import org.keelrow.net.Descriptors;
 
 /**
  * The sizes and times from which the API's limits follow.
@@ -21,8 +22,8 @@ record ApiLimits(
   static final ApiLimits DEFAULT =
       new ApiLimits(
           Runtime.getRuntime().maxMemory(),
-          1024,
-          3072,
+          Descriptors.API_WITH_NO_TOKEN.fit(1024),
+          Descriptors.API_WITH_A_TOKEN.fit(3072),
           4096,
           Duration.ofSeconds(15),
           Duration.ofSeconds(10));

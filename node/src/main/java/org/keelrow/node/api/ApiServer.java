@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,9 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.AddressFile;
 import org.keelrow.net.Address;
+import org.keelrow.net.Causes;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.Descriptors;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Access;
@@ -111,6 +114,8 @@ public final class ApiServer implements AutoCloseable {
     Server server =
         builder
             .workerGroup(loops, false)
+            .maxNumConnections(
+                limits.strangers() + limits.connections() + Descriptors.API_CLOSING.fit(1024))
             .meterRegistry(NoopMeterRegistry.get())
             .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
             .decorator(new Gate(tokens, connections, limits))
@@ -139,8 +144,7 @@ public final class ApiServer implements AutoCloseable {
     try {
       server.start().join();
     } catch (CompletionException e) {
-      throw new ConfigException(
-          "node.api: cannot listen on " + settings.api() + ": " + e.getCause());
+      throw cannotListen(settings, e);
     }
     blotters.resume();
     audit.start();
@@ -184,9 +188,14 @@ public final class ApiServer implements AutoCloseable {
 
   private static ServerBuilder listener(
       ProcessConfig.NodeSettings settings, @Nullable ApiCertificate certificate) {
-    InetSocketAddress address = settings.api().resolve();
+    InetSocketAddress address;
+    try {
+      address = settings.api().forListening();
+    } catch (UnknownHostException e) {
+      throw cannotListen(settings, e);
+    }
     if (certificate == null) {
-      if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
+      if (!address.getAddress().isLoopbackAddress()) {
         throw new ConfigException(
             "node.api: "
                 + settings.api()
@@ -196,6 +205,11 @@ public final class ApiServer implements AutoCloseable {
       return Server.builder().http(address);
     }
     return Server.builder().https(address).tlsProvider(certificate);
+  }
+
+  private static ConfigException cannotListen(ProcessConfig.NodeSettings settings, Exception why) {
+    return new ConfigException(
+        "node.api: cannot listen on " + settings.api() + ": " + Causes.inWords(why));
   }
 
   private static GrpcService grpc(KeelrowService service) {
