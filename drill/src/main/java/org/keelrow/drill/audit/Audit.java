@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public final class Audit implements Hooks {
   private final Run run;
   private final Findings findings;
   private final Evidence evidence;
+  private final OldRecords old;
   private final LedgerBytes bytes;
   private final Optional<ExitClock> exit;
   private final ObjectNode exitReport =
@@ -39,6 +41,7 @@ public final class Audit implements Hooks {
     this.evidence =
         new Evidence(
             run.market(), run.genesis(), run.network().id(), ledger, requests, new Misconduct());
+    this.old = new OldRecords(evidence, run.genesis().params().retention());
     this.exit = Exit.of(run.scenario()).map(timed -> new ExitClock(run, timed, ledger, children));
     run.recorder().add(ledger);
     run.recorder().add(requests);
@@ -60,6 +63,7 @@ public final class Audit implements Hooks {
   @Override
   public void atTimeZero() {
     run.threads().start("block sizes", bytes::watch);
+    run.threads().start("old records", () -> old.watch(exports(Duration.ZERO)));
     exit.ifPresent(clock -> run.threads().start("exit", clock::watch));
   }
 
@@ -98,9 +102,13 @@ public final class Audit implements Hooks {
     findings.report(audit, run.market().roster(), evidence.misconduct());
   }
 
+  private Exports exports(Duration patience) {
+    return new Exports(party -> run.client(party).calls(), patience);
+  }
+
   private Inspection inspect(Occasion occasion) {
-    Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
-    Inspection inspection = new Inspection(run, evidence, exports, findings, occasion);
+    Inspection inspection =
+        new Inspection(run, evidence, exports(run.patience()), old, findings, occasion);
     inspection.perform();
     latest = inspection;
     return inspection;

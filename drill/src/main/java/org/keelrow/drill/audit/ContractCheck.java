@@ -44,10 +44,16 @@ final class ContractCheck {
     checkAlive(party, promise, contract);
   }
 
-  /** Once every trader's contracts have been seen. */
-  void checkNoneIsMissing() {
+  /**
+   * Once every trader's contracts have been seen. One that was duly deleted is checked by its copy.
+   */
+  void checkNoneIsMissing(OldRecords old) {
     for (Promise promise : evidence.requests().promises()) {
-      if (!backing.containsKey(promise.id) || !atSecondEnd.contains(promise.id)) {
+      boolean atFirst =
+          backing.containsKey(promise.id) || checkCopy(old, promise, promise.deal.first());
+      boolean atSecond =
+          atSecondEnd.contains(promise.id) || checkCopy(old, promise, promise.deal.second());
+      if (!atFirst || !atSecond) {
         found.accept(
             Finding.of(Finding.Kind.CONFIRMED_LOST, promise.id, "an end has no record of it"));
       }
@@ -57,6 +63,15 @@ final class ContractCheck {
   /** Whether the first end's latest version names this lease. */
   boolean isBacking(LeasePapers lease) {
     return lease.address().equals(backing.get(lease.terms().contract()));
+  }
+
+  /** Returns whether there is one. */
+  private boolean checkCopy(OldRecords old, Promise promise, int party) {
+    Contract copy = old.expiredContract(promise, party);
+    if (copy != null) {
+      check(party, copy);
+    }
+    return copy != null;
   }
 
   private void checkConfirmed(int party, Promise promise, ContractState state) {

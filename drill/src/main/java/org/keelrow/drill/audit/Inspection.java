@@ -33,6 +33,7 @@ final class Inspection {
   private final Evidence evidence;
   private final Findings findings;
   private final Exports exports;
+  private final OldRecords old;
   private final LeaseBook book;
   private final Occasion occasion;
   private final Repayments repayments = new Repayments();
@@ -42,12 +43,19 @@ final class Inspection {
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
   private long readAt;
 
-  Inspection(Run run, Evidence evidence, Exports exports, Findings findings, Occasion occasion) {
+  Inspection(
+      Run run,
+      Evidence evidence,
+      Exports exports,
+      OldRecords old,
+      Findings findings,
+      Occasion occasion) {
     this.run = run;
     this.evidence = evidence;
     this.findings = findings;
     this.occasion = occasion;
     this.exports = exports;
+    this.old = old;
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
     List<Genesis.Channel> channels = evidence.genesis().channels();
     for (int id = 0; id < channels.size(); id++) {
@@ -65,6 +73,7 @@ final class Inspection {
     run.log("audit: reading leases");
     readAt = evidence.ledger().height();
     inParallel(traders, book::read);
+    old.expiredLeases().forEach(book::addIfMissing);
     PotCheck pots = new PotCheck(evidence, book, findings::add);
     if (!pots.groundless().isEmpty()) {
       run.awaitNone("waiting for pots to go back", () -> pots.groundless().size());
@@ -84,7 +93,7 @@ final class Inspection {
     inParallel(
         traders,
         trader -> exports.contracts(trader, contract -> contracts.check(trader, contract)));
-    contracts.checkNoneIsMissing();
+    contracts.checkNoneIsMissing(old);
     LeaseCheck leases = new LeaseCheck(evidence, book, findings::add);
     book.all().parallelStream().forEach(lease -> leases.check(lease, contracts.isBacking(lease)));
     run.log("audit: reading statements");

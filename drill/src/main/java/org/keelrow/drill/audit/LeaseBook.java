@@ -60,6 +60,12 @@ final class LeaseBook {
     }
   }
 
+  void addIfMissing(LeasePapers lease) {
+    if (!leases.containsKey(lease.address())) {
+      add(lease);
+    }
+  }
+
   Collection<LeasePapers> all() {
     return leases.values();
   }

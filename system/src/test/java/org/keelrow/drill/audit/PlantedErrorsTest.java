@@ -110,6 +110,47 @@ class PlantedErrorsTest {
   }
 
   @Test
+  void anEndedContractMayBeDeletedOnlyOnceItIsOld() {
+    assertThat(auditWithout(settled, 0).path("violations").asInt(-1)).isZero();
+    long retention = run.genesis().params().retention();
+    assertThat(auditWithout(settled, retention).path("confirmed_lost").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aLiveContractMayNeverBeDeleted() {
+    assertThat(auditWithout(marked, 0).path("confirmed_lost").asInt()).isEqualTo(1);
+  }
+
+  /** The drill has copied every record, and then no node lists this contract or its leases. */
+  private static JsonNode auditWithout(Contract gone, long retention) {
+    OldRecords old = new OldRecords(evidence, retention);
+    old.copy(new Exports(party -> run.client(party).calls(), run.patience()));
+    String id = gone.id().toString();
+    UnaryOperator<Object> deletion =
+        reply ->
+            switch (reply) {
+              case ContractPage page ->
+                  page.toBuilder()
+                      .clearContracts()
+                      .addAllContracts(
+                          page.getContractsList().stream()
+                              .filter(one -> !one.getId().equals(id))
+                              .toList())
+                      .build();
+              case LeasePage page ->
+                  page.toBuilder()
+                      .clearLeases()
+                      .addAllLeases(
+                          page.getLeasesList().stream()
+                              .filter(one -> !one.getContract().equals(id))
+                              .toList())
+                      .build();
+              default -> reply;
+            };
+    return audit(_ -> true, new Tampering<>(Object.class, deletion), old);
+  }
+
+  @Test
   void aHubIsPaidOneCentTooLittle() {
     int hub = settled.deal().hubs().getFirst();
     int channel = channelOf(hub, settled.deal().first());
@@ -431,6 +472,10 @@ class PlantedErrorsTest {
   }
 
   private static JsonNode audit(IntPredicate lying, Tampering<?> tampering) {
+    return audit(lying, tampering, new OldRecords(evidence, run.genesis().params().retention()));
+  }
+
+  private static JsonNode audit(IntPredicate lying, Tampering<?> tampering, OldRecords old) {
     Exports exports =
         new Exports(
             party ->
@@ -439,7 +484,7 @@ class PlantedErrorsTest {
                     : run.client(party).calls(),
             run.patience());
     Findings findings = new Findings(_ -> {});
-    new Inspection(run, evidence, exports, findings, Occasion.AFTER_PHASES).perform();
+    new Inspection(run, evidence, exports, old, findings, Occasion.AFTER_PHASES).perform();
     ObjectNode audit = JsonNodeFactory.instance.objectNode();
     findings.report(audit, run.market().roster(), evidence.misconduct());
     return audit;
