@@ -10,6 +10,7 @@ import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.auth.AuthToken;
 import com.linecorp.armeria.common.logging.RequestLogProperty;
+import com.linecorp.armeria.common.util.TlsEngineType;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.net.URI;
@@ -52,6 +53,7 @@ public final class KeelrowClient {
             .factory(factory)
             .auth(AuthToken.ofOAuth2(token))
             .decorator(KeelrowClient::watched)
+            .writeTimeoutMillis(0)
             .responseTimeoutMillis(0)
             .maxResponseLength(0)
             .maxResponseMessageLength(MAX_MESSAGE_BYTES)
@@ -71,6 +73,8 @@ public final class KeelrowClient {
   public static ClientFactoryBuilder connections() {
     // Armeria turns pings off unless they are more frequent than the idle limit.
     return ClientFactory.builder()
+        // BoringSSL, as a client, refuses certificates on P-521 and Ed25519.
+        .tlsEngineType(TlsEngineType.JDK)
         .idleTimeout(IDLE_LIMIT)
         .pingInterval(PING_GAP)
         .http2InitialConnectionWindowSize(CONNECTION_WINDOW);

@@ -1,7 +1,9 @@
 package org.keelrow.cli.client;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -15,6 +17,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.NoRouteToHostException;
 import java.net.Proxy;
 import java.net.SocketException;
 import java.net.URI;
@@ -28,6 +31,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.net.Causes;
 
 /**
  * Makes the API's single calls as plain HTTP requests, on the caller's thread. A gRPC client takes
@@ -123,26 +127,38 @@ final class HttpChannel extends Channel {
     if (http.getResponseCode() == HttpURLConnection.HTTP_OK) {
       return http.getInputStream();
     }
-    if (http.getErrorStream() == null || !String.valueOf(http.getContentType()).contains("json")) {
-      throw new IOException("it answered with HTTP " + http.getResponseCode());
+    JsonNode error = errorOf(http);
+    if (!error.path("code").isTextual() || !error.path("detail").isTextual()) {
+      throw new IOException(
+          "%s answered with HTTP %d, and not as a node does"
+              .formatted(http.getURL().getAuthority(), http.getResponseCode()));
     }
-    JsonNode error = new ObjectMapper().readTree(http.getErrorStream());
     throw Status.UNKNOWN
         .withDescription(error.path("code").asText() + ": " + error.path("detail").asText())
         .asRuntimeException();
+  }
+
+  private static JsonNode errorOf(HttpURLConnection http) throws IOException {
+    InputStream body = http.getErrorStream();
+    try {
+      return body == null ? MissingNode.getInstance() : new ObjectMapper().readTree(body);
+    } catch (JacksonException notJson) {
+      return MissingNode.getInstance();
+    }
   }
 
   private StatusRuntimeException unreachable(IOException failure) {
     String why =
         switch (failure) {
           case ConnectException _ -> "nothing listens on " + authority();
+          case NoRouteToHostException _ -> "there is no route to " + node.getHost();
           case UnknownHostException _ -> "no host is called " + node.getHost();
           case SSLHandshakeException _ ->
               "its certificate was not accepted; --ca names one to trust (%s)"
                   .formatted(failure.getMessage());
           case SSLException _ -> "%s; is it https?".formatted(failure.getMessage());
           case SocketException _ -> "it closed the connection; is it " + node.getScheme() + "?";
-          default -> String.valueOf(failure.getMessage());
+          default -> Causes.inWords(failure);
         };
     return Errors.toStatus(ErrorCode.UNREACHABLE, why).withCause(failure).asRuntimeException();
   }

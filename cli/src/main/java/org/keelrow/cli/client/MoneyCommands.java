@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -7,7 +8,10 @@ import java.io.Reader;
 import java.net.URLEncoder;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.keelrow.api.Errors;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.LedgerAccount;
@@ -220,7 +224,8 @@ public final class MoneyCommands {
     query.setAfter(after.orElse(Math.max(0, last - EVENTS_SHOWN)));
     Table table = Table.of(">event", "time (UTC)", "what", "of", "in", ">change", "");
     do {
-      EventPage page = session.calls().listEvents(query.build());
+      EventPage page =
+          follow ? awaitEvents(session, query.build()) : session.calls().listEvents(query.build());
       if (page.getEventsCount() > 0) {
         session.print(page, screen -> screen.show(withEvents(table, page, times)));
         table.goOn();
@@ -230,6 +235,23 @@ public final class MoneyCommands {
       }
       query.setAfter(page.getCursor());
     } while (follow || query.getAfter() < last);
+  }
+
+  /** The cursor outlasts a restart of the node, so no event is missed or shown twice. */
+  private static EventPage awaitEvents(Session session, EventQuery query) {
+    for (boolean told = false; ; told = true) {
+      try {
+        return session.calls().listEvents(query);
+      } catch (StatusRuntimeException failure) {
+        if (!Errors.isTransient(Errors.codeOf(failure))) {
+          throw failure;
+        }
+        if (!told) {
+          session.screen().note("Waiting for the node: " + Errors.detailOf(failure));
+        }
+        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      }
+    }
   }
 
   private static Table withEvents(Table table, EventPage page, Times times) {

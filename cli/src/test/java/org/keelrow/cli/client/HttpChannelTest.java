@@ -1,20 +1,48 @@
 package org.keelrow.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 
 class HttpChannelTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"message\": \"Bad Gateway\"}", "<html>"})
+  void anErrorThatIsNotANodesIsGivenByItsStatus(String body) throws IOException {
+    var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext(
+        "/",
+        call -> {
+          call.getResponseHeaders().set("Content-Type", "application/json");
+          call.sendResponseHeaders(502, body.length());
+          call.getResponseBody().write(body.getBytes(UTF_8));
+          call.close();
+        });
+    gateway.start();
+    try {
+      String authority = "127.0.0.1:" + gateway.getAddress().getPort();
+      HttpChannel channel = new HttpChannel(URI.create("http://" + authority), "token", null);
+      assertThatThrownBy(() -> channel.get("/statement.csv", InputStream::readAllBytes))
+          .hasMessageContaining(authority + " answered with HTTP 502");
+    } finally {
+      gateway.stop(0);
+    }
+  }
+
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStatementFromASilentNodeEnds() throws IOException {

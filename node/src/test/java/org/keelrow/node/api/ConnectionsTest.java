@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.Clients;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.io.File;
 import java.io.IOException;
@@ -15,13 +16,17 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.ErrorCode;
@@ -193,6 +198,41 @@ class ConnectionsTest extends ScriptedApiTestBase {
     try (ApiServer secure = ApiServer.start(new ScriptedHost(folder, Address.loopback(0), files))) {
       assertServes(secure, files.certificate().toFile());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EC -groupname secp521r1", "Ed25519"})
+  void theClientTakesEachKindOfCertificateThatTheNodeDoes(String kind) throws Exception {
+    String options =
+        "-genkeypair -alias api -dname CN=localhost -keystore store -storepass secret -keyalg ";
+    List<String> command = new ArrayList<>(List.of((options + kind).split(" ")));
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    assertThat(new ProcessBuilder(command).directory(folder.toFile()).start().waitFor()).isZero();
+    char[] password = "secret".toCharArray();
+    KeyStore store = KeyStore.getInstance(folder.resolve("store").toFile(), password);
+    var files = new ProcessConfig.ApiTls(folder.resolve("api.crt"), folder.resolve("api.pem"));
+    PrivateFiles.write(files.key(), pem("PRIVATE KEY", store.getKey("api", password).getEncoded()));
+    Files.writeString(
+        files.certificate(), pem("CERTIFICATE", store.getCertificate("api").getEncoded()));
+    try (ApiServer secure = ApiServer.start(new ScriptedHost(folder, Address.loopback(0), files))) {
+      assertServes(secure, files.certificate().toFile());
+    }
+  }
+
+  /**
+   * On a slow link a call's first bytes wait behind an upload's. Pings find a link that is dead.
+   */
+  @Test
+  void theClientHasNoLimitOnHowLongACallWaitsToBeWritten() {
+    try (var captor = Clients.newContextCaptor()) {
+      operator.calls().getNode(NodeQuery.getDefaultInstance());
+      assertThat(captor.get().writeTimeoutMillis()).isZero();
+    }
+  }
+
+  private static String pem(String type, byte[] content) {
+    String body = Base64.getMimeEncoder().encodeToString(content);
+    return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(type, body, type);
   }
 
   private void assertServes(ApiServer secure, File authority) {
