@@ -175,6 +175,7 @@ public final class Identity {
   private static GeneralNames alternativeNames(String... hosts) {
     return new GeneralNames(
         Stream.of(hosts)
+            .map(host -> host.replaceAll("[\\[\\]]", ""))
             .distinct()
             .map(
                 host ->
