@@ -31,6 +31,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <native.platform>linux-x86_64</native.platform>
+    <native.netty>linux_x86_64</native.netty>
+    <native.rocksdb>linux64</native.rocksdb>
     <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
     <forkCount>0.25C</forkCount>
     <armeria.version>1.35.0</armeria.version>
@@ -403,6 +405,8 @@
       </activation>
       <properties>
         <native.platform>linux-aarch_64</native.platform>
+        <native.netty>linux_aarch_64</native.netty>
+        <native.rocksdb>linux-aarch64</native.rocksdb>
       </properties>
     </profile>
     <profile>
@@ -415,6 +419,8 @@
       </activation>
       <properties>
         <native.platform>osx-x86_64</native.platform>
+        <native.netty>osx_x86_64</native.netty>
+        <native.rocksdb>osx-x86_64</native.rocksdb>
       </properties>
     </profile>
     <profile>
@@ -427,6 +433,8 @@
       </activation>
       <properties>
         <native.platform>osx-aarch_64</native.platform>
+        <native.netty>osx_aarch_64</native.netty>
+        <native.rocksdb>osx-arm64</native.rocksdb>
       </properties>
     </profile>
   </profiles>

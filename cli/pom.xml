@@ -63,6 +63,24 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <!-- So that no start has to unpack a library into a temporary folder. -->
+          <execution>
+            <id>native</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>AmazonCorrettoCryptoProvider,netty-tcnative-boringssl-static,netty-transport-native-epoll,rocksdbjni</includeArtifactIds>
+              <includes>**/libamazonCorrettoCryptoProvider.*,**/libnetty_tcnative_${native.netty}.*,**/libnetty_transport_native_epoll_*,librocksdbjni-${native.rocksdb}.*</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -34,6 +34,10 @@
       <directory>${project.basedir}/../api/src/main/proto</directory>
       <outputDirectory>proto</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -1,14 +1,18 @@
 package org.keelrow.deploy;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Causes;
 import org.keelrow.net.ProcessConfig;
 
 /**
@@ -24,7 +28,8 @@ public final class Child {
   private static final String LOWER_THE_OPTIMISER =
       """
       while cd /proc/$0/task && ! grep -qs '^C1 Compiler' */comm; do sleep 0.2; done; sleep 0.1
-      for t in $(grep -ls '^C2 Compiler' */comm); do renice -n 7 -p "${t%/comm}"; done
+      n=$(($(nice) + 7))
+      for t in $(grep -ls '^C2 Compiler' */comm); do renice -n $n -p "${t%/comm}"; done
       """;
 
   private static final int EXIT_FENCED = 3;
@@ -156,10 +161,21 @@ public final class Child {
   }
 
   private static Process launch(Home home, ProcessConfig.Role role) {
-    return Tethered.start(
-        Jvm.command(home, Installation.current(), mainClass(role)),
-        Redirect.appendTo(home.log().toFile()),
-        home.folder());
+    try {
+      return Tethered.start(
+          Jvm.command(home, Installation.current(), mainClass(role)),
+          Redirect.appendTo(home.log().toFile()),
+          home.folder());
+    } catch (UncheckedIOException refused) {
+      // The log's last line is what 'status' shows of a process that is down.
+      String line = "The system did not start it: " + Causes.inWords(refused) + "\n";
+      try {
+        Files.writeString(home.log(), line, CREATE, APPEND);
+      } catch (IOException e) {
+        refused.addSuppressed(e);
+      }
+      throw refused;
+    }
   }
 
   private static String mainClass(ProcessConfig.Role role) {

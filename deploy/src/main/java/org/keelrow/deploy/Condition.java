@@ -17,26 +17,35 @@ import org.keelrow.node.CleanStop;
 /**
  * How one of a supervisor's processes is doing, in its own words if it answers.
  *
- * @param pid 0 while it is down
+ * @param pid 0 while it is down, or runs in another container
  * @param version empty unless it answers
  */
-public record Condition(long pid, String version, List<Problem> problems) {
+public record Condition(boolean runs, long pid, String version, List<Problem> problems) {
   public static Condition of(Site site, Home home) {
-    long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
+    Condition own = own(site, home);
+    return new StartObstacle(site).problem().map(own::with).orElse(own);
+  }
 
+  private static Condition own(Site site, Home home) {
+    long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
     ProcessConfig config;
     try {
       config = readWhatAStartNeeds(home);
     } catch (ConfigException e) {
-      return new Condition(pid, "", List.of(Problem.cannotStart(e)));
+      boolean runs = pid != 0 || RunLock.runsHidden(site, home.data());
+      return new Condition(runs, pid, "", List.of(Problem.cannotStart(e)));
     }
-    if (pid != 0) {
+    if (pid != 0 || RunLock.runsHidden(site, config.data())) {
+      String silence =
+          pid != 0
+              ? "does not answer"
+              : "runs in another container or as another user, and does not answer here";
       return Monitor.ask(config)
-          .map(report -> new Condition(pid, report.version(), report.problems()))
-          .orElseGet(() -> silent(pid, config, "silent", "does not answer"));
+          .map(report -> new Condition(true, pid, report.version(), report.problems()))
+          .orElseGet(() -> silent(true, pid, config, silence));
     }
-    boolean supervised = RunLock.holder(site).isPresent();
-    Condition down = silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
+    Condition down =
+        silent(false, 0, config, "is down" + (RunLock.isHeld(site) ? lastWords(home) : ""));
     return home.isNode() && new CleanStop(config).wasFenced()
         ? down.with(Problem.fault("fenced", "has stopped, as a newer copy of it has started"))
         : down;
@@ -64,7 +73,8 @@ public record Condition(long pid, String version, List<Problem> problems) {
   }
 
   private Condition with(Problem more) {
-    return new Condition(pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList());
+    return new Condition(
+        runs, pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList());
   }
 
   /** All but a node's keys, which only its own environment may be able to read. */
@@ -78,9 +88,10 @@ public record Condition(long pid, String version, List<Problem> problems) {
     return config;
   }
 
-  private static Condition silent(long pid, ProcessConfig config, String cause, String detail) {
-    Problem silence = new Problem(Problem.Kind.WAITING, cause, detail);
+  private static Condition silent(boolean runs, long pid, ProcessConfig config, String detail) {
+    Problem silence = new Problem(Problem.Kind.WAITING, runs ? "silent" : "down", detail);
     return new Condition(
+        runs,
         pid,
         "",
         Stream.of(silence, DiskSpace.problem(config.data())).filter(Objects::nonNull).toList());

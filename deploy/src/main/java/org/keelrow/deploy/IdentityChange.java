@@ -70,7 +70,10 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     }
     boolean repeated = Files.exists(files.next());
     boolean lost = !Files.exists(files.current()) && !Files.exists(files.previous());
-    if (lost && !repeated && RunLock.process(site, node).isEmpty()) {
+    if (lost
+        && !repeated
+        && RunLock.process(site, node).isEmpty()
+        && !RunLock.runsHidden(site, config.data())) {
       new CleanStop(config).requireOrWaived();
     }
     Identity identity = repeated ? Identity.read(files.next()) : Identity.generate();

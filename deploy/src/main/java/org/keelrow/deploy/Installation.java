@@ -29,6 +29,16 @@ public record Installation(Path lib) {
     }
   }
 
+  /**
+   * Has a JVM load native libraries from here, as the launcher does. Else each is unpacked into a
+   * temporary folder, which may be full, read-only or noexec.
+   */
+  List<String> nativeFlags() {
+    return List.of(
+        "-Djava.library.path=" + lib.resolve("native"),
+        "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true");
+  }
+
   /** This installation's cache for the running JDK, whether or not it has been made. */
   public AotCache cache() {
     return new AotCache(this, Path.of(System.getProperty("user.home"), ".cache", "keelrow"));

@@ -16,6 +16,7 @@ public final class Jvm {
   /** Runs it from the same class path as this JVM. */
   public static List<String> command(Resources resources, String mainClass, String... arguments) {
     List<String> flags = new ArrayList<>(resources.jvmFlags());
+    flags.add(Jdk.FORKING);
     Installation.current()
         .ifPresent(own -> flags.add("-D" + Installation.PROPERTY + "=" + own.lib()));
     return command(flags, ownClassPath(), mainClass, List.of(arguments));
@@ -51,9 +52,10 @@ public final class Jvm {
   static List<String> command(
       List<String> flags, String classPath, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Jdk.java().toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    Installation.current().ifPresent(own -> command.addAll(own.nativeFlags()));
     command.addAll(flags);
     command.addAll(List.of("-cp", classPath, mainClass));
     command.addAll(arguments);

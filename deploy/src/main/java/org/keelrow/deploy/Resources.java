@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,6 +38,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final int SPARING_YOUNG_MB = 192;
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
+
+  /** Linux gives this process's niceness as the 17th field after its name. */
+  private static final boolean NICED =
+      TextFiles.lastLines(Path.of("/proc/self/stat")).stream()
+          .anyMatch(stat -> stat.matches(".*\\)( \\S+){16} -?[1-9].*"));
 
   public Resources {
     if (threads < 1 || heapMb < 32) {
@@ -83,8 +89,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
       all.addAll(collector(cores));
     }
     // The optimising compiler's threads must all be there when Child lowers their priority.
-    all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-UseDynamicNumberOfCompilerThreads"));
-    all.add("-XX:CompilerThreadPriority=0");
+    all.add("-XX:-UseDynamicNumberOfCompilerThreads");
+    // The JVM's priorities are absolute, and as root it would undo an operator's 'nice'.
+    if (!NICED) {
+      all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=0"));
+    }
     all.addAll(THRIFTY_COMPILER);
     if (cores == 1) {
       all.addAll(SHORT_PAUSES);

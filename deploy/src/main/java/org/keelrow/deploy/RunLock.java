@@ -2,7 +2,6 @@ package org.keelrow.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -11,22 +10,24 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.keelrow.net.DataFolder;
+import org.keelrow.net.LockFiles;
 
 /**
- * Says which process supervises a site. The system drops the lock when that process ends, so an old
- * process id is never mistaken for a live one.
+ * Says whether a site is supervised, and carries requests to its supervisor. Only the lock says
+ * that it runs. Its id may be that of another container, so it counts only if it leads to the
+ * holder.
  */
 public final class RunLock implements AutoCloseable {
-  /** Supervisors lock this byte to keep each other out. */
-  private static final long CLAIM = 1000;
-
-  /** Onlookers try this byte, so that they never make a supervisor's claim fail. */
-  private static final long SIGN = 1001;
-
-  /** A time of change that no write gives to a file. */
+  // A request is a time of change that no write gives to a file, so it needs no room on disk.
   private static final long HURRY_MILLIS = 2000;
+  private static final long STOP_MILLIS = 4000;
+
+  private static final Path PROCESSES = Path.of("/proc");
 
   private final FileChannel channel;
 
@@ -36,32 +37,41 @@ public final class RunLock implements AutoCloseable {
 
   static RunLock take(Site site) {
     try {
-      FileChannel channel = FileChannel.open(file(site), CREATE, WRITE);
-      if (channel.tryLock(CLAIM, 1, false) == null) {
-        channel.close();
+      FileChannel channel = LockFiles.take(file(site));
+      if (channel == null) {
         throw new DeployException(site.folder() + " is already running.");
       }
       overwrite(channel, ProcessHandle.current().pid());
-      channel.lock(SIGN, 1, false);
+      LockFiles.show(channel);
       return new RunLock(channel);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot lock " + file(site), e);
     }
   }
 
-  /** The site's supervisor, if it has one. That process itself must not ask. */
-  public static Optional<ProcessHandle> holder(Site site) {
-    if (!Files.exists(file(site))) {
-      return Optional.empty();
-    }
-    try (FileChannel channel = FileChannel.open(file(site), READ)) {
-      return channel.tryLock(SIGN, 1, true) == null ? named(file(site)) : Optional.empty();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + file(site), e);
-    }
+  /** Whether the site has a supervisor, in any container. That process itself must not ask. */
+  public static boolean isHeld(Site site) {
+    return LockFiles.isHeld(file(site));
   }
 
-  /** The process that the site's supervisor runs for this home, if there is one now. */
+  /** The site's supervisor, if it has one that this process can see. */
+  public static Optional<ProcessHandle> holder(Site site) {
+    return isHeld(site)
+        ? named(file(site)).filter(process -> hasOpen(process, file(site)))
+        : Optional.empty();
+  }
+
+  /** Whether the site has a supervisor that this process cannot see, as in another container. */
+  public static boolean isHidden(Site site) {
+    return isHeld(site) && holder(site).isEmpty();
+  }
+
+  /** Whether such a supervisor has a process on this data folder. */
+  static boolean runsHidden(Site site, Path data) {
+    return isHidden(site) && DataFolder.isInUse(data);
+  }
+
+  /** The process that the site's supervisor runs for this home, if this one can see any now. */
   public static Optional<ProcessHandle> process(Site site, Home home) {
     Optional<ProcessHandle> supervisor = holder(site);
     return supervisor.isEmpty()
@@ -74,13 +84,39 @@ public final class RunLock implements AutoCloseable {
     return TextFiles.lastLines(home.pidFile());
   }
 
-  /** Asks the supervisor not to pause before a home's next start. This needs no room on disk. */
+  /** Asks the supervisor not to pause before a home's next start. */
   public static void hurry(Home home) {
     var _ = home.pidFile().toFile().setLastModified(HURRY_MILLIS);
   }
 
   static boolean isHurried(Home home) {
     return home.pidFile().toFile().lastModified() == HURRY_MILLIS;
+  }
+
+  /** Asks a supervisor that cannot be signalled to stop. */
+  public static void askToStop(Site site) {
+    askToStop(file(site));
+  }
+
+  /** Asks it to stop one process, which it then starts again. */
+  public static void askToStop(Home home) {
+    askToStop(home.pidFile());
+  }
+
+  private static void askToStop(Path file) {
+    try {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(STOP_MILLIS));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot ask the supervisor through " + file, e);
+    }
+  }
+
+  static boolean isAskedToStop(Site site) {
+    return file(site).toFile().lastModified() == STOP_MILLIS;
+  }
+
+  static boolean isAskedToStop(Home home) {
+    return home.pidFile().toFile().lastModified() == STOP_MILLIS;
   }
 
   /** Notes which process the supervisor runs for a home. */
@@ -102,6 +138,28 @@ public final class RunLock implements AutoCloseable {
         .findFirst()
         .filter(pid -> pid.matches("[0-9]{1,18}"))
         .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)));
+  }
+
+  private static boolean hasOpen(ProcessHandle process, Path file) {
+    if (!Files.exists(PROCESSES)) {
+      return true; // Such a system has one set of process ids.
+    }
+    try (Stream<Path> open = Files.list(PROCESSES.resolve(process.pid() + "/fd"))) {
+      // A container may show the list of its host, whose ids are not those that a signal uses.
+      Path self = Files.readSymbolicLink(PROCESSES.resolve("self"));
+      return self.toString().equals(Long.toString(ProcessHandle.current().pid()))
+          && open.anyMatch(descriptor -> leadsTo(descriptor, file));
+    } catch (IOException | UncheckedIOException goneOrForbidden) {
+      return false;
+    }
+  }
+
+  private static boolean leadsTo(Path descriptor, Path file) {
+    try {
+      return Files.isSameFile(descriptor, file);
+    } catch (IOException closedSince) {
+      return false;
+    }
   }
 
   private static Path file(Site site) {

@@ -35,12 +35,16 @@ public final class Supervisor {
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
   private static final Duration HEALTHY_LIFE = Duration.ofMinutes(1);
+  private static final int TICKS_BETWEEN_CHECKS = 8;
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
   private final Site site;
   private final Map<Home, Slot> slots = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  private final Warnings complaints = new Warnings(LOG);
+  private long ticks;
 
   private final HeadStart headStart = new HeadStart();
   private boolean nodesOnly = Runtime.getRuntime().availableProcessors() == 1;
@@ -55,7 +59,7 @@ public final class Supervisor {
       try {
         do {
           tick();
-        } while (!stopping.await(TICK.toMillis(), MILLISECONDS));
+        } while (!stopping.await(TICK.toMillis(), MILLISECONDS) && !RunLock.isAskedToStop(site));
       } finally {
         slots.values().parallelStream().forEach(Slot::stop);
       }
@@ -77,7 +81,18 @@ public final class Supervisor {
     return RunLock.take(site);
   }
 
+  private void checkThatItCanStart() {
+    try {
+      new StartObstacle(site).update();
+    } catch (UncheckedIOException e) {
+      complaints.warn("{}", e.getMessage());
+    }
+  }
+
   private void tick() {
+    if (ticks++ % TICKS_BETWEEN_CHECKS == 0) {
+      checkThatItCanStart();
+    }
     List<Home> homes = site.homes();
     for (Slot slot : List.copyOf(slots.values())) {
       if (!homes.contains(slot.home)) {
@@ -123,6 +138,10 @@ public final class Supervisor {
     }
 
     void tend() {
+      if (RunLock.isAskedToStop(home)) {
+        stop();
+        RunLock.hurry(home);
+      }
       if (child != null && child.isAlive()) {
         if (!recorded || !Files.exists(home.pidFile())) {
           record(child);
@@ -153,8 +172,9 @@ public final class Supervisor {
               ? FIRST_PAUSE
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
-      child = new Child(home);
-      child.start();
+      Child next = new Child(home);
+      next.start();
+      child = next;
       LOG.info("Started {} as process {}", home.name(), child.pid());
       record(child);
     }

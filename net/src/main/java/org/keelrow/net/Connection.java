@@ -1,15 +1,15 @@
 package org.keelrow.net;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open connection to an authenticated peer. Frames arrive in the order sent, with no gap, until

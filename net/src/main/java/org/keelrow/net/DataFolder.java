@@ -1,8 +1,5 @@
 package org.keelrow.net;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -11,7 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** A process's claim to its data folder. The system drops it when the process ends. */
-final class DataFolder implements AutoCloseable {
+public final class DataFolder implements AutoCloseable {
+  private static final String FILE = "process.lock";
+
   private final FileChannel lock;
 
   private DataFolder(FileChannel lock) {
@@ -22,16 +21,21 @@ final class DataFolder implements AutoCloseable {
   static DataFolder claim(Path folder) {
     try {
       PlainFiles.createFolder(folder);
-      FileChannel lock = FileChannel.open(folder.resolve("process.lock"), CREATE, WRITE);
-      if (lock.tryLock() == null) {
-        lock.close();
+      FileChannel lock = LockFiles.take(folder.resolve(FILE));
+      if (lock == null) {
         throw new ConfigException(folder, "is in use by a process that is running already");
       }
+      LockFiles.show(lock);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
       return new DataFolder(lock);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use " + folder + ": " + e, e);
     }
+  }
+
+  /** Whether a process runs on this folder, in any container. That process itself must not ask. */
+  public static boolean isInUse(Path folder) {
+    return LockFiles.isHeld(folder.resolve(FILE));
   }
 
   @Override

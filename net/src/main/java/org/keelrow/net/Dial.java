@@ -1,6 +1,5 @@
 package org.keelrow.net;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -16,13 +15,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One try to reach an endpoint, over every route that may lead there. Routes start a moment apart
- * and then race, as in RFC 8305, so neither a look-up that hangs nor an address that is silent holds
- * up the rest. The first on which the peer proves its identity wins. Runs on its link's thread.
+ * and then race, as in RFC 8305, so neither a look-up that hangs nor an address that is silent
+ * holds up the rest. The first on which the peer proves its identity wins. Runs on its link's
+ * thread.
  */
 final class Dial {
   private static final long HEAD_START_MILLIS = 250;

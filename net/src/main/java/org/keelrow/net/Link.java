@@ -1,11 +1,9 @@
 package org.keelrow.net;
 
-import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +46,7 @@ public final class Link implements AutoCloseable {
   private @Nullable Dial dial;
   private long retryMillis;
 
-  Link(
-      Transport transport,
-      EventLoop loop,
-      Endpoint endpoint,
-      FrameHandler handler,
-      Kind kind) {
+  Link(Transport transport, EventLoop loop, Endpoint endpoint, FrameHandler handler, Kind kind) {
     this.transport = transport;
     this.loop = loop;
     this.endpoint = endpoint;

@@ -187,7 +187,8 @@ class HostNamesTest {
     Transport client = transport(null, HASTY, resolver);
     Problems problems = problemsOf(client, Address.loopback(0));
     client.connect(peer, (_, _) -> {});
-    awaitProblem(problems, "cannot dial " + peer.address() + " (the name peer.test does not resolve)");
+    awaitProblem(
+        problems, "cannot dial " + peer.address() + " (the name peer.test does not resolve)");
     begin(Outage.REFUSING_ADDRESS, NAME, port);
     awaitProblem(problems, "(at 127.0.0.2, Connection refused)");
     begin(Outage.IMPOSTOR, NAME, port);

@@ -181,7 +181,10 @@ final class OwnAddress {
       String why = whyOwnFails;
       return why == null
           ? null
-          : Problem.warning("address", "cannot dial itself at %s (%s), so others may not reach it either".formatted(own, why));
+          : Problem.warning(
+              "address",
+              "cannot dial itself at %s (%s), so others may not reach it either"
+                  .formatted(own, why));
     }
     String why = obstacle;
     return why == null

@@ -1,17 +1,17 @@
 package org.keelrow.node;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
@@ -115,8 +115,9 @@ final class Peers {
   }
 
   /**
-   * Why a dial to an address does not reach this very process, or null if it does. Another copy of the node has the same
-   * certificate, so only the arrival here of a random frame proves it. It may block for seconds.
+   * Why a dial to an address does not reach this very process, or null if it does. Another copy of
+   * the node has the same certificate, so only the arrival here of a random frame proves it. It may
+   * block for seconds.
    */
   @Nullable String whyNotHere(Address address) throws InterruptedException {
     byte[] frame = (PROBE + UUID.randomUUID().toString()).getBytes(UTF_8);

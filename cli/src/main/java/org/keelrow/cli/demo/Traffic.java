@@ -71,7 +71,7 @@ final class Traffic {
 
   /** Goes on until the network is stopped. A step that is refused is simply left out. */
   void run() {
-    while (RunLock.holder(site).isPresent()) {
+    while (RunLock.isHeld(site)) {
       try {
         step();
       } catch (StatusRuntimeException nodeAway) {

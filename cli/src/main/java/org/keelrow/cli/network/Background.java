@@ -35,14 +35,14 @@ public final class Background {
    */
   public static void start(Site site) {
     Path log = site.folder().resolve("run.log");
-    Optional<ProcessHandle> supervisor =
-        RunLock.holder(site).or(() -> detach(log, "run", site.folder().toString()));
+    Optional<ProcessHandle> started =
+        RunLock.isHeld(site) ? Optional.empty() : detach(log, "run", site.folder().toString());
     for (Home home : site.homes()) {
       awaitSettled(
           site,
           home,
           () -> {
-            if (supervisor.filter(ProcessHandle::isAlive).isEmpty()) {
+            if (started.filter(ProcessHandle::isAlive).isEmpty() && !RunLock.isHeld(site)) {
               throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
             }
           });
@@ -74,13 +74,17 @@ public final class Background {
 
   /** Returns whether it was running. */
   static boolean stop(Site site) {
-    Optional<ProcessHandle> supervisor = RunLock.holder(site);
-    supervisor.ifPresent(ProcessHandle::destroy);
+    if (!RunLock.isHeld(site)) {
+      return false;
+    }
+    if (!RunLock.holder(site).map(ProcessHandle::destroy).orElse(false)) {
+      RunLock.askToStop(site);
+    }
     await(
-        () -> RunLock.holder(site).isEmpty(),
+        () -> !RunLock.isHeld(site),
         Supervisor.STOP_PATIENCE.multipliedBy(6),
         "The network has not stopped yet.");
-    return supervisor.isPresent();
+    return true;
   }
 
   /** Runs another {@code keelrow} command, which goes on after this one. */

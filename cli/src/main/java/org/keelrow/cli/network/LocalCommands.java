@@ -80,7 +80,7 @@ public final class LocalCommands {
             "This network's clock was set when it was made. For a fast one, choose another --dir.");
       }
       screen.note(
-          RunLock.holder(site).isEmpty()
+          !RunLock.isHeld(site)
               ? "Starting the network in " + site.folder()
               : site.folder()
                   + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
@@ -153,7 +153,9 @@ public final class LocalCommands {
             .orElse(
                 ready
                     ? "ready"
-                    : pid == 0 ? "down" : condition.isSettled() ? "not ready" : "starting");
+                    : !condition.runs()
+                        ? "down"
+                        : condition.isSettled() ? "not ready" : "starting");
     return new State(
         home.name(),
         config.map(own -> Words.of(own.role())).orElse(""),

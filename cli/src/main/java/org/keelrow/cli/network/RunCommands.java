@@ -44,13 +44,22 @@ public final class RunCommands {
       @Mixin Screen screen) {
     Site site = folder.existing();
     Home home = folder.home(name);
-    if (RunLock.holder(site).isEmpty()) {
+    if (!RunLock.isHeld(site)) {
       throw Failure.refused("This machine is not running. Start it with 'keelrow up'.");
     }
     requireThatItCanStart(site, home);
     List<String> before = RunLock.lastStarted(home);
-    RunLock.hurry(home);
-    RunLock.process(site, home).ifPresent(RunCommands::end);
+    if (RunLock.isHidden(site)) {
+      Condition now = Condition.of(site, home);
+      if (now.runs() && now.version().isEmpty()) {
+        throw Failure.refused(
+            "%s is left as it is. It %s. Restart it from there.".formatted(name, now.why()));
+      }
+      RunLock.askToStop(home);
+    } else {
+      RunLock.hurry(home);
+      RunLock.process(site, home).ifPresent(RunCommands::end);
+    }
     Background.await(
         () -> !RunLock.lastStarted(home).equals(before),
         Supervisor.LONGEST_PAUSE.plus(Supervisor.STOP_PATIENCE),
