@@ -95,6 +95,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [readiness](readiness.md): One list of problems behind `status`, `/ready` and the alerts.
 - [upgrading](upgrading.md): Upgrading a running network.
 - [damaged-files](damaged-files.md): Mending damage by a restart with an empty disk.
+- [dialling](dialling.md): A dial races a name's addresses and the last one that worked, so it needs no name service.
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill.
 

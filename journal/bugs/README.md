@@ -4,6 +4,11 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.6.0, by kind
 
+- [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).
+- [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).
+- [strain-1](strain-1.md): A long drill's audit called deleted contracts lost.
+- [clients-on-real-links](clients-on-real-links.md): Slow links, certificates, gateways, restarts and IPv6.
+
 ## Bugs of 0.5.0, and of the fixes to it
 
 - [admin-1](admin-1.md): A restore brought back a revoked token.
