@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.api.sheet.Dates;
+import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.AccessToken;
@@ -49,6 +50,8 @@ final class Converters {
             Forward.Unit.class,
             choice(
                 new Forward.Unit[] {Forward.Unit.DAY, Forward.Unit.TONNE, Forward.Unit.CONTAINER}))
+        .registerConverter(Numbers.Mark.class, choice(Numbers.Mark.values()))
+        .registerConverter(Dates.Order.class, choice(Dates.Order.values()))
         .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
         .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
         .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()));

@@ -187,7 +187,7 @@ class ExitCodesTest {
   void aBulkSettlementsRepeatKeepsItsContractAndItsGain() throws IOException {
     String id = open("bulk");
     Path file = Files.writeString(folder.resolve("bulk.csv"), "contract,price\nbulk,9000000\n");
-    String settle = "bulk settle " + file + " --request-id bulk";
+    String settle = "bulk settle " + file + " --confirm --request-id bulk";
     // The collateral caps this gain, so a top-up changes it as a matured month would.
     as("shipowner", "policy --distrust charterer").done();
     try {

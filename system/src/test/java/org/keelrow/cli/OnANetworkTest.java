@@ -273,7 +273,20 @@ class OnANetworkTest {
       await("bulk waiting " + asks + " --as athens", reference);
     }
     as("dubai", "contract withdraw F2").done();
-    as("dubai", "contract settle F2 --price 10,000 --wait 1ms").failed(3);
+    Path slip = Files.writeString(folder.resolve("slip.csv"), "contract,price\nF2,1590\n");
+    for (String far :
+        List.of(
+            "bulk settle " + slip,
+            "contract settle F2 --price 1,590",
+            "contract unwind F2 --lots 1 --price 1,590")) {
+      assertThat(as("dubai", far).failed(1))
+          .containsPattern("\\$15,900.00 +\\$1,590.00 +\\+\\$100?,000.00 +far from the market")
+          .contains("Nothing was sent", "--confirm");
+    }
+    assertThat(as("dubai", "bulk settle --dry-run " + slip).done()).contains("+$100,000.00");
+    assertThat(as("dubai", "contract show F2").done()).doesNotContain("You asked");
+    as("dubai", "contract settle F2 --price 10,000 --confirm --wait 1ms").failed(3);
+    await("contract list --waiting --as athens", "a price of $10,000.00, far from the market");
     await("contract list --waiting --as athens", "-$60,000.00");
     assertThat(as("athens", "bulk approve " + asks).out())
         .containsOnlyOnce(": approved")

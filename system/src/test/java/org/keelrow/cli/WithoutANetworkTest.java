@@ -54,11 +54,16 @@ class WithoutANetworkTest {
     Files.writeString(
         file,
         "index,date,value\nC5,03/04/2027,24\nC5,2027-03-05,\"1,250\"\nC5,2027-03-08,1\nC5,2027-03-08,2\n");
-    assertThat(Outcome.of("fixings post --unit day " + file).failed(1))
+    assertThat(Outcome.of("fixings post --unit tonne " + file).failed(1))
         .contains(
             "line 2, date: '03/04/2027' is ambiguous",
             "line 3, value: '1,250' is ambiguous",
             "line 5: a second, different value");
+
+    Files.writeString(file, "index,date,value\nC5,03/04/2027,\"1,250\"\n");
+    String stated = "--decimal-mark comma --date-order day-first ";
+    assertThat(Outcome.of("fixings post --dry-run --unit tonne " + stated + file).done())
+        .containsPattern("C5 +2027-04-03 +tonne +\\$1,250.00");
 
     Files.writeString(file, "Index;Date;Value\r\nC5;24.03.2027;24,55\r\n");
     assertThat(Outcome.of("fixings post " + file).failed(2)).contains("no unit");

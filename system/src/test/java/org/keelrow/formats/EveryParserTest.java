@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
@@ -228,10 +230,11 @@ class EveryParserTest {
 
   private static void readSheet(byte[] file) {
     List<String> columns = List.of("date", "month", "lots", "unit", "price");
-    for (Row row : Sheet.read(file, columns, List.of("lots", "price"))) {
+    var layout = new Layout(Layout.Kind.TRADES, columns, List.of(), List.of("lots", "price"));
+    for (Row row : Sheet.read(file, layout, Notation.UNSTATED)) {
       row.date("date");
       row.read("month", Period::read);
-      Lots.of(row.number("lots"), Forward.Unit.DAY);
+      Lots.of(row.read("lots", row::size), Forward.Unit.DAY);
       row.read("unit", Units::read);
       row.cents("price", 1000);
     }

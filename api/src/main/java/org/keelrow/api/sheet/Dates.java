@@ -21,13 +21,28 @@ import java.util.stream.Stream;
 public final class Dates {
   private static final Pattern TIME = Pattern.compile("[T ]\\d{1,2}:\\d\\d.*$");
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+  private static final Pattern COMPACT = Pattern.compile("^((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)?$");
   private static final List<DateTimeFormatter> PLAIN_DATES =
-      formats("uuuu M d", "d MMM uuuu", "d MMM uu", "MMM d uuuu");
+      formats("uuuu M d", "d MMM uuuu", "d MMM uu", "MMM d uuuu", "dMMMuuuu", "dMMMuu");
+
+  /** A spreadsheet turns a month into its first day. */
   private static final List<DateTimeFormatter> MONTHS =
-      formats("uuuu M", "M uuuu", "MMM uuuu", "MMM uu", "MMMuu", "uuuu M '01'");
+      formats(
+          "uuuu M",
+          "M uuuu",
+          "MMM uuuu",
+          "MMM uu",
+          "MMMuu",
+          "MMMuuuu",
+          "uuuu M ['0']'1'",
+          "['0']'1' MMM uuuu",
+          "['0']'1' MMM uu",
+          "MMM ['0']'1' uuuu",
+          "['0']'1' M uuuu",
+          "M ['0']'1' uuuu");
 
   /** How a date of three numbers is meant, when it does not start with a whole year. */
-  enum Order {
+  public enum Order {
     DAY_FIRST("d M uuuu", "d M uu"),
     MONTH_FIRST("M d uuuu", "M d uu"),
     YEAR_FIRST("uu M d");
@@ -42,16 +57,24 @@ public final class Dates {
 
   private Dates() {}
 
-  /** Ignores a time of day. */
-  static LocalDate date(String text, Set<Order> possible) {
+  /**
+   * The different dates that it could be, of which there is at least one. Ignores a time of day.
+   */
+  static List<LocalDate> readings(String text, Set<Order> possible) {
     Stream<DateTimeFormatter> formats =
         Stream.concat(
             PLAIN_DATES.stream(), possible.stream().flatMap(order -> order.formats.stream()));
-    return only(text, formats, LocalDate::from, "a date such as 2027-03-04");
+    return atLeastOne(text, formats, LocalDate::from, "a date such as 2027-03-04");
   }
 
   public static YearMonth month(String text) {
-    return only(text, MONTHS.stream(), YearMonth::from, "a month such as 2027-03");
+    List<YearMonth> readings =
+        atLeastOne(text, MONTHS.stream(), YearMonth::from, "a month such as 2027-03");
+    if (readings.size() > 1) {
+      throw new SheetException(
+          "is ambiguous: it could be %s or %s".formatted(readings.get(0), readings.get(1)));
+    }
+    return readings.getFirst();
   }
 
   /** The orders in which this text is a date. */
@@ -64,21 +87,18 @@ public final class Dates {
   private static <T> List<T> readings(
       String text, Stream<DateTimeFormatter> formats, TemporalQuery<T> query) {
     String day = MonthNames.inEnglish(TIME.matcher(text.strip()).replaceFirst(""));
-    String words = SEPARATORS.matcher(day).replaceAll(" ");
+    String words =
+        SEPARATORS.matcher(COMPACT.matcher(day).replaceFirst("$1 $2 $3").strip()).replaceAll(" ");
     return formats.flatMap(format -> reading(words, format, query)).distinct().toList();
   }
 
-  private static <T> T only(
+  private static <T> List<T> atLeastOne(
       String text, Stream<DateTimeFormatter> formats, TemporalQuery<T> query, String wanted) {
     List<T> readings = readings(text, formats, query);
     if (readings.isEmpty()) {
       throw new SheetException("is not " + wanted);
     }
-    if (readings.size() > 1) {
-      throw new SheetException(
-          "is ambiguous: it could be %s or %s".formatted(readings.get(0), readings.get(1)));
-    }
-    return readings.getFirst();
+    return readings;
   }
 
   private static <T> Stream<T> reading(

@@ -1,17 +1,66 @@
 package org.keelrow.api.sheet;
 
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/**
- * The first line of a {@link Sheet}.
- *
- * @param columns the place of each name
- * @param named how many cells there are up to the last name
- * @param width how many there are in all
- */
-record Header(Map<String, Integer> columns, int named, int width) {
-  Header(Map<String, Integer> columns, int width) {
-    this(columns, Collections.max(columns.values()) + 1, width);
+/** The line of a {@link Sheet} that names its columns. */
+final class Header {
+  private final List<String> names;
+  private final List<String> headings;
+  private final Map<String, Integer> places = new HashMap<>();
+  private final Map<Term, List<Integer>> terms = new EnumMap<>(Term.class);
+  private final int named;
+
+  /** Throws a {@link SheetException} unless it is clear where each column of the layout is. */
+  Header(List<String> names, Layout layout) {
+    this.names = names;
+    for (int place = 0; place < names.size(); place++) {
+      String name = names.get(place);
+      if (!name.isEmpty() && places.put(name, place) != null && layout.reads(name)) {
+        throw new SheetException("the header has two columns called " + name);
+      }
+    }
+    List<String> missing =
+        layout.required().stream().filter(name -> !places.containsKey(name)).toList();
+    if (!missing.isEmpty()) {
+      throw new SheetException("the header has no column " + String.join(", ", missing));
+    }
+    named = Collections.max(places.values()) + 1;
+    headings = names.stream().map(Wording::heading).toList();
+  }
+
+  /** How many cells there are up to the last name. */
+  int named() {
+    return named;
+  }
+
+  int width() {
+    return names.size();
+  }
+
+  /** Negative if there is no such column. */
+  int placeOf(String name) {
+    return places.getOrDefault(name, -1);
+  }
+
+  String nameAt(int place) {
+    return names.get(place).isEmpty() ? "column " + (place + 1) : names.get(place);
+  }
+
+  /** The columns with such a {@link Wording#heading}. */
+  List<Integer> placesOf(Predicate<String> heading) {
+    return IntStream.range(0, named)
+        .filter(place -> heading.test(headings.get(place)))
+        .boxed()
+        .toList();
+  }
+
+  List<Integer> placesOf(Term term) {
+    return terms.computeIfAbsent(term, _ -> placesOf(Wording.like(term.headings)));
   }
 }

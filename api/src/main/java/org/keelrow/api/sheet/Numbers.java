@@ -1,8 +1,10 @@
 package org.keelrow.api.sheet;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -11,6 +13,7 @@ public final class Numbers {
   private static final Pattern CURRENCY = Pattern.compile("(?i)^(US\\$|USD|\\$)|(USD|\\$)$");
   private static final Pattern SPACING = Pattern.compile("[\\h'’]");
   private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+  private static final Pattern NEGATIVE = Pattern.compile("[-−–](.+)|\\((.+)\\)");
   private static final int LONGEST = 40;
   private static final int MOST_TYPED_DECIMALS = 5;
 
@@ -52,8 +55,22 @@ public final class Numbers {
     return marks;
   }
 
-  /** Reads a number of 0 or more. It is refused unless all the possible marks read it alike. */
-  public static BigDecimal parse(String text, Set<Mark> possible) {
+  /** Whether it has a minus, or an accountant's brackets. */
+  static boolean isNegative(String text) {
+    return NEGATIVE.matcher(text).matches();
+  }
+
+  static String unsigned(String text) {
+    return isNegative(text) ? NEGATIVE.matcher(text).replaceFirst("$1$2") : text;
+  }
+
+  /** Reads a number of 0 or more. */
+  public static BigDecimal parse(String text, Mark mark) {
+    return readings(text, Set.of(mark)).getFirst();
+  }
+
+  /** The different numbers that it could be, in the order of the marks. There is at least one. */
+  static List<BigDecimal> readings(String text, Set<Mark> possible) {
     var readings =
         marksOf(text).stream()
             .filter(possible::contains)
@@ -64,14 +81,11 @@ public final class Numbers {
       throw new SheetException("may have lost digits; save the column without an exponent");
     }
     if (readings.isEmpty()) {
-      throw new SheetException("is not a number of 0 or more, such as 1250.50");
-    }
-    if (readings.size() > 1) {
       throw new SheetException(
-          "is ambiguous: it could be %s or %s"
-              .formatted(readings.get(0).toPlainString(), readings.get(1).toPlainString()));
+          "is not a number of 0 or more, such as "
+              + (possible.contains(Mark.POINT) ? "1250.50" : "1250,50"));
     }
-    return readings.getFirst();
+    return readings;
   }
 
   /** The number times a factor, which must come to a whole number of the named unit. */
@@ -87,7 +101,8 @@ public final class Numbers {
   }
 
   private static BigDecimal read(String text, Mark mark) {
-    String digits = bare(text).replaceAll("[^0-9" + mark.decimal + "]", "");
+    String digits =
+        CharMatcher.inRange('0', '9').or(CharMatcher.is(mark.decimal)).retainFrom(bare(text));
     BigDecimal number = new BigDecimal(digits.replace(mark.decimal, '.'));
     return (number.scale() > MOST_TYPED_DECIMALS ? number.round(SPREADSHEET_DIGITS) : number)
         .stripTrailingZeros();

@@ -4,21 +4,29 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** One line of a {@link Sheet}. A cell that cannot be read throws a {@link SheetException}. */
+/**
+ * One line of a {@link Sheet}. Reading a cell throws a {@link SheetException} if that cell is
+ * wrong, or if another says that the row must not be acted on.
+ */
 public final class Row {
   private static final int LONGEST_QUOTE = 60;
 
   private final long line;
   private final List<String> cells;
   private final Header header;
-  private final Habits habits;
+  private final RowKind kind;
+  private final Ambiguities ambiguities;
+  private boolean sound;
 
-  Row(long line, List<String> cells, Header header, Habits habits) {
+  Row(long line, List<String> cells, Header header, RowKind kind, Ambiguities ambiguities) {
     this.line = line;
     this.cells = cells;
     this.header = header;
-    this.habits = habits;
+    this.kind = kind;
+    this.ambiguities = ambiguities;
   }
 
   /** Counted from 1, as an editor would. */
@@ -26,15 +34,13 @@ public final class Row {
     return line;
   }
 
-  /** The names of the file's columns, in lower case and with underscores for spaces. */
-  public List<String> columns() {
-    return List.copyOf(header.columns().keySet());
+  /** A cell as it stands, unchecked. Empty if the file has no such column. */
+  public String optional(String column) {
+    return cellAt(header.placeOf(column));
   }
 
-  /** Empty if the cell is, or if the file has no such column. */
-  public String optional(String column) {
-    Integer index = header.columns().get(column);
-    return index == null || index >= cells.size() ? "" : cells.get(index);
+  public boolean isCancelled() {
+    return kind.cancelledAt(this) >= 0;
   }
 
   /** A name. One with a character that cannot be seen would silently be another name. */
@@ -49,34 +55,32 @@ public final class Row {
         });
   }
 
-  public BigDecimal number(String column) {
-    return read(column, text -> Numbers.parse(text, habits.marks()));
+  /** The size in one of its cells, without the minus that a sale may have. */
+  public BigDecimal size(String text) {
+    return ambiguities.number(Numbers.unsigned(text), false);
   }
 
   /** Dollars as cents, times a factor: 1,000 turns a price a tonne into a price a lot. */
   public long cents(String column, int factor) {
     return read(
-        column, text -> Numbers.whole(Numbers.parse(text, habits.marks()), 100L * factor, "cents"));
+        column,
+        text -> Numbers.whole(ambiguities.number(text, factor > 1), 100L * factor, "cents"));
   }
 
   public LocalDate date(String column) {
-    return read(column, text -> Dates.date(text, habits.orders(column)));
+    return read(column, text -> ambiguities.date(column, text));
   }
 
   /** An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it. */
   public boolean fitsHeader() {
     return cells.size() >= header.named()
         && cells.size() <= header.width()
-        && cells.stream().skip(header.named()).allMatch(String::isEmpty);
+        && cells.subList(header.named(), cells.size()).stream().allMatch(String::isEmpty);
   }
 
   /** Reads a cell that must not be empty. The reader's complaint goes on from the quoted cell. */
   public <T> T read(String column, Function<String, T> reader) {
-    if (!fitsHeader()) {
-      throw new SheetException(
-          "line %d has %d cells, and the header names %d"
-              .formatted(line, cells.size(), header.named()));
-    }
+    requireSound();
     String text = optional(column);
     if (text.isEmpty()) {
       throw new SheetException("line %d, %s: it is empty".formatted(line, column));
@@ -84,9 +88,55 @@ public final class Row {
     try {
       return reader.apply(text);
     } catch (SheetException e) {
-      String quoted = text.substring(0, Math.min(text.length(), LONGEST_QUOTE));
-      throw new SheetException(
-          "line %d, %s: '%s' %s".formatted(line, column, quoted, e.getMessage()));
+      throw problemAt(header.placeOf(column), String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Refuses the row if any cell that states the term does not fit what will be done. A heading such
+   * as Size can also mean something else, so a cell that the test cannot read is refused only under
+   * the term's own name.
+   */
+  public void mustFit(Term term, Supplier<String> actual, Predicate<String> fits) {
+    for (int place : header.placesOf(term)) {
+      try {
+        if (Wording.isBlank(cellAt(place)) || fits.test(cellAt(place))) {
+          continue;
+        }
+      } catch (SheetException unreadable) {
+        if (header.nameAt(place).equalsIgnoreCase(term.name())) {
+          throw problemAt(place, String.valueOf(unreadable.getMessage()));
+        }
+        continue;
+      }
+      throw problemAt(place, "does not fit, since this is " + actual.get());
+    }
+  }
+
+  String cellAt(int place) {
+    return place < 0 || place >= cells.size() ? "" : cells.get(place);
+  }
+
+  SheetException problemAt(int place, String complaint) {
+    return new SheetException(
+        "line %d, %s: %s %s"
+            .formatted(line, header.nameAt(place), quoted(cellAt(place)), complaint));
+  }
+
+  static String quoted(String cell) {
+    return "'" + cell.substring(0, Math.min(cell.length(), LONGEST_QUOTE)) + "'";
+  }
+
+  private void requireSound() {
+    if (sound) {
+      return;
+    }
+    if (!fitsHeader()) {
+      throw new SheetException(
+          "line %d has %d cells, and the header names %d"
+              .formatted(line, cells.size(), header.named()));
+    }
+    kind.check(this);
+    sound = true;
   }
 }

@@ -13,18 +13,16 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Reads a CSV file with a header: UTF-8, UTF-16 or Windows-1252, separated by commas, semicolons or
- * tabs. A title above the header, blank lines and unknown columns are skipped. "Own Collateral"
- * names own_collateral.
+ * tabs. A title above the header and blank lines are skipped. "Own Collateral" names
+ * own_collateral.
  */
 public final class Sheet {
   public static final int MAX_BYTES = 32 << 20;
@@ -35,38 +33,39 @@ public final class Sheet {
 
   private static final int MOST_TITLE_LINES = 20;
   private static final int MOST_ROWS = 150_000;
+  private static final int MOST_COLUMNS = 16_384;
   private static final int MOST_CELLS = 1_500_000;
 
   private record Line(long number, List<String> cells) {}
 
   private Sheet() {}
 
-  /**
-   * The rows of a file, or a {@link SheetException} if it cannot be read at all.
-   *
-   * @param required the columns that it must have
-   * @param numeric the columns whose cells show whether 1,250 is more than a thousand
-   */
-  public static List<Row> read(byte[] file, List<String> required, List<String> numeric) {
+  /** The rows of a file, or a {@link SheetException} if it cannot be read at all. */
+  public static List<Row> read(byte[] file, Layout layout, Notation notation) {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
-    List<Line> records = records(decode(file), required);
+    List<String> required = layout.required();
+    String text = decode(file);
+    Matcher hint = SEPARATOR_HINT.matcher(text);
+    boolean hinted = hint.lookingAt();
+    char separator = hinted ? hint.group(1).charAt(0) : separator(text, required);
+    List<Line> records = records(hinted ? text.substring(hint.end()) : text, separator, required);
     if (records.isEmpty()) {
       throw new SheetException("the file is empty");
     }
     int header =
         headerAmong(records.stream().map(record -> String.join(",", record.cells)), required);
-    Map<String, Integer> columns = columns(records.get(header).cells);
-    List<String> missing = required.stream().filter(name -> !columns.containsKey(name)).toList();
-    if (!missing.isEmpty()) {
-      throw new SheetException("the header has no column " + String.join(", ", missing));
+    List<String> headings = records.get(header).cells;
+    if (headings.size() > MOST_COLUMNS) {
+      throw new SheetException("the header has over 16,384 columns");
     }
+    Header names = new Header(headings.stream().map(Sheet::columnName).toList(), layout);
+    RowKind kind = new RowKind(names, layout);
     List<Row> rows = new ArrayList<>();
-    Habits habits = new Habits(rows, numeric);
-    Header names = new Header(columns, records.get(header).cells.size());
+    Ambiguities ambiguities = new Ambiguities(rows, layout, separator, notation);
     for (Line record : records.subList(header + 1, records.size())) {
-      rows.add(new Row(record.number, record.cells, names, habits));
+      rows.add(new Row(record.number, record.cells, names, kind, ambiguities));
     }
     return rows;
   }
@@ -87,10 +86,7 @@ public final class Sheet {
   }
 
   /** Rows of any length come through, since titles and totals are short. A {@link Row} checks. */
-  private static List<Line> records(String text, List<String> required) {
-    Matcher hint = SEPARATOR_HINT.matcher(text);
-    boolean hinted = hint.lookingAt();
-    char separator = hinted ? hint.group(1).charAt(0) : separator(text, required);
+  private static List<Line> records(String text, char separator, List<String> required) {
     List<Line> lines = new ArrayList<>();
     long cellsKept = 0;
     try {
@@ -100,7 +96,7 @@ public final class Sheet {
               .allowUnclosedQuote(false)
               .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
               .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-              .ofCsvRecord(hinted ? text.substring(hint.end()) : text)) {
+              .ofCsvRecord(text)) {
         Line line = new Line(record.getStartingLineNumber(), cells(record));
         if (line.cells.stream().anyMatch(cell -> !cell.isEmpty())) {
           refuseSwallowedRows(line, separator, required.size());
@@ -186,16 +182,5 @@ public final class Sheet {
 
   private static List<String> cells(CsvRecord record) {
     return record.getFields().stream().map(Sheet::unpadded).toList();
-  }
-
-  private static Map<String, Integer> columns(List<String> header) {
-    Map<String, Integer> columns = new LinkedHashMap<>();
-    for (int i = 0; i < header.size(); i++) {
-      String name = columnName(header.get(i));
-      if (!name.isEmpty() && columns.put(name, i) != null) {
-        throw new SheetException("the header has two columns called " + name);
-      }
-    }
-    return columns;
   }
 }

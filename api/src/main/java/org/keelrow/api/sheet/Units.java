@@ -1,18 +1,38 @@
 package org.keelrow.api.sheet;
 
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.keelrow.api.v1.Forward;
 
-/** What a price is for, as desks write it. */
+/** What a price is for, as desks write it: tonne, USD/MT or $ per day. */
 public final class Units {
+  private static final Pattern DOLLARS_PER = Pattern.compile("^((usd|(us ?)?\\$) ?)?(per |p )?");
+
   private Units() {}
 
   public static Forward.Unit read(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "day", "days" -> Forward.Unit.DAY;
-      case "tonne", "tonnes", "t", "mt" -> Forward.Unit.TONNE;
+    return switch (DOLLARS_PER.matcher(Wording.words(text)).replaceFirst("")) {
+      case "day", "days", "d", "pd" -> Forward.Unit.DAY;
+      case "tonne",
+          "tonnes",
+          "t",
+          "mt",
+          "pmt",
+          "metric ton",
+          "metric tons",
+          "metric tonne",
+          "metric tonnes" ->
+          Forward.Unit.TONNE;
       case "container", "containers", "feu" -> Forward.Unit.CONTAINER;
-      default -> throw new SheetException("is not day, tonne or container");
+      default -> throw new SheetException("is not day, tonne or container, priced in dollars");
     };
+  }
+
+  /** Throws a {@link SheetException} if a cell gives another unit. */
+  public static void check(Row row, Forward.Unit unit) {
+    row.mustFit(
+        Term.UNIT,
+        () -> "priced by the " + unit.name().toLowerCase(Locale.ROOT),
+        text -> read(text) == unit);
   }
 }

@@ -5,17 +5,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.api.v1.Forward;
 
 class SheetTest {
   private static List<Row> read(byte[] file) {
-    return Sheet.read(file, List.of("trade_date", "value"), List.of("value"));
+    return read(file, Notation.UNSTATED);
+  }
+
+  private static List<Row> read(byte[] file, Notation notation) {
+    return Sheet.read(file, layout("trade_date", "value"), notation);
+  }
+
+  private static Layout layout(String name, String amount) {
+    return new Layout(Layout.Kind.INSTRUCTIONS, List.of(name, amount), List.of(), List.of(amount));
   }
 
   private static Row first(String lines) {
@@ -37,7 +53,8 @@ class SheetTest {
         "\"Contract, price\";\nDesk: dry;\ncontract;price\nT1;5\n"
       })
   void aTitleThatMentionsTheColumnsIsNotTheHeader(String text) {
-    List<Row> rows = Sheet.read(text.getBytes(UTF_8), List.of("contract", "price"), List.of());
+    List<Row> rows =
+        Sheet.read(text.getBytes(UTF_8), layout("contract", "price"), Notation.UNSTATED);
     assertThat(rows.getFirst().cents("price", 1)).isEqualTo(500);
   }
 
@@ -48,7 +65,8 @@ class SheetTest {
         "contract,price\nT1,1,250\nprice,contract\n5,T2\n"
       })
   void aBadRowAboveASecondHeaderIsNotSkipped(String text) {
-    List<Row> rows = Sheet.read(text.getBytes(UTF_8), List.of("contract", "price"), List.of());
+    List<Row> rows =
+        Sheet.read(text.getBytes(UTF_8), layout("contract", "price"), Notation.UNSTATED);
     assertThat(rows.getFirst().optional("contract")).isEqualTo("T1");
   }
 
@@ -76,26 +94,102 @@ class SheetTest {
   void refusesWhatHasTwoReadingsByName() {
     Row row = first("03/04/2027,\"1,250\"");
     assertThatThrownBy(() -> row.date("trade_date"))
-        .hasMessage(
-            "line 2, trade_date: '03/04/2027' is ambiguous: it could be 2027-04-03 or 2027-03-04");
-    assertThatThrownBy(() -> row.cents("value", 1))
-        .hasMessage("line 2, value: '1,250' is ambiguous: it could be 1250 or 1.25");
+        .hasMessageStartingWith(
+            "line 2, trade_date: '03/04/2027' is ambiguous: it could be 2027-04-03 or 2027-03-04")
+        .hasMessageContaining("--date-order");
+    assertThatThrownBy(() -> row.cents("value", 1000))
+        .hasMessageStartingWith("line 2, value: '1,250' is ambiguous: it could be 1250 or 1.25")
+        .hasMessageContaining("--decimal-mark");
+    assertThatThrownBy(() -> first("x,21.250").cents("value", 1)).hasMessageContaining("ambiguous");
   }
 
   @Test
-  void otherCellsShowTheOrderOfADateUnlessTheyDisagree() {
-    assertThat(first("03/04/2027,1\n24/03/2027,1").date("trade_date")).isEqualTo("2027-04-03");
-    assertThat(first("03/04/2027,1\n3/24/2027,1").date("trade_date")).isEqualTo("2027-03-04");
-    assertThatThrownBy(() -> first("03/04/2027,1\n24/03/2027,1\n3/24/2027,1").date("trade_date"))
-        .hasMessageContaining("ambiguous");
+  void twoOtherCellsShowTheOrderOfADateUnlessOneDisagrees() {
+    String days = "03/04/2027,1\n24/03/2027,1\n25/03/2027,1";
+    assertThat(first(days).date("trade_date")).isEqualTo("2027-04-03");
+    assertThat(first("03/04/2027,1\n3/24/2027,1\n3/25/2027,1").date("trade_date"))
+        .isEqualTo("2027-03-04");
+    for (String lines : List.of(days + "\n3/24/2027,1", "03/04/2027,1\n3/24/2027,1\n3/24/2027,2")) {
+      assertThatThrownBy(() -> first(lines).date("trade_date"))
+          .hasMessageContainingAll("ambiguous", "has '3/24/2027'");
+    }
   }
 
   @Test
-  void otherCellsShowTheDecimalMarkUnlessTheyDisagree() {
-    assertThat(first("x,\"1,250\"\nx,9.75").cents("value", 1)).isEqualTo(125_000);
-    assertThat(first("x,\"1,250\"\nx,\"9,75\"").cents("value", 1)).isEqualTo(125);
+  void twoOfTheSeparatorTheUnitAndOtherCellsShowTheDecimalMarkUnlessACellDisagrees() {
+    assertThat(first("x,\"1,250\"").cents("value", 1)).isEqualTo(1250_00);
+    assertThat(first("x,10.285\nx,10.310").cents("value", 1000)).isEqualTo(10_285_00);
+    assertThat(first("x,950.000\nx,2000.000\nx,2100.000").cents("value", 1)).isEqualTo(950_00);
+    assertThat(first("x,\"1,250\"\nx,\"9,75\"\nx,\"9,5\"").cents("value", 1000)).isEqualTo(1250_00);
+    assertThatThrownBy(() -> first("x,\"2,100\"\nx,\"2,20\"").cents("value", 1))
+        .hasMessageContainingAll("ambiguous", "line 3 has '2,20'");
     assertThatThrownBy(() -> first("x,\"1,250\"\nx,\"9,75\"\nx,9.75").cents("value", 1))
         .hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void noOneCellChangesWhatAnotherMeans() {
+    List<String> cells =
+        List.of("2,100", "2.100", "2,20", "2.20", "24,5", "24.5", "1,250.50", "1.250,50", "7");
+    int accepted = 0;
+    for (List<String> file :
+        Lists.cartesianProduct(
+            List.of(",", ";", "\t"), List.of("1", "1000"), cells.subList(0, 2), cells)) {
+      Set<Long> readings = new HashSet<>();
+      for (String slip : cells) {
+        String text =
+            Stream.of(file.get(2), file.get(3), slip)
+                .map(cell -> "x|\"" + cell + "\"\n")
+                .collect(Collectors.joining("", "trade_date|value\n", ""))
+                .replace("|", file.get(0));
+        try {
+          readings.add(
+              read(text.getBytes(UTF_8)).getFirst().cents("value", Integer.parseInt(file.get(1))));
+        } catch (SheetException refused) {
+          assertThat(refused).hasMessageContaining("ambiguous");
+        }
+      }
+      assertThat(readings).as("%s", file).hasSizeLessThan(2);
+      accepted += readings.size();
+    }
+    assertThat(accepted).isPositive();
+  }
+
+  @Test
+  void aNotationThatIsStatedHoldsForEveryCell() {
+    var notation =
+        new Notation(Optional.of(Numbers.Mark.POINT), Optional.of(Dates.Order.DAY_FIRST));
+    List<Row> rows =
+        read("trade_date;value\n03/04/27;21.250\n3/24/27;2,20\n".getBytes(UTF_8), notation);
+    assertThat(rows.get(0).date("trade_date")).isEqualTo("2027-04-03");
+    assertThat(rows.get(0).cents("value", 1)).isEqualTo(21_25);
+    assertThatThrownBy(() -> rows.get(1).date("trade_date")).hasMessageContaining("is not a date");
+    assertThatThrownBy(() -> rows.get(1).cents("value", 1)).hasMessageContaining("is not a number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20270107", "07JAN2027", "20270107 9:15"})
+  void readsDatesWithNoSeparators(String text) {
+    assertThat(first(text + ",1").date("trade_date")).isEqualTo("2027-01-07");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "USD/MT,TONNE",
+    "$/t,TONNE",
+    "US$ per tonne,TONNE",
+    "$/day,DAY",
+    "Per Day,DAY",
+    "USD/FEU,CONTAINER"
+  })
+  void readsUnits(String text, Forward.Unit unit) {
+    assertThat(Units.read(text)).isEqualTo(unit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"27-Mar-26", "20270315", "202713", "46082"})
+  void aDayIsNoMonthUnlessItIsTheFirst(String text) {
+    assertThatThrownBy(() -> Dates.month(text)).hasMessageContaining("is not a month");
   }
 
   @Test
@@ -134,7 +228,13 @@ class SheetTest {
         "MAR27",
         "March 2027",
         "03/2027",
-        "2027-03-01"
+        "2027-03-01",
+        "202703",
+        "1-Mar-27",
+        "01-Mar-2027",
+        "3/1/2027",
+        "01.03.2027",
+        "Mar2027"
       })
   void readsMonths(String text) {
     assertThat(Dates.month(text)).isEqualTo(YearMonth.of(2027, 3));

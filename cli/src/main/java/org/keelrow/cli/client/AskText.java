@@ -29,21 +29,40 @@ final class AskText {
   static String what(Contract contract, ContractAsk ask) {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
-          + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
+          + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain())
+          + settlementPrice(contract, ask);
     } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + ContractText.trade(contract);
     }
     String via = ask.getViaList().stream().map(PartyRef::getName).collect(joining(", "));
     return ContractText.operation(contract, ask.getOperation())
+        + (ask.getOperation().hasUnwind()
+            ? ifFar(contract, ask.getOperation().getUnwind().getPrice())
+            : "")
         + (via.isEmpty() ? "" : ", through " + via);
   }
 
-  private static String mostLost(ContractAsk.Effect effect, boolean first) {
+  private static String settlementPrice(Contract contract, ContractAsk ask) {
+    if (!ask.hasPrice()) {
+      return contract.hasMarket()
+          ? ", which takes all of one side's collateral or fits no single price"
+          : "";
+    }
+    return ", which is a price of "
+        + Dollars.price(ask.getPrice(), contract.getTerms().getForward().getUnit())
+        + ifFar(contract, ask.getPrice());
+  }
+
+  private static String ifFar(Contract contract, long price) {
+    return Settling.isFar(contract, price) ? ", far from the market" : "";
+  }
+
+  private static String mostLost(ContractAsk.Effect effect, boolean first, String earlier) {
     long stake = first ? effect.getStakes().getFirst() : effect.getStakes().getSecond();
     long backing = first ? effect.getCollateral().getFirst() : effect.getCollateral().getSecond();
     return backing > stake
-        ? "up to %s, with %s that was gained on unwound lots"
-            .formatted(Dollars.of(backing), Dollars.of(backing - stake))
+        ? "up to %s, which includes %s that you %s on unwound lots"
+            .formatted(Dollars.of(backing), Dollars.of(backing - stake), earlier)
         : "up to " + Dollars.of(stake);
   }
 
@@ -54,8 +73,8 @@ final class AskText {
       facts.row("  Your gain on those lots", Dollars.change(effect.getGain()));
     }
     if (ask.getKind() != ContractAsk.Kind.SETTLE) {
-      facts.row("  You could then lose", mostLost(effect, first));
-      facts.row("  You could then win", mostLost(effect, !first));
+      facts.row("  You could then lose", mostLost(effect, first, "gained"));
+      facts.row("  You could then win", mostLost(effect, !first, "lost"));
     }
     facts.row(
         "  Worth to you",

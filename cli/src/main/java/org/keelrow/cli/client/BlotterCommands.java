@@ -71,6 +71,7 @@ public final class BlotterCommands {
               defaultValue = "30s",
               description = "The longest to show progress; the node goes on anyway. Default: 30s")
           Duration patience,
+      @Mixin NotationOptions written,
       @Mixin Session session) {
     var upload =
         BlotterUpload.newBuilder()
@@ -80,6 +81,10 @@ public final class BlotterCommands {
             .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
             .setSkipBadRows(skipBadRows);
+    written
+        .notation()
+        .mark()
+        .ifPresent(mark -> upload.setDecimalMark(BlotterUpload.DecimalMark.valueOf(mark.name())));
     BlotterReceipt receipt =
         dryRun
             ? session.calls().importBlotter(upload.build())

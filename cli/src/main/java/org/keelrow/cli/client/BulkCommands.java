@@ -1,7 +1,7 @@
 package org.keelrow.cli.client;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import static org.keelrow.cli.client.ContractText.label;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,10 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import org.keelrow.api.sheet.Lots;
-import org.keelrow.api.sheet.Period;
+import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -23,23 +22,31 @@ import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RequestBatch;
 import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.UpdateContract;
+import org.keelrow.cli.client.PricesFile.Priced;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
 import org.keelrow.protocol.rules.Labels;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** One step for each row of a file. If any row is wrong, nothing is sent. */
 @Command(name = "bulk", description = "Mark, settle or approve many contracts from a file")
 public final class BulkCommands {
-  private static final String NOTHING = "Nothing was sent.";
+  private static final String DRY_RUN = "Show how the file reads, and send nothing";
   private static final String PRICES =
       "CSV with the columns contract (a reference or a whole id) and price";
   private static final int DIGITS_IN_REQUEST_ID = 16;
+
+  /** The column called what is the asker's own text, which must not stop the file. */
+  private static final Layout ASKS =
+      new Layout(Layout.Kind.INSTRUCTIONS, List.of("contract", "ask"), List.of("what"), List.of());
 
   /** Keeps a spreadsheet from rounding an ask's id as a number. */
   private static final String ASK_MARK = "#";
@@ -48,15 +55,22 @@ public final class BulkCommands {
   void mark(
       @Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month")
           Path file,
+      @Option(names = "--dry-run", description = DRY_RUN) boolean dryRun,
+      @Mixin NotationOptions written,
       @Mixin Order order) {
     order.resumeInParts();
+    List<Priced> rows = prices(new PricesFile(file, written.notation(), true), order);
     List<Order.Part> parts = new ArrayList<>();
-    for (Priced row : prices(file, order, true)) {
+    for (Priced row : rows) {
       var update =
           UpdateContract.newBuilder()
-              .setContract(row.contract.getId())
-              .setOperation(Operation.newBuilder().setMark(row.price).setMonth(row.month));
+              .setContract(row.contract().getId())
+              .setOperation(Operation.newBuilder().setMark(row.price()).setMonth(row.month()));
       parts.add(part(row, Request.newBuilder().setBulk(true).setUpdate(update)));
+    }
+    if (dryRun) {
+      show(parts, marks(rows), order.session());
+      return;
     }
     order.sendAll(parts, result -> "marked in version " + result.getNumber());
   }
@@ -64,28 +78,36 @@ public final class BulkCommands {
   @Command(description = "Settle forwards early, by agreement")
   void settle(
       @Parameters(paramLabel = "FILE", description = PRICES) Path file,
+      @Option(names = "--dry-run", description = DRY_RUN) boolean dryRun,
+      @Mixin NotationOptions written,
+      @Mixin Settling settling,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     order.resumeInParts();
     Session session = order.session();
     List<Order.Part> parts = new ArrayList<>();
-    prices(file, order, false)
-        .forEach(
-            row -> {
-              Contract contract = row.contract;
-              long seen = order.choose("seen " + contract.getId(), () -> seen(contract));
-              long gain =
-                  order.choose(
-                      "gain %s %d %d".formatted(contract.getId(), seen, row.price),
-                      () -> ContractText.firstsGainAt(contract, row.price));
-              if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
-                session.print(contract, screen -> screen.say(label(contract) + ": settled"));
-                session.screen().effects().partlyDone("Some rows had been settled before.");
-                return;
-              }
-              var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
-              parts.add(part(row, ask.request().setSeenVersion(seen).setSettle(settle)));
-            });
+    List<Settling.Line> lines = new ArrayList<>();
+    for (Priced row : prices(new PricesFile(file, written.notation(), false), order)) {
+      Contract contract = row.contract();
+      long seen = order.choose("seen " + contract.getId(), () -> seen(contract));
+      long gain =
+          order.choose(
+              "gain %s %d %d".formatted(contract.getId(), seen, row.price()),
+              () -> ContractText.firstsGainAt(contract, row.price()));
+      if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
+        session.print(contract, screen -> screen.say(label(contract) + ": settled"));
+        session.screen().effects().partlyDone("Some rows had been settled before.");
+        continue;
+      }
+      var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
+      parts.add(part(row, ask.request().setSeenVersion(seen).setSettle(settle)));
+      lines.add(Settling.Line.whole(contract, row.price(), gain));
+    }
+    if (dryRun) {
+      show(parts, Settling.table(lines), session);
+      return;
+    }
+    settling.review(lines, order);
     order.sendAll(parts, _ -> "settled");
   }
 
@@ -119,9 +141,9 @@ public final class BulkCommands {
       @Mixin Order order) {
     order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
-    new SheetFile(file, List.of("contract", "ask"), List.of())
+    new SheetFile(file, ASKS, Notation.UNSTATED)
         .read(
-            NOTHING,
+            Order.NOTHING_SENT,
             row -> {
               String contract = row.read("contract", BulkCommands::wholeId);
               long ask = row.read("ask", BulkCommands::askId);
@@ -144,10 +166,22 @@ public final class BulkCommands {
         .orElse(contract.getState().getVersion());
   }
 
-  /** The month is empty for a whole contract, and the price is in cents a lot. */
-  private record Priced(Contract contract, String month, long price) {}
+  private static void show(List<Order.Part> parts, Table table, Session session) {
+    var requests = RequestBatch.newBuilder();
+    parts.forEach(part -> requests.addRequests(part.request()));
+    session.print(requests, screen -> screen.show(table, "There is nothing to send."));
+  }
 
-  private static List<Priced> prices(Path file, Order order, boolean forMarks) {
+  private static Table marks(List<Priced> rows) {
+    Table table = Table.of("contract", "month", ">mark");
+    for (Priced row : rows) {
+      Forward.Unit unit = row.contract().getTerms().getForward().getUnit();
+      table.row(label(row.contract()), row.month(), Dollars.price(row.price(), unit));
+    }
+    return table;
+  }
+
+  private static List<Priced> prices(PricesFile file, Order order) {
     Session session = order.session();
     Map<String, List<Contract>> named = new HashMap<>();
     for (Contract contract :
@@ -160,54 +194,10 @@ public final class BulkCommands {
     Function<String, Contract> now =
         name -> forward(named.getOrDefault(Labels.key(name), List.of()));
     // Marks are too many to keep. A repeat of one whose name has become unclear sends nothing.
-    Function<String, Contract> meant =
-        forMarks
+    return file.read(
+        file.byMonth()
             ? now
-            : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId()));
-    List<Priced> prices = new ArrayList<>();
-    SetMultimap<String, String> listed = HashMultimap.create();
-    new SheetFile(file, List.of("contract", "price"), List.of("price"))
-        .read(
-            NOTHING,
-            row -> {
-              Contract contract = row.read("contract", meant);
-              String month =
-                  StripText.isStrip(contract) && !row.optional("month").isEmpty()
-                      ? row.read("month", text -> monthOf(contract, text, forMarks))
-                      : "";
-              row.read("contract", _ -> once(month, listed.get(contract.getId())));
-              Forward.Unit unit = contract.getTerms().getForward().getUnit();
-              long cents = row.cents("price", Dollars.unitsPerLot(unit));
-              prices.add(
-                  new Priced(contract, month, row.read("price", _ -> Lots.price(cents, unit))));
-            });
-    return prices;
-  }
-
-  /** Empty if the cell names the strip's whole period. */
-  private static String monthOf(Contract strip, String cell, boolean byMonth) {
-    Period whole = Period.read(strip.getTerms().getForward().getMonth());
-    Period named = Period.read(cell);
-    if (named.equals(whole)) {
-      return "";
-    } else if (!byMonth) {
-      throw new SheetException("is only a part of the strip; use 'contract unwind --month'");
-    } else if (named.months() > 1 || !whole.all().contains(named.first())) {
-      throw new SheetException("is not a month of " + whole);
-    }
-    return named.toString();
-  }
-
-  /** Rows are sent together, so two that overlap could take effect in either order. */
-  private static String once(String month, Set<String> listed) {
-    if (listed.contains(month)) {
-      throw new SheetException("is in an earlier row too");
-    } else if (month.isEmpty() ? !listed.isEmpty() : listed.contains("")) {
-      throw new SheetException(
-          "is in an earlier row too; mark a strip whole or by month, not both");
-    }
-    listed.add(month);
-    return month;
+            : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId())));
   }
 
   private static Contract forward(List<Contract> found) {
@@ -242,13 +232,8 @@ public final class BulkCommands {
   }
 
   private static Order.Part part(Priced row, Request.Builder request) {
-    String id = row.contract.getId().substring(0, DIGITS_IN_REQUEST_ID);
-    return new Order.Part((label(row.contract) + " " + row.month).strip(), id + row.month, request);
-  }
-
-  private static String label(Contract contract) {
-    return contract.getReference().isEmpty()
-        ? Words.id(contract.getId())
-        : Words.plain(contract.getReference());
+    String id = row.contract().getId().substring(0, DIGITS_IN_REQUEST_ID);
+    return new Order.Part(
+        (label(row.contract()) + " " + row.month()).strip(), id + row.month(), request);
   }
 }

@@ -186,6 +186,7 @@ public final class ContractCommands {
               description = "For one day, tonne or container")
           Dollars price,
       @Mixin MonthOption month,
+      @Mixin Settling settling,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
@@ -193,11 +194,9 @@ public final class ContractCommands {
         Operation.Unwind.newBuilder()
             .setLots(size.in(unit(contract)))
             .setPrice(price.perLot(unit(contract)));
-    update(
-        order,
-        ask.request(contract, order),
-        contract,
-        month.operationOn(contract).setUnwind(unwind));
+    Operation.Builder operation = month.operationOn(contract).setUnwind(unwind);
+    settling.review(List.of(Settling.Line.unwind(contract, operation)), order);
+    update(order, ask.request(contract, order), contract, operation);
   }
 
   @Command(name = "top-up", description = "Change the collateral behind a forward")
@@ -282,6 +281,7 @@ public final class ContractCommands {
           Optional<Dollars> price,
       @Option(names = "--first-gain", paramLabel = "CENTS", hidden = true)
           Optional<Long> pinnedGain,
+      @Mixin Settling settling,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = price.isPresent() ? forward(order, name) : Lookup.contract(order, name);
@@ -297,6 +297,7 @@ public final class ContractCommands {
               "--first-gain",
               perLot + " " + basis(contract, request),
               () -> ContractText.firstsGainAt(contract, perLot)));
+      settling.review(List.of(Settling.Line.whole(contract, perLot, settle.getGain())), order);
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
           "Give the --price to settle at. The last mark is not used, since the other end can move it.");

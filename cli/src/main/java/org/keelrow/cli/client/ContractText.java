@@ -314,7 +314,13 @@ final class ContractText {
         : contract.getTerms().getRaw().getRules();
   }
 
-  private static String peer(Contract contract) {
+  static String label(Contract contract) {
+    return contract.getReference().isEmpty()
+        ? Words.id(contract.getId())
+        : Words.plain(contract.getReference());
+  }
+
+  static String peer(Contract contract) {
     return (contract.getEnd() == End.FIRST ? contract.getSecond() : contract.getFirst()).getName();
   }
 }

@@ -1,6 +1,5 @@
 package org.keelrow.cli.client;
 
-import java.io.Console;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -84,17 +83,15 @@ final class Decisions {
   }
 
   /** Shows the one ask that waits, and gives its id only if a person then says yes. */
-  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
   private static long confirmed(Session session, Contract contract) {
     long ask = only(contract, ContractAsk::getNeedsDecision, NONE_WAITS);
     session.print(contract, screen -> show(List.of(contract), session, screen));
-    Console terminal = System.console();
-    if (session.json() || terminal == null || !terminal.isTerminal()) {
+    if (!session.canAsk()) {
       throw Failure.refused(
           "Nothing was approved. Read the terms, then give --ask=%d to approve exactly those."
               .formatted(ask));
     }
-    if (!"yes".equalsIgnoreCase(terminal.readLine("Type yes to approve this: "))) {
+    if (!session.ask("Type yes to approve this: ")) {
       throw Failure.refused("Nothing was approved.");
     }
     return ask;

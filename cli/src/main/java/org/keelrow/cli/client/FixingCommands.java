@@ -40,11 +40,12 @@ public final class FixingCommands {
               description =
                   "Even a value that doubles or halves, a future date, or a new spelling or unit")
           boolean confirm,
+      @Mixin NotationOptions.WithDates written,
       @Mixin Order order) {
     if (!dryRun) {
       order.resume();
     }
-    List<IndexValue> values = FixingsFile.read(file, unit);
+    List<IndexValue> values = FixingsFile.read(file, written.notation(), unit);
     Session session = order.session();
     if (dryRun) {
       Table table = Table.of("index", "date", "unit", ">value of a lot");

@@ -4,14 +4,20 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Notation;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.sheet.Term;
 import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
@@ -23,12 +29,19 @@ import org.keelrow.protocol.rules.IndexNames;
 
 /** A publisher's CSV of index values: the columns index, date, value and perhaps unit. */
 final class FixingsFile {
+  private static final Layout LAYOUT =
+      new Layout(
+          Layout.Kind.INSTRUCTIONS,
+          List.of("index", "date", "value"),
+          List.of("unit"),
+          List.of("value"));
+
   private FixingsFile() {}
 
   /** All of its values, or a failure that names the rows at fault. */
-  static List<IndexValue> read(Path file, Optional<Forward.Unit> usualUnit) {
+  static List<IndexValue> read(Path file, Notation notation, Optional<Forward.Unit> usualUnit) {
     Map<List<String>, IndexValue> values = new LinkedHashMap<>();
-    new SheetFile(file, List.of("index", "date", "value"), List.of("value"))
+    new SheetFile(file, LAYOUT, notation)
         .read(
             "Nothing was posted.",
             row -> {
@@ -66,8 +79,14 @@ final class FixingsFile {
   }
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
+    LocalDate date = row.date("date");
+    // A forward curve has a price for each later month, and none of them is the date's value.
+    row.mustFit(
+        Term.MONTH,
+        () -> "the index's value on " + date,
+        text -> Period.read(text).all().contains(YearMonth.from(date)));
     IndexValue.Builder value =
-        IndexValue.newBuilder().setIndex(row.text("index")).setDate(row.date("date").toString());
+        IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {
       return value.setHoliday(true).build();
     }
@@ -80,6 +99,7 @@ final class FixingsFile {
     }
     Forward.Unit unit =
         row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
+    Units.check(row, unit);
     return value.setUnit(unit).setValue(row.cents("value", Dollars.unitsPerLot(unit))).build();
   }
 }

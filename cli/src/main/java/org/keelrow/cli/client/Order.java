@@ -31,6 +31,8 @@ import picocli.CommandLine.Option;
 
 /** Sends one command, and says how it ended or how to ask again. */
 public final class Order {
+  static final String NOTHING_SENT = "Nothing was sent.";
+
   private static final int AT_ONCE = 32;
   private static final Duration LEAST_WAIT = Duration.ofMillis(100);
 
@@ -76,6 +78,10 @@ public final class Order {
   /** Records the value that this run chose for an option that was left out. */
   void pin(String option, Object value) {
     pinned.addAll(List.of(option, value.toString()));
+  }
+
+  void pin(String flag) {
+    pinned.add(flag);
   }
 
   /**

@@ -2,6 +2,7 @@ package org.keelrow.cli.client;
 
 import com.google.protobuf.MessageOrBuilder;
 import io.grpc.StatusRuntimeException;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -112,6 +113,18 @@ public final class Session {
     } else {
       inWords.accept(screen);
     }
+  }
+
+  /** Whether a person is at a terminal. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
+  boolean canAsk() {
+    Console terminal = System.console();
+    return !json && terminal != null && terminal.isTerminal();
+  }
+
+  /** Whether that person answers yes. */
+  boolean ask(String question) {
+    return "yes".equalsIgnoreCase(System.console().readLine("%s", question));
   }
 
   KeelrowBlockingStub calls() {

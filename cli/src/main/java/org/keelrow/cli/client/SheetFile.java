@@ -9,18 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
 
-/**
- * A spreadsheet that a command takes whole or not at all.
- *
- * @param numeric the columns that hold amounts
- */
-record SheetFile(Path file, List<String> required, List<String> numeric) {
+/** A spreadsheet that a command takes whole or not at all. */
+record SheetFile(Path file, Layout layout, Notation notation) {
   private static final int PROBLEMS_SHOWN = 20;
 
   /** Gives the reader every row, and then fails if it threw a {@link SheetException} for any. */
@@ -49,7 +47,7 @@ record SheetFile(Path file, List<String> required, List<String> numeric) {
 
   private List<Row> rows() {
     try (InputStream in = Files.newInputStream(file)) {
-      return Sheet.read(in.readNBytes(Sheet.MAX_BYTES + 1), required, numeric);
+      return Sheet.read(in.readNBytes(Sheet.MAX_BYTES + 1), layout, notation);
     } catch (SheetException e) {
       throw Failure.refused(file + ": " + Words.plain(String.valueOf(e.getMessage())));
     } catch (IOException e) {

@@ -29,6 +29,20 @@ final class StripText {
             : " in " + operation.getMonth();
   }
 
+  /** The named month or, with no name, each that has lots. A single forward is its own month. */
+  static List<ForwardPosition> months(ForwardPosition whole, String named) {
+    return whole.getMonthsCount() == 0
+        ? List.of(whole)
+        : whole.getMonthsList().stream()
+            .filter(
+                month ->
+                    named.isEmpty()
+                        ? month.getPosition().getLots() > 0
+                        : month.getMonth().equals(named))
+            .map(ForwardPosition.Month::getPosition)
+            .toList();
+  }
+
   static void addMonths(Table facts, Contract contract, Times times) {
     Forward terms = contract.getTerms().getForward();
     List<ForwardPosition.Month> months = contract.getState().getForward().getMonthsList();

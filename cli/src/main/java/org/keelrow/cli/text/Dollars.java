@@ -2,7 +2,6 @@ package org.keelrow.cli.text;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Set;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.SheetException;
@@ -14,7 +13,7 @@ import picocli.CommandLine.TypeConversionException;
 public record Dollars(BigDecimal amount) {
   public static Dollars parse(String text) {
     try {
-      return new Dollars(Numbers.parse(text, Set.of(Numbers.Mark.POINT)));
+      return new Dollars(Numbers.parse(text, Numbers.Mark.POINT));
     } catch (SheetException e) {
       throw new TypeConversionException("'" + text + "' " + e.getMessage());
     }

@@ -1,15 +1,19 @@
 package org.keelrow.node.api.blotter;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.Period;
+import org.keelrow.api.sheet.Position;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.sheet.Term;
 import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterUpload;
@@ -43,6 +47,9 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           "own_collateral",
           "their_collateral");
 
+  private static final Layout LAYOUT =
+      new Layout(Layout.Kind.TRADES, REQUIRED, List.of("publisher", "book", "trade_time"), NUMERIC);
+
   private static final List<String> NAMING =
       List.of("trade_id", "counterparty", "side", "index", "month", "unit");
   private static final Pattern TOTAL =
@@ -50,16 +57,23 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
 
   List<Row> rows() {
     names.optional("publisher", upload.getPublisher());
+    Optional<Numbers.Mark> mark =
+        switch (upload.getDecimalMark()) {
+          case DECIMAL_MARK_UNSPECIFIED -> Optional.empty();
+          case POINT -> Optional.of(Numbers.Mark.POINT);
+          case COMMA -> Optional.of(Numbers.Mark.COMMA);
+          case UNRECOGNIZED -> throw ApiError.invalid("decimal_mark must be POINT or COMMA");
+        };
     try {
-      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC);
+      return Sheet.read(
+          upload.getCsv().toByteArray(), LAYOUT, new Notation(mark, Optional.empty()));
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }
   }
 
   /** Throws a {@link SheetException} that names the line. */
-  TradeNote read(Row row, TradeKind kind) {
-    kind.check(row);
+  TradeNote read(Row row) {
     Period period = row.read("month", Period::read);
     String id = row.read("trade_id", TradeFile::id);
     try {
@@ -68,7 +82,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           date(row),
           Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
           trade(row, period),
-          kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
+          row.isCancelled() ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
           "",
           0,
@@ -121,15 +135,24 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
 
   private Trade trade(Row row, Period period) {
     Forward.Unit quoted = row.read("unit", Units::read);
-    BigDecimal size = row.number("lots");
-    Lots lots = row.read("lots", _ -> Lots.of(size, quoted));
+    Lots lots = row.read("lots", text -> Lots.of(row.size(text), quoted));
+    boolean buying = row.read("side", Position::isBuy);
+    // A cancellation may be written as a reversal, and must count however it is written.
+    if (!row.isCancelled()) {
+      new Position(buying, lots.unit(), List.of(lots.count(), lots.count() * period.months()))
+          .check(row);
+      row.mustFit(
+          Term.MONTH,
+          () -> "for " + period,
+          text -> text.equals(row.optional("month")) || Period.read(text).equals(period));
+    }
     LotUnit unit = LotUnit.valueOf(lots.unit().name());
     long wholeLot = row.cents("price", unit.perLot());
     int publisher = publisher(row);
     Trade trade =
         new Trade(
             row.read("counterparty", this::party),
-            row.read("side", TradeFile::isBuy),
+            buying,
             index(row, publisher),
             publisher,
             Inputs.period(period.toString()),
@@ -170,13 +193,5 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
       throw new SheetException("was rounded by a spreadsheet; format the column as text");
     }
     return Labels.toSave(text);
-  }
-
-  private static boolean isBuy(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "buy", "b", "bought" -> true;
-      case "sell", "s", "sold" -> false;
-      default -> throw new SheetException("is not buy or sell");
-    };
   }
 }

@@ -63,7 +63,6 @@ final class TradeLines {
   TradeLines(TradeFile file, Function<String, @Nullable TradeNote> saved) {
     this.saved = saved;
     List<Row> all = file.rows();
-    TradeKind kind = new TradeKind(all.isEmpty() ? List.of() : all.getFirst().columns());
     Set<String> trades = new HashSet<>();
     all.stream()
         .filter(row -> !TradeFile.looksLikeATotal(row))
@@ -72,11 +71,11 @@ final class TradeLines {
     Predicate<Row> cancelsATrade =
         row ->
             !keyOf(row).isEmpty()
-                && kind.isCancelled(row)
+                && row.isCancelled()
                 && (trades.contains(keyOf(row)) || saved.apply(keyOf(row)) != null);
     rows = all.stream().filter(cancelsATrade.or(row -> !TradeFile.looksLikeATotal(row))).toList();
     for (Row row : rows) {
-      Line line = read(file, kind, row);
+      Line line = read(file, row);
       lines.put(row, line);
       groups.computeIfAbsent(keyOf(row), _ -> new Group(line)).add(line);
     }
@@ -124,11 +123,11 @@ final class TradeLines {
         row, "the trade_id " + id + " " + how + " on line " + other.row.line());
   }
 
-  private static Line read(TradeFile file, TradeKind kind, Row row) {
+  private static Line read(TradeFile file, Row row) {
     try {
-      return new Line(row, kind.isCancelled(row), file.read(row, kind), "");
+      return new Line(row, row.isCancelled(), file.read(row), "");
     } catch (SheetException bad) {
-      return new Line(row, kind.isCancelled(row), null, String.valueOf(bad.getMessage()));
+      return new Line(row, row.isCancelled(), null, String.valueOf(bad.getMessage()));
     }
   }
 

@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardOutcome;
 import org.keelrow.api.v1.ForwardPosition;
@@ -30,6 +33,9 @@ import org.keelrow.rules.StripTerms;
  * ended.
  */
 public record ForwardReport(StripTerms strip, Fixings fixings) {
+  /** A price is far from the market if it is off by more than one part in this many. */
+  private static final int FAR = 5;
+
   /** What a person should know before agreeing to these terms. Empty if there is nothing. */
   public String warning(int first, int second, BlockClock clock) {
     ForwardTerms terms = strip.first();
@@ -85,6 +91,13 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
       addOutcome(shown, view, state);
       return;
     }
+    addMarket(shown.getMarketBuilder(), state);
+    for (ContractAsk.Builder ask : shown.getAsksBuilderList()) {
+      if (ask.getKind() == ContractAsk.Kind.SETTLE) {
+        long buyers = strip.first().buyer().pick(ask.getGain(), -ask.getGain());
+        agreedPrice(state, buyers, fixings.height()).ifPresent(ask::setPrice);
+      }
+    }
     if (strip.isStrip()) {
       long gain = state.gainAt(strip, month -> finalPrice(month, state).orElse(month.mark()));
       shown.setValue(view.side().pick(gain, -gain));
@@ -98,6 +111,16 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
       }
     }
+  }
+
+  private void addMarket(Contract.Market.Builder market, StripState state) {
+    OptionalLong index = strip.first().newestFixing(fixings);
+    index.ifPresent(market::setIndex);
+    LongStream marks =
+        state.months().stream().filter(month -> month.lots() > 0).mapToLong(StripState.Month::mark);
+    LongSummaryStatistics prices = LongStream.concat(marks, index.stream()).summaryStatistics();
+    market.setLow(prices.getMin() - prices.getMin() / FAR);
+    market.setHigh(prices.getMax() + prices.getMax() / FAR);
   }
 
   /** The index prices only the months that have matured by that height. */

@@ -104,6 +104,24 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void onlyASaleMayHaveNegativeLots() {
+    String negative = GOOD.replace(",5,", ",-5,");
+    assertThat(send(upload(HEADER + negative.replace("buy", "sell")).setDryRun(true)).getRows(0))
+        .returns(5L, BlotterRow::getLots)
+        .returns(false, BlotterRow::getBuying);
+    assertThat(send(upload(HEADER + negative)).getProblems(0).getDetail())
+        .isEqualTo("line 2, lots: '-5' does not fit, since this is a purchase of 5 lots");
+  }
+
+  @Test
+  void anImportCanSayWhichDecimalMarkItsFileHas() {
+    var file = upload((HEADER + GOOD.replace("24.55", "24.550")).replace(',', ';')).setDryRun(true);
+    assertThat(send(file).getProblems(0).getDetail()).contains("ambiguous");
+    assertThat(send(file.setDecimalMark(BlotterUpload.DecimalMark.POINT)).getRows(0).getPrice())
+        .isEqualTo(24_550_00);
+  }
+
+  @Test
   void theSampleFilesRead() throws Exception {
     for (String desk : List.of("charterer", "shipowner")) {
       String csv =
@@ -222,6 +240,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
     "status,CANCELLED",
     "Trade Status,void",
     "Action,Cancel",
+    "Transaction Type,Cancel",
+    "Action type,EROR",
     "Cancelled,Y",
     "void,✔️",
     "status,❌ Cancelled"

@@ -1,0 +1,128 @@
+package org.keelrow.api.sheet;
+
+import com.google.common.base.Suppliers;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.keelrow.api.sheet.Numbers.Mark;
+
+/**
+ * Reads the cells of one file that have two readings, such as 1,250 and 03/04/2027. A slip in
+ * another cell can have such a cell refused, but can never give it its other reading. The options
+ * are in journal/bugs/files.md.
+ */
+final class Ambiguities {
+  /** For each way to write them, up to two different cells that can be read in no other. */
+  private record Evidence<W>(Map<W, List<String>> cells) {
+    boolean allows(W way) {
+      return cells.keySet().stream().allMatch(way::equals);
+    }
+
+    boolean proves(W way) {
+      return allows(way) && cells.getOrDefault(way, List.of()).size() > 1;
+    }
+
+    String examples() {
+      return cells.values().stream()
+          .map(some -> ", and " + some.getFirst())
+          .collect(Collectors.joining());
+    }
+  }
+
+  private final List<Row> rows;
+  private final Notation stated;
+  private final Mark bySeparator;
+  private final Supplier<Evidence<Mark>> marks;
+  private final Map<String, Evidence<Dates.Order>> orders = new HashMap<>();
+  private final Map<List<String>, LocalDate> dates = new HashMap<>();
+
+  /** The rows may be added later, before any is read. */
+  Ambiguities(List<Row> rows, Layout layout, char separator, Notation stated) {
+    this.rows = rows;
+    this.stated = stated;
+    bySeparator = separator == ';' ? Mark.COMMA : Mark.POINT;
+    marks = Suppliers.memoize(() -> evidence(layout.numeric(), Numbers::marksOf));
+  }
+
+  /**
+   * @param fine whether three digits after a mark are more likely decimals than thousands
+   */
+  BigDecimal number(String text, boolean fine) {
+    if (stated.mark().isPresent()) {
+      return Numbers.parse(text, stated.mark().get());
+    }
+    List<BigDecimal> readings = Numbers.readings(text, EnumSet.allOf(Mark.class));
+    if (readings.size() == 1) {
+      return readings.getFirst();
+    }
+    BigDecimal likely =
+        readings.stream().reduce(fine ? BigDecimal::min : BigDecimal::max).orElseThrow();
+    Evidence<Mark> others = marks.get();
+    for (Mark mark : Mark.values()) {
+      BigDecimal reading = readings.get(mark.ordinal());
+      long signs =
+          Stream.of(mark == bySeparator, reading.compareTo(likely) == 0, others.proves(mark))
+              .filter(sign -> sign)
+              .count();
+      if (signs >= 2 && others.allows(mark)) {
+        return reading;
+      }
+    }
+    throw new SheetException(
+        "is ambiguous: it could be %s or %s%s; correct the file, or give its decimal mark (--decimal-mark)"
+            .formatted(
+                readings.get(0).toPlainString(),
+                readings.get(1).toPlainString(),
+                others.examples()));
+  }
+
+  LocalDate date(String column, String text) {
+    return dates.computeIfAbsent(List.of(column, text), _ -> readDate(column, text));
+  }
+
+  private LocalDate readDate(String column, String text) {
+    List<LocalDate> readings =
+        Dates.readings(text, stated.order().map(Set::of).orElse(EnumSet.allOf(Dates.Order.class)));
+    if (readings.size() == 1) {
+      return readings.getFirst();
+    }
+    var others = orders.computeIfAbsent(column, _ -> evidence(List.of(column), Dates::ordersOf));
+    for (Dates.Order order : Dates.Order.values()) {
+      if (others.proves(order)) {
+        return Dates.readings(text, Set.of(order)).getFirst();
+      }
+    }
+    throw new SheetException(
+        "is ambiguous: it could be %s or %s%s; correct the file, or give its order (--date-order)"
+            .formatted(readings.get(0), readings.get(1), others.examples()));
+  }
+
+  private <W> Evidence<W> evidence(List<String> columns, Function<String, Set<W>> waysToRead) {
+    Map<W, List<String>> cells = new LinkedHashMap<>();
+    Set<String> seen = new HashSet<>();
+    for (Row row : rows) {
+      for (String column : columns) {
+        String text = row.optional(column);
+        Set<W> ways = row.fitsHeader() && seen.add(text) ? waysToRead.apply(text) : Set.of();
+        if (ways.size() == 1) {
+          List<String> some = cells.computeIfAbsent(ways.iterator().next(), _ -> new ArrayList<>());
+          if (some.size() < 2) {
+            some.add("line %d has %s".formatted(row.line(), Row.quoted(text)));
+          }
+        }
+      }
+    }
+    return new Evidence<>(cells);
+  }
+}

@@ -1,0 +1,23 @@
+package org.keelrow.api.sheet;
+
+import java.util.List;
+
+/**
+ * The columns that one kind of file is read by. Any others can only cancel or refuse their row.
+ *
+ * @param numeric those of the columns that hold amounts
+ */
+public record Layout(
+    Kind kind, List<String> required, List<String> optional, List<String> numeric) {
+  /** What each row is. */
+  public enum Kind {
+    /** A trade, which may be cancelled. */
+    TRADES,
+    /** A price or another thing to act on. One that is cancelled is refused. */
+    INSTRUCTIONS
+  }
+
+  boolean reads(String column) {
+    return required.contains(column) || optional.contains(column);
+  }
+}

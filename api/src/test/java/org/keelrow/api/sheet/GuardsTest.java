@@ -1,0 +1,106 @@
+package org.keelrow.api.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.api.sheet.Layout.Kind;
+import org.keelrow.api.v1.Forward;
+
+/** What the columns that a file is not read by do to their rows. */
+class GuardsTest {
+  private static List<Row> rows(Kind kind, String text) {
+    var layout = new Layout(kind, List.of("id", "price"), List.of(), List.of("price"));
+    return Sheet.read(text.getBytes(UTF_8), layout, Notation.UNSTATED);
+  }
+
+  private static Row row(Kind kind, String heading, String cell) {
+    return rows(kind, "id,%s,price\nT1,%s,5\n".formatted(heading, cell)).getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Transaction Type,Cancel",
+    "Action type,Cancelled",
+    "Action type,EROR",
+    "TradeReportTransType,Cancel",
+    "Event,Cancelled",
+    "'status,status','live,void'"
+  })
+  void aCancellationCancelsATradeAndRefusesAnythingElse(String heading, String cell) {
+    assertThat(row(Kind.TRADES, heading, cell).isCancelled()).isTrue();
+    assertThat(row(Kind.TRADES, heading, cell).cents("price", 1)).isEqualTo(500);
+    assertThatThrownBy(() -> row(Kind.INSTRUCTIONS, heading, cell).text("id"))
+        .hasMessageContaining("cancelled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Xyz,Cancelled,New",
+    "'',CXL,x",
+    "Comment,Cancelled by broker,Replaces the cancelled T0",
+    "'note,note','a,void','a,b'",
+    "Action type,TERM,NEWT",
+    "TradeReportTransType,1,0",
+    "Last Transaction,C,N",
+    "Transaction Type,Novation,New trade",
+    "currency,EUR,USD",
+    "Denomination,GBP,USD",
+    "Basis,€/mt,$/mt",
+    "Right,Put,-",
+    "Approved,No,ann"
+  })
+  void aCellThatSpeaksAgainstItsRowRefusesItInEveryKindOfFile(
+      String heading, String against, String usual) {
+    for (Kind kind : Kind.values()) {
+      assertThatThrownBy(() -> row(kind, heading, against).text("id"))
+          .hasMessageStartingWith("line 2, ");
+      assertThat(row(kind, heading, usual).text("id")).isEqualTo("T1");
+    }
+  }
+
+  @Test
+  void aCellThatACancelledRowMayHaveStillRefusesALiveOne() {
+    List<Row> rows =
+        rows(Kind.TRADES, "id,price,status,note\nT1,5,void,busted\nT2,5,live,busted\n");
+    assertThat(rows.get(0).text("id")).isEqualTo("T1");
+    assertThatThrownBy(() -> rows.get(1).text("id")).hasMessageContaining("busted");
+  }
+
+  @Test
+  void onlyAPriceMayBeSettled() {
+    assertThat(row(Kind.INSTRUCTIONS, "status", "Settled").text("id")).isEqualTo("T1");
+    assertThatThrownBy(() -> row(Kind.TRADES, "status", "Settled").text("id"))
+        .hasMessageContaining("Settled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lots,10,100",
+    "lots,some,100.0",
+    "lots,-100,100",
+    "Quantity,10000,100000",
+    "Size,10,Capesize",
+    "unit,day,USD/MT",
+    "unit,EUR/MT,t",
+    "Buy/Sell,S,B",
+    "Action,Sell,New"
+  })
+  void aCellThatStatesAnotherSideUnitOrSizeRefusesTheRow(
+      String heading, String other, String same) {
+    var position = new Position(true, Forward.Unit.TONNE, List.of(100L));
+    position.check(row(Kind.INSTRUCTIONS, heading, same));
+    assertThatThrownBy(() -> position.check(row(Kind.INSTRUCTIONS, heading, other)))
+        .hasMessageContaining("'" + other + "'");
+  }
+
+  @Test
+  void aColumnThatIsReadMustNotBeRepeated() {
+    assertThatThrownBy(() -> row(Kind.TRADES, "Price", "6"))
+        .hasMessage("the header has two columns called price");
+  }
+}

@@ -1,0 +1,73 @@
+package org.keelrow.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.api.sheet.Notation;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.IndexValue;
+
+/** Files of settlement prices and of fixings, whose other columns must fit what will be done. */
+class PricesFileTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "lots,100,10",
+    "currency,USD,EUR",
+    "status,live,cancelled",
+    "month,Mar-35,2035-04",
+    "Period,203503,Q1-35",
+    "unit,$/day,tonne",
+    "side,buy,sell",
+    "index,c5 tc,P5TC",
+    "counterparty,Shipowner,miller"
+  })
+  void aRowMustFitItsContract(String column, String fitting, String other) throws IOException {
+    assertThat(prices(column, fitting)).map(PricesFile.Priced::price).containsExactly(1900_00L);
+    assertThatThrownBy(() -> prices(column, other))
+        .hasMessageContainingAll("Nothing was sent", "line 2", other);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"currency,USD,EUR", "status,final,withdrawn", "Period,Dec-25,Q1-26", "UoM,feu,day"})
+  void aFixingMustBeTheDollarValueOfItsDate(String column, String fitting, String other)
+      throws IOException {
+    assertThat(fixings(column, fitting)).map(IndexValue::getValue).containsExactly(2410_50L);
+    assertThatThrownBy(() -> fixings(column, other))
+        .hasMessageContainingAll("Nothing was posted", "line 2", other);
+  }
+
+  private List<PricesFile.Priced> prices(String column, String cell) throws IOException {
+    Contract.Builder contract = Contract.newBuilder().setEnd(End.FIRST);
+    contract.getSecondBuilder().setName("shipowner");
+    contract
+        .getTermsBuilder()
+        .getForwardBuilder()
+        .setBuyer(End.FIRST)
+        .setIndex("C5TC")
+        .setMonth("2035-03")
+        .setLots(100);
+    Path file = write("contract,price,%s\nT1,1900,%s\n".formatted(column, cell));
+    return new PricesFile(file, Notation.UNSTATED, false).read(_ -> contract.build());
+  }
+
+  private List<IndexValue> fixings(String column, String cell) throws IOException {
+    Path file = write("index,date,value,%s\nBOXES,2025-12-01,2410.50,%s\n".formatted(column, cell));
+    return FixingsFile.read(file, Notation.UNSTATED, Optional.of(Forward.Unit.CONTAINER));
+  }
+
+  private Path write(String text) throws IOException {
+    return Files.writeString(folder.resolve("file.csv"), text);
+  }
+}
