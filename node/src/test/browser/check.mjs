@@ -80,6 +80,8 @@ async function act(within, name, fields = {}, verb = name) {
   await submit(page, verb);
 }
 
+const closeNotices = (page) => page.locator('.notice button').evaluateAll((all) => all.forEach((each) => each.click()));
+
 async function look(page, name, fullPage = true) {
   await page.getByText('Loading…').first().waitFor({ state: 'detached' });
   assert.equal(await page.locator('.stale').count(), 0, `${name}: ${await page.locator('.warning').allInnerTexts()}`);
@@ -257,10 +259,22 @@ try {
   await step('a rejected settlement leaves a trace at both ends', async () => {
     const ends = await Promise.all([[desk, 'charterer'], [miller, 'miller']].map(async ([page, party]) =>
       [page, party, (await api(nodeOf[party], 'GetSummary', { party })).last_event]));
-    await act(desk, 'Settle', { price: '26' });
+    await press(desk, 'Settle');
+    await fill(desk, { price: '2.60' });
+    await see(desk.locator('dialog'), '-$100,000.00');
+    await see(desk.locator('dialog'), 'far from the market');
+    await look(desk, 'settle', false);
+    await press(desk.locator('dialog'), 'Settle');
+    assert.equal(await desk.locator('.notice.warn').count(), 0, 'a far price is not sent until its box is ticked');
+    await fill(desk, { price: '26' });
+    await see(desk.locator('dialog'), '+$43,500.00');
+    await submit(desk, 'Settle');
+    await see(miller, 'which is a price of $26.00');
     await act(miller, 'Reject', { reason: `too high ${run}` });
     await see(desk.locator('.notice.bad'), `too high ${run}`);
     await press(desk.locator('.notice.bad'), 'Close');
+    await see(card(desk, 'Rejected and withdrawn'), `too high ${run}`);
+    await look(desk, 'rejected');
     await follow(desk, 'Desk');
     for (const [page, party, after] of ends) {
       // Renewals push an event out of the latest ten within seconds, so the panel is held at this one.
@@ -286,6 +300,7 @@ try {
       .map((date) => ({ index, date: date.toISOString().slice(0, 10), value: 2_555_000, unit: 'TONNE' }));
     await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: index, post_fixings: { values, confirm: true } });
     await see(desk.locator('h1'), 'frozen');
+    await see(desk, 'Your stake of $100,000.00');
     await look(desk, 'frozen');
     await see(desk.locator('h1'), 'ended');
     await look(desk, 'settled-alone');
@@ -310,6 +325,32 @@ try {
     await openContract(desk, `back-${run}`);
     await act(desk, 'Withdraw');
     await see(desk.locator('h1'), 'failed');
+    await closeNotices(desk);
+  });
+
+  await step('a new trade that is entered again after a reload is refused', async () => {
+    const page = await signIn('charterer');
+    const twice = { ...trade('miller', ''), lots: '17' };
+    await act(page, 'New trade', twice, 'Open');
+    await page.reload();
+    await press(page, 'New trade');
+    await fill(page, twice);
+    await press(page, 'Open');
+    await see(page.locator('dialog'), 'still under way');
+    await page.close();
+    await act(miller.getByRole('row', { name: 'you sell 17' }), 'Reject');
+  });
+
+  await step('an address with a strange party or contract says so', async () => {
+    const page = await signIn('charterer');
+    await page.evaluate(() => (location.hash = 'view=desk&party=shipowner'));
+    await see(page, 'no party called shipowner');
+    assert.equal(await page.getByText('Free to trade').count(), 0);
+    await look(page, 'strange-party', false);
+    await page.evaluate(() => (location.hash = `view=contract&party=charterer&id=${'ab'.repeat(32)}`));
+    await see(page, 'NOT_FOUND');
+    await page.getByText('Loading…').first().waitFor({ state: 'detached' });
+    await page.close();
   });
 
   await step('a notice does not outlast a sign-out', async () => {
@@ -427,11 +468,20 @@ try {
     await follow(desk, 'Desk');
     await press(desk, 'Import a file');
     await fill(desk, { publisher: 'publisher' });
-    await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,"2,410"');
+    await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,2.410');
     await press(desk, 'Dry run');
-    await see(desk, "line 3, price: '2,410' is ambiguous");
+    await see(desk, "line 3, price: '2.410' is ambiguous");
     assert.equal(await desk.getByLabel('Skip bad rows').isChecked(), false);
     await look(desk, 'import', false);
+    const release = await hold(desk, 'ImportBlotter');
+    await press(desk, 'Import');
+    await desk.keyboard.press('Escape');
+    await desk.locator('dialog').waitFor({ state: 'detached' });
+    release();
+    await see(desk.locator('.notice.bad'), /Nothing was entered.*line 3/);
+    await closeNotices(desk);
+    await press(desk, 'Import a file');
+    await fill(desk, { publisher: 'publisher' });
     await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,2410');
     await submit(desk, 'Import');
     await press(miller, 'Import a file');

@@ -12,6 +12,7 @@ import { badge, link, note, paged, table, warning } from './widgets.js';
 /** In base 64, this is what fits one message of the API. */
 const MAX_BYTES = 6_000_000;
 const LINES_SHOWN = 20;
+const MARKS = { 'as the file shows': undefined, point: 'POINT', comma: 'COMMA' };
 
 const describe = (row) =>
   `${row.buying ? 'buy' : 'sell'} ${size(row.lots, row.unit)} ${row.index} ${row.month} at ${price(row.price, row.unit)} a ${unitOf(row.unit)}`;
@@ -65,6 +66,7 @@ async function importFile(party) {
       publisher: read('publisher'),
       skip_bad_rows: read('skip'),
       lifetime_ms: read('lifetime') ? read('lifetime', readSpan) : 0,
+      decimal_mark: MARKS[read('mark')],
       dry_run,
     });
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
@@ -72,7 +74,10 @@ async function importFile(party) {
       notice('good', `${party} · Entered: ${counts}`);
       return false;
     }
-    show(output, note(receipt.saved ? 'Entered: ' : 'Nothing was entered. The file has ', counts), drawReceipt(receipt));
+    const outcome = `${receipt.saved ? 'Entered:' : 'Nothing was entered. The file has'} ${counts}`;
+    // The form has been closed meanwhile, so only a notice can say it.
+    if (!output.isConnected && !dry_run) throw new Error(`${outcome} The first is ${receipt.problems[0].detail}`);
+    show(output, note(outcome), drawReceipt(receipt));
     return true;
   };
   dialog(party, {
@@ -82,6 +87,7 @@ async function importFile(party) {
       { name: 'file', label: 'CSV file', type: 'file' },
       { name: 'publisher', label: 'Publisher', hint: 'for rows that name none', optional: true, choices: (await suggestions()).publishers },
       { name: 'lifetime', label: 'Rows expire in', hint: '24h; give it to renew earlier rows', optional: true },
+      { name: 'mark', label: 'Decimal mark', options: Object.keys(MARKS) },
       { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
     ],
     steps: { 'Dry run': send(true), Import: send(false) },

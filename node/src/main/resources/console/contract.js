@@ -5,12 +5,14 @@ import { html } from './dom.js';
 import { change, clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPercent, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
-  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip, nameOf, peerOf, positionOf, runsOut, sides,
+  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip, nameOf, peerOf, positionOf, runsOut, sides, unwindGainAt,
 } from './forward.js';
+import { historyPanel, timeOf } from './history.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
 import { acceptRate, describeRise } from './rates.js';
-import { LIFETIME, VIA, lifetimeIn } from './trade.js';
+import { settlementPreview } from './settling.js';
+import { VIA, lifetimeField, lifetimeIn } from './trade.js';
 import { badge, facts, gain, link, note, table, tiles, warning } from './widgets.js';
 
 export function contractView(party, { id }) {
@@ -28,6 +30,13 @@ export function contractView(party, { id }) {
       width: 'half',
       content: drawing((_, contract) => asksTable(party, contract.asks.map((each) => ({ ...each, contract })))),
     }),
+    historyPanel(party, {
+      title: 'Rejected and withdrawn',
+      searches: async () => [{ subject_prefix: (await load()).id }],
+      kinds: ['ASK_REJECTED', 'CONTRACT_FAILED'],
+      columns: { 'When (UTC)': timeOf, 'What happened': (event) => html('span', { class: 'wrap' }, event.text) },
+      ifEmpty: 'Nothing has been.',
+    }),
   ];
 }
 
@@ -41,14 +50,17 @@ function headline(party, contract) {
     contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
+    contract.phase === 'FROZEN' &&
+      note(`Your stake of ${dollars(contract.stakes[contract.end.toLowerCase()])} goes to a pot on the ledger. It is paid to your ledger account, with your gain or loss, at maturity or when both ends settle. `,
+        link('See where it is now', 'money', party)),
     !hasOpened(contract) ? note(isOver(contract) ? 'It never opened.' : 'It has not opened yet.')
     : forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
   ];
 }
 
-const valuedBy = ({ state, phase }) =>
+const valuedBy = ({ state, phase, outcome }) =>
   state.settled ? 'as settled'
-  : phase === 'ENDED' ? 'as paid at maturity'
+  : phase === 'ENDED' ? (!outcome ? 'as paid' : outcome.by_index ? 'as paid at maturity' : 'as settled')
   : state.forward.months.some((each) => each.outcome) ? 'at the marks, and ended months by the index'
   : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'at the mark';
 
@@ -183,7 +195,13 @@ function updates(contract) {
     {
       verb: 'Unwind',
       about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots, and frees their collateral.`,
-      fields: [{ name: 'lots', label: isStrip(contract) ? 'Lots a month' : 'Lots' }, priceField(contract), ...month, LIFETIME],
+      fields: [{ name: 'lots', label: isStrip(contract) ? 'Lots a month' : 'Lots' }, priceField(contract), ...month, lifetimeField()],
+      preview(read) {
+        const months = isStrip(contract) && !monthIn(read) ? choices.length : 1;
+        const lots = read('lots', readLots(contract.terms.forward.unit)) * BigInt(months);
+        const at = priceIn(read, contract);
+        return settlementPreview(contract, { lots, at, gain: unwindGainAt(contract, lots, at) });
+      },
       command: (read) => ({
         ...update({ unwind: { lots: read('lots', readLots(contract.terms.forward.unit)), price: priceIn(read, contract) }, month: monthIn(read) }),
         ...asSeen(read, contract),
@@ -195,7 +213,7 @@ function updates(contract) {
       fields: [
         { name: 'own', label: 'Yours afterwards', value: dollars(now.own) },
         { name: 'theirs', label: 'Theirs afterwards', value: dollars(now.theirs) },
-        LIFETIME,
+        lifetimeField(),
       ],
       command(read) {
         const both = [read('own', readDollars), read('theirs', readDollars)];
@@ -211,7 +229,11 @@ function settle(contract) {
   return {
     verb: 'Settle',
     about: 'Ends the contract by agreement, and frees all its collateral.',
-    fields: forward ? [priceField(contract), LIFETIME] : [LIFETIME],
+    fields: forward ? [priceField(contract), lifetimeField()] : [lifetimeField()],
+    preview: forward && ((read) => {
+      const at = priceIn(read, contract);
+      return settlementPreview(contract, { lots: positionOf(contract).lots, at, gain: firstsGainAt(contract, at) * (contract.end === 'FIRST' ? 1n : -1n) });
+    }),
     command: (read) => ({
       settle: { contract: contract.id, gain: forward && firstsGainAt(contract, priceIn(read, contract)) },
       ...asSeen(read, contract),

@@ -128,6 +128,7 @@ function span(ms) {
 export const clock = {
   height: 0,
   blockMs: 1,
+  leaseBlocks: 0,
   length(blocks) {
     return span(blocks * this.blockMs);
   },

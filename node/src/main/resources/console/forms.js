@@ -40,19 +40,22 @@ function input({ name, value = '', options, type, hint, optional, choices }) {
  * Opens a modal form. Each step is `async (read, output) => keepOpen`, under its button's label,
  * and `read(name, parser)` gives a field's value or throws an error that names the field. `read.changed` gives
  * undefined for a field that was left as it was, so that a form which has stood open undoes nobody else's change.
+ * `preview(read)` draws what the form would do, as soon as its fields can be read.
  */
-export function dialog(party, { title, about, fields = [], steps }) {
+export function dialog(party, { title, about, fields = [], steps, preview }) {
   // A form that had to wait for the node may come after the page has turned, or after its twin.
   if (party !== shownParty || document.querySelector('dialog[open]')) return;
   const output = html('div', { class: 'output', 'aria-live': 'polite' });
+  const previewed = html('div', { class: 'output', 'aria-live': 'polite' });
   const controls = html('fieldset', {},
     fields.map((field) => html('label', { class: field.type }, html('span', {}, field.label), input(field))),
+    previewed,
     output,
     html('div', { class: 'buttons' },
       button('Back', () => box.close()),
       Object.keys(steps).map((label, place, all) =>
         html('button', { value: label, class: place === all.length - 1 && 'primary' }, label))));
-  const form = html('form', { onsubmit, oninput: () => show(output) },
+  const form = html('form', { onsubmit, oninput },
     html('h2', {}, `${party} · ${title}`), about && html('div', { class: 'note' }, about), controls);
   const box = html('dialog', { 'aria-label': title, onclose: () => box.remove() }, form);
 
@@ -74,6 +77,16 @@ export function dialog(party, { title, about, fields = [], steps }) {
     return (type === 'checkbox' ? checked : value) === shown ? undefined : read(name, parse);
   };
 
+  function oninput() {
+    show(output);
+    try {
+      show(previewed, preview?.(read));
+    } catch {
+      // A field is not finished. Sending the form says which.
+      show(previewed);
+    }
+  }
+
   async function onsubmit(event) {
     event.preventDefault();
     controls.disabled = true;
@@ -91,6 +104,6 @@ export function dialog(party, { title, about, fields = [], steps }) {
 }
 
 /** A dialog for the command, or the list of commands, that `command(read)` builds. `done` words its success. */
-export function ask(party, { title, verb, about, fields, command, done }) {
-  dialog(party, { title, about, fields, steps: { [verb]: (read) => execute(party, title, [command(read)].flat(), done) } });
+export function ask(party, { title, verb, about, fields, preview, command, done }) {
+  dialog(party, { title, about, fields, preview, steps: { [verb]: (read) => execute(party, title, [command(read)].flat(), done) } });
 }

@@ -39,6 +39,18 @@ export function firstsGainAt(contract, at) {
   return contract.terms.forward.buyer === 'FIRST' ? buyers : -buyers;
 }
 
+/** What this party gains on some of its lots, each of which has the same share of the collateral. */
+export function unwindGainAt(contract, lots, at) {
+  const now = positionOf(contract);
+  const share = (collateral) => (BigInt(collateral) * lots) / BigInt(now.lots);
+  const buyers = buyersOpenGain(contract, at, { lots, buyer_collateral: share(now.buyer_collateral), seller_collateral: share(now.seller_collateral) });
+  return isBuyer(contract) ? buyers : -buyers;
+}
+
+export const isFar = ({ market }, at) => Boolean(market) && (BigInt(at) < BigInt(market.low) || BigInt(at) > BigInt(market.high));
+
+const priceAsked = (contract, at) => price(at, contract.terms.forward.unit) + (isFar(contract, at) ? ' (far from the market)' : '');
+
 /** How much of the losing side's collateral the mark has used, from 0 to 1. */
 export function capUsed(contract) {
   const now = positionOf(contract);
@@ -72,14 +84,16 @@ function describeStep(contract, ask) {
   const terms = contract.terms.forward;
   const operation = ask.operation ?? {};
   if (ask.kind === 'SETTLE') {
-    return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you`;
+    const at = ask.price ? `, which is a price of ${priceAsked(contract, ask.price)}`
+      : contract.market ? ", which takes all of one side's collateral or fits no single price" : '';
+    return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you${at}`;
   }
   const months = isStrip(contract) ? ` in ${operation.month || 'each month that has lots'}` : '';
   if (operation.mark) return `Mark at ${price(operation.mark, terms.unit)}${months}`;
   if (operation.pay) return `Pay ${dollars(operation.pay)}`;
   if (operation.unwind) {
     const lots = size(operation.unwind.lots, terms.unit);
-    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${price(operation.unwind.price, terms.unit)}${months}`;
+    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${priceAsked(contract, operation.unwind.price)}${months}`;
   }
   if (operation.collateral) {
     const { buyer, seller } = operation.collateral;
@@ -89,10 +103,10 @@ function describeStep(contract, ask) {
   return ask.via.length ? `Move to the hubs ${ask.via.map((hub) => hub.name).join(', ')}` : 'Move to other hubs';
 }
 
-function mostLost({ stakes, collateral }, end) {
+function mostLost({ stakes, collateral }, end, earlier) {
   const gained = BigInt(collateral[end]) - BigInt(stakes[end]);
   return gained > 0n
-    ? `up to ${dollars(collateral[end])}, with ${dollars(gained)} that was gained on unwound lots`
+    ? `up to ${dollars(collateral[end])}, which includes ${dollars(gained)} that you ${earlier} on unwound lots`
     : `up to ${dollars(stakes[end])}`;
 }
 
@@ -104,8 +118,8 @@ export function effectOf(contract, { kind, operation, effect }) {
     ? "if the index stays at its latest value, or with none at the forward's price" : 'against the contract as it stands';
   return [
     operation?.unwind && ['Your gain on those lots', change(effect.gain)],
-    kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own)],
-    kind !== 'SETTLE' && ['You could then win', mostLost(effect, theirs)],
+    kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own, 'gained')],
+    kind !== 'SETTLE' && ['You could then win', mostLost(effect, theirs, 'lost')],
     ['Worth to you', `${change(effect.against_published)} ${against}`],
     BigInt(effect.interest) > 0n && ['More interest for you', `up to ${dollars(effect.interest)} to the hubs, until maturity`],
   ];

@@ -1,17 +1,17 @@
 // A hub's leases: the list, the search, and one lease with its repayments.
 
-import { call, list, shared } from './api.js';
+import { list, shared } from './api.js';
 import { html } from './dom.js';
 import { clock, count, dollars, percent, shortId } from './format.js';
 import { action, ask } from './forms.js';
+import { historyPanel, timeOf } from './history.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
-import { badge, gain, link, note, paged, searchBox, table, warning } from './widgets.js';
+import { badge, link, paged, searchBox, table, warning } from './widgets.js';
 
 const HOLDING = ['INSTALLING', 'ACTIVE', 'LEAVING', 'RECOVERING'];
 const REPAYING = ['UNLOCKED', 'PROXY_PAID'];
 const MOST_REPAYMENTS = 24;
-const READ_FOR_MS = 1000;
 
 const search = (party, text) => searchBox('Start of a lease or contract id', 'hub', party, text);
 const leaseLink = (party, id) => link(html('code', {}, shortId(id)), 'lease', party, { id });
@@ -52,36 +52,29 @@ async function searchesFor(party, text) {
   return [{ subject_prefix: text }, ...others.map(({ id, from }) => ({ subject_prefix: id, from_height: from }))];
 }
 
-/** Reads the events that `searches` ask for, each of them once. */
-function repaymentsPanel(party, searches, ifEmpty) {
-  const found = [];
-  let queries;
-  async function content() {
-    queries ??= (await searches()).map((each) => ({ party, after: '0', ...each }));
-    const { last_event: last } = await shared('GetSummary', { party });
-    const unread = () => found.length < MOST_REPAYMENTS && queries.find(({ after }) => BigInt(after) < BigInt(last));
-    for (const began = Date.now(); unread() && Date.now() - began < READ_FOR_MS;) {
-      const query = unread();
-      const { events, cursor } = await call('ListEvents', query);
-      found.push(...await Promise.all(events.filter(({ kind }) => REPAYING.includes(kind)).map(async (event) =>
-        ({ ...event, peer: (await shared('GetChannel', { party, id: `${event.channel}` })).peer.name }))));
-      query.after = cursor;
-    }
-    return [
-      table(found, {
-        Lease: ({ subject }) => leaseLink(party, subject),
-        'When (UTC)': (event) => [event.time.replace('T', ' ').replace('Z', '') || clock.ago(event.height), html('small', {}, `block ${count(event.height)}${event.or_earlier ? ' or earlier' : ''}`)],
-        'Repaid by': ({ kind, peer }) => (kind === 'UNLOCKED' ? peer : `the ledger, from the closed channel with ${peer}`),
-        '>Principal': (event) => dollars(event.amount),
-        '>Last interest': (event) => gain(event.interest),
-        Why: (event) => event.text,
-      }, !unread() && ifEmpty),
-      unread() && note(`Still reading: ${count(unread().after)} of ${count(last)} events.`),
-      found.length >= MOST_REPAYMENTS && note('These are the first. Type more of the id.'),
-    ];
-  }
-  return panel({ title: 'Repayments', content });
+function repayer({ kind, peer, amount }) {
+  if (amount === '0') return `nothing was due from ${peer}`;
+  return kind === 'UNLOCKED' ? peer : `the ledger, from the closed channel with ${peer}`;
 }
+
+const repaymentsPanel = (party, searches, ifEmpty) =>
+  historyPanel(party, {
+    title: 'Repayments',
+    searches,
+    kinds: REPAYING,
+    most: MOST_REPAYMENTS,
+    complete: async (event) => ({ ...event, peer: (await shared('GetChannel', { party, id: `${event.channel}` })).peer.name }),
+    columns: {
+      Lease: ({ subject }) => leaseLink(party, subject),
+      'When (UTC)': timeOf,
+      'Repaid by': repayer,
+      '>Principal': (event) => dollars(event.amount),
+      '>Last interest': ({ interest }) => (interest < 0 ? `you paid ${dollars(-BigInt(interest))}` : `you got ${dollars(interest)}`),
+      Why: (event) => event.text,
+    },
+    ifEmpty,
+    ifFull: 'These are the first. Type more of the id.',
+  });
 
 export function leaseView(party, { id = '' }) {
   const load = () => shared('GetLease', { party, id }).catch((error) => (error.code === 'NOT_FOUND' ? null : Promise.reject(error)));

@@ -48,6 +48,7 @@ function route() {
 
 function draw(place) {
   const party = parties.find(({ name }) => name === place.party) ?? parties[0];
+  const unknown = place.party && place.party !== party?.name;
   const home = (listing) => (listing.offer ? 'hub' : 'desk');
   const view = !party ? 'ledger' : Object.hasOwn(VIEWS, place.view) ? place.view : home(party);
   turnTo(party?.name);
@@ -67,7 +68,9 @@ function draw(place) {
     html('small', {}, words(caller.role)),
     button('Sign out', () => signIn()));
   document.title = `${party?.name ?? 'Ledger'} · Keelrow`;
-  part('view').replaceChildren(...VIEWS[view].draw(party?.name, place));
+  part('view').replaceChildren(...(unknown
+    ? [html('section', { class: 'full' }, warning(`This token covers no party called ${place.party} on this node. Choose a party or a view above.`))]
+    : VIEWS[view].draw(party?.name, place)));
 }
 
 /** Dims the whole view for as long as there is a reason. */
@@ -122,6 +125,7 @@ function start() {
       doubt(!node.ready ? `the node is not ready (${node.waiting_for})` : behind && 'the node is behind the ledger');
       clock.height = Number(node.height);
       clock.blockMs = node.params.block_ms;
+      clock.leaseBlocks = node.params.lease_blocks;
       caller.role = node.caller.role;
       const state = node.waiting_for || `${node.keepers_in_step} of 3 keepers`;
       const tone = !node.ready ? 'bad' : node.keepers_in_step < 3 ? 'warn' : 'good';

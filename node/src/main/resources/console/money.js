@@ -97,6 +97,9 @@ function channelActions(party, { id: channel, peer }) {
   ];
 }
 
+/** One kind of event stands for both a rejection and a withdrawal. */
+const WITHDRAWAL = /^(withdrawn|the other end gave it up)/;
+
 export const eventsPanel = (party) =>
   panel({
     title: 'Latest events',
@@ -105,7 +108,7 @@ export const eventsPanel = (party) =>
       const { events } = await call('ListEvents', { party, page_size: EVENTS_SHOWN, after });
       return table(events.reverse(), {
         When: (event) => [clock.ago(event.height), event.or_earlier && ' or earlier'],
-        What: (event) => words(event.kind),
+        What: ({ kind, text }) => (kind === 'ASK_REJECTED' && WITHDRAWAL.test(text) ? 'ask withdrawn' : words(kind)),
         About: ({ kind, subject: id, trade }) =>
           trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })
           : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY)/.test(kind) ? 'contract' : 'lease', party, { id }),

@@ -3,7 +3,7 @@
 import { html } from './dom.js';
 import { button } from './widgets.js';
 
-const NOTICE_MS = { good: 5000, warn: 60_000, bad: 60_000 };
+const NOTICE_MS = { good: 5000, warn: 60_000 };
 
 export const clearNotices = () => document.getElementById('notices').replaceChildren();
 
@@ -13,10 +13,11 @@ export function lastingNotice(tone, text) {
   return box;
 }
 
+/** Bad news stays until it is closed. */
 export function notice(tone, text) {
   if (tone === 'good') document.querySelector('.notice.good')?.remove();
   const box = lastingNotice(tone, text);
-  setTimeout(() => box.remove(), NOTICE_MS[tone]);
+  if (tone in NOTICE_MS) setTimeout(() => box.remove(), NOTICE_MS[tone]);
 }
 
 export const complain = (error) => notice('bad', error.message);

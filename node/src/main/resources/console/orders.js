@@ -54,9 +54,14 @@ async function follow(order, wasSent, onPending = () => {}) {
   }
 }
 
+/** These come from the clock, a quote or the latest mark, or make no other deal, so a repeat may differ in them. */
+const INCIDENTAL = ['cut_off', 'accept_rate_ppm', 'seen_version', 'ask_lifetime_ms', 'confirm'];
+
+const essenceOf = (commands) => JSON.stringify(JSON.parse(toJson(commands)), (key, value) => (INCIDENTAL.includes(key) ? undefined : value));
+
 /** Returns when the commands are done or pending, and throws if one fails before that. */
 export function execute(party, title, commands, done = 'done') {
-  if (orders.some((each) => each.party === party && toJson(each.commands) === toJson(commands))) {
+  if (orders.some((each) => each.party === party && essenceOf(each.commands) === essenceOf(commands))) {
     throw new Error('The same command is still under way, so this one was not sent. A notice will say how it ends.');
   }
   const order = { party, title, commands, done, id: `t${Date.now()}-${crypto.randomUUID()}`, first: Date.now() };

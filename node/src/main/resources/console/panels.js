@@ -44,6 +44,7 @@ export function repeat(element, work, onOverdue) {
 export function panel({ title, tools, width = 'full', content }) {
   const problem = html('div');
   const body = html('div', { class: 'body' }, note('Loading…'));
+  let loaded = false;
   const heading = title && html('div', { class: 'heading' }, html('h2', {}, title), tools);
   const card = html('section', { class: width, 'aria-label': title }, heading, problem, body);
   const dim = (reason) => {
@@ -55,10 +56,12 @@ export function panel({ title, tools, width = 'full', content }) {
       const drawn = await content(refresh);
       if (!isLatest()) return false;
       show(body, drawn);
+      loaded = true;
       show(problem);
       body.classList.remove('stale');
       return true;
     } catch (error) {
+      if (!loaded) show(body);
       dim(error.message);
       return false;
     }

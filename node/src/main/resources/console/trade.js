@@ -2,19 +2,26 @@
 
 import { call, list } from './api.js';
 import { show } from './dom.js';
-import { clock, count, dollars, percent, readDollars, readLots, readNames, readPeriod, readPrice, readSpan } from './format.js';
+import { clock, count, dollars, percent, readDollars, readLots, readNames, readPeriod, readPrice, readSpan, spanText } from './format.js';
 import { caller, dialog } from './forms.js';
 import { runsOut } from './forward.js';
 import { execute } from './orders.js';
 import { facts, note, table, warning } from './widgets.js';
 
 const SUGGESTED = 200;
+const USUAL_ASK_MS = 600_000;
 
 /** The days that a publisher has, after the month, to post and revise its last values. */
 const GRACE_DAYS = 3;
 
 export const VIA = { name: 'via', label: 'Through these hubs', hint: 'the cheapest path', optional: true };
-export const LIFETIME = { name: 'lifetime', label: 'Ask expires in', hint: '10m, and at most half a term', optional: true };
+
+export function lifetimeField() {
+  const most = Math.floor(clock.leaseBlocks / 2) * clock.blockMs;
+  const hint = most > USUAL_ASK_MS ? `${spanText(USUAL_ASK_MS)}, and at most ${spanText(most)}` : `${spanText(most)}, the most on this fast clock`;
+  return { name: 'lifetime', label: 'Ask expires in', hint, optional: true };
+}
+
 export const lifetimeIn = (read) => (read('lifetime') ? { ask_lifetime_ms: read('lifetime', readSpan) } : {});
 
 export async function suggestions() {
@@ -46,7 +53,7 @@ export async function newTrade(party) {
     { name: 'own', label: 'Your collateral', hint: 'the most that you can lose' },
     { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
     VIA,
-    LIFETIME,
+    lifetimeField(),
     { name: 'confirm', label: 'Open even if the publisher does not post this index in this unit', type: 'checkbox' },
   ];
   let quoted = {};
@@ -108,7 +115,7 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
       ['A hand-off', `${dollars(quote.hand_off_fees)} in fees at most, and a bond of ${dollars(quote.hand_off_bond)}`],
       ['Collateral runs out', `yours ${own}, theirs ${theirs}`],
       ['Matures', clock.when(quote.maturity)],
-      ['With late values', `by ${clock.when(quote.latest_maturity)}`]),
+      ['With late values', `${clock.when(quote.latest_maturity)} at the latest`]),
     table(quote.path, {
       Hub: (row) => row.hub.name,
       '>Rate': (row) => percent(row.rate_ppm),

@@ -15,6 +15,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -124,7 +125,8 @@ public final class Session {
 
   /** Whether that person answers yes. */
   boolean ask(String question) {
-    return "yes".equalsIgnoreCase(System.console().readLine("%s", question));
+    return "yes"
+        .equalsIgnoreCase(Objects.requireNonNull(System.console()).readLine("%s", question));
   }
 
   KeelrowBlockingStub calls() {

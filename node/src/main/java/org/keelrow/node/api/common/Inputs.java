@@ -28,7 +28,9 @@ public final class Inputs {
 
   public static long range(String field, long value, long least, long most) {
     if (value < least || value > most) {
-      throw ApiError.invalid(field + " must be from " + least + " to " + most);
+      boolean noLimit = value < least && most >= Integer.MAX_VALUE;
+      throw ApiError.invalid(
+          field + " must be " + (noLimit ? "at least " + least : "from " + least + " to " + most));
     }
     return value;
   }
