@@ -227,7 +227,8 @@ public record Rewiring(Site site) {
         keepers,
         serves,
         config.node(),
-        config.monitor());
+        config.monitor(),
+        config.archiveDays());
   }
 
   private static void save(Home home, ProcessConfig config) {

@@ -34,7 +34,7 @@ final class Allowances {
               host,
               BYTES_PER_REQUEST
                   + (accounts == null ? 0 : (long) BYTES_PER_ACCOUNT * accounts.size()));
-      case Request.AskPostings(var accounts) ->
+      case Request.AskPostings(var accounts, var _) ->
           questions.take(host, BYTES_PER_REQUEST + (long) BYTES_PER_ACCOUNT * accounts.size());
       default -> questions.take(host, BYTES_PER_REQUEST);
     };

@@ -33,6 +33,7 @@ final class Batcher {
   private record Batch(List<Waiting> submissions, CompletableFuture<Void> applied) {}
 
   private final ReplicatedLog<Chain.Applied> log;
+  private final BlockSigner signer;
 
   /** Bounded by the {@link WaitingRoom}. */
   private final Queue<Waiting> queue = new ArrayDeque<>();
@@ -41,7 +42,8 @@ final class Batcher {
   private long lastNanos = System.nanoTime();
   private long paceNanos = Long.MAX_VALUE;
 
-  Batcher(ReplicatedLog<Chain.Applied> log) {
+  Batcher(ReplicatedLog<Chain.Applied> log, BlockSigner signer) {
+    this.signer = signer;
     this.log = log;
   }
 
@@ -76,7 +78,7 @@ final class Batcher {
     Batch batch = awaitBatch();
     List<Waiting> submissions = batch.submissions();
     Optional<List<Receipt>> receipts =
-        log.append(new Entry.Batch(submissions.stream().map(Waiting::verified).toList()).encode())
+        log.append(signer.batchOf(submissions.stream().map(Waiting::verified).toList()).encode())
             .map(Chain.Applied::receipts);
     if (receipts.isEmpty()) {
       submissions.forEach(waiting -> waiting.receipt().completeExceptionally(NO_QUORUM));

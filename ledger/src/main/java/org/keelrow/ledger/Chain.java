@@ -1,6 +1,9 @@
 package org.keelrow.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -10,10 +13,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.archive.Archive;
+import org.keelrow.ledger.archive.Recording;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
+import org.keelrow.ledger.history.ChainHead;
+import org.keelrow.ledger.history.Step;
 import org.keelrow.ledger.raft.Machine;
+import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
@@ -22,9 +30,11 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.ledger.Checked;
 import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.ledger.Ledger;
@@ -37,30 +47,36 @@ import org.slf4j.LoggerFactory;
 /** The pure {@link Ledger}, driven by the log and shared with the threads that read it. */
 final class Chain implements Machine<Chain.Applied> {
   private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
-  private static final int ENOUGH_REPLY_BYTES = 1 << 20;
 
   /**
    * What an entry gave.
    *
    * @param height the ledger's, after it
    * @param outcome what replicas compare
+   * @param history null for an entry from before the archive began
    */
-  record Applied(List<Receipt> receipts, long height, Blob outcome) {}
+  record Applied(
+      List<Receipt> receipts, long height, Blob outcome, Recording.@Nullable Tip history) {}
 
   private final RuleBook book;
   private final Genesis genesis;
   private final Feed feed;
   private final Ticker ticker;
+  private final Archive archive;
 
   /** Fair, so that a run of readers cannot hold up a block. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  /** Guarded by the lock. */
-  private final Postings postings = new Postings(Runtime.getRuntime().maxMemory() / 16);
+  /** Those of the blocks that an earlier release made. Guarded by the lock. */
+  private final Postings beforeArchive = new Postings(Runtime.getRuntime().maxMemory() / 16);
+
+  /** Null while the log is still that of an earlier release. */
+  private volatile @Nullable Recording recording;
 
   private volatile Ledger ledger;
 
-  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker) {
+  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker, Archive archive) {
+    this.archive = archive;
     this.book = book;
     this.genesis = genesis;
     this.feed = feed;
@@ -73,25 +89,104 @@ final class Chain implements Machine<Chain.Applied> {
     Out outcome = new Out();
     List<Receipt> receipts = List.of();
     switch (In.decode(entry, Entry::read)) {
-      case Entry.Batch(List<Blob> checked) -> {
-        receipts = locked(_ -> checked.stream().map(this::offer).toList());
-        receipts.forEach(receipt -> outcome.flag(receipt.isQueued()));
+      case Entry.Batch batch -> receipts = offer(batch);
+      case Entry.UnsignedBatch(List<Blob> checked) -> {
+        Malformed.unless(
+            recording == null || checked.isEmpty(), "a replica of an earlier release wrote it");
+        receipts =
+            locked(
+                _ ->
+                    checked.stream()
+                        .map(one -> offer(In.decode(one.bytes(), Checked::read)))
+                        .toList());
       }
-      case Entry.Tick(long height, int ration, boolean packsHandOffs, long epochMs) -> {
-        if (height == ledger.height() + 1) {
+      case Entry.Tick tick -> {
+        if (tick.height() == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          outcome.put(
-              feed.add(locked(state -> posted(state.nextBlock(epochMs, ration, packsHandOffs)))));
+          makeBlock(tick, outcome);
         }
       }
       case Entry.Adopt(Edition edition) -> {
         if (locked(state -> state.adopt(edition))) {
           LOG.info("The ledger follows {} from block {} on", edition, ledger.height() + 1);
           outcome.put(edition);
+          if (recording != null) {
+            recording.add(new Step.Adoption(edition));
+          }
         }
       }
     }
-    return new Applied(receipts, ledger.height(), new Blob(outcome.toBytes()));
+    receipts.forEach(receipt -> outcome.flag(receipt.isQueued()));
+    return new Applied(receipts, ledger.height(), new Blob(outcome.toBytes()), tip());
+  }
+
+  private Recording.@Nullable Tip tip() {
+    return recording == null ? null : recording.tip();
+  }
+
+  private List<Receipt> offer(Entry.Batch batch) {
+    Recording history = recording == null ? beginHistory() : recording;
+    if (batch.signed() != null) {
+      history.add(batch.seat(), batch.signed());
+    }
+    List<Checked> checked =
+        batch.submissions().stream()
+            .map(one -> In.decode(one.bytes(), Admitted::read).checked())
+            .toList();
+    List<Receipt> receipts = locked(_ -> checked.stream().map(this::offer).toList());
+    List<Blob> effective =
+        IntStream.range(0, receipts.size())
+            .filter(i -> mayHaveChangedQueue(receipts.get(i)))
+            .mapToObj(batch.submissions()::get)
+            .toList();
+    if (!effective.isEmpty()) {
+      history.add(new Step.Offers(effective));
+    }
+    return receipts;
+  }
+
+  private Receipt offer(Checked checked) {
+    Refusal refusal = ledger.offer(checked);
+    return refusal == null ? Receipt.QUEUED : new Receipt(refusal.because("it was not queued"));
+  }
+
+  private static boolean mayHaveChangedQueue(Receipt receipt) {
+    return receipt.refusal() == null || receipt.refusal().code() == Refusal.OVERLOADED;
+  }
+
+  private Recording beginHistory() {
+    var history = new Recording(ChainHead.first(ledger.network().id(), ledger.height()), archive);
+    archive.keepState(history.head(), 0, locked(Ledger::image));
+    recording = history;
+    return history;
+  }
+
+  private void makeBlock(Entry.Tick tick, Out outcome) {
+    Recording history = recording;
+    Block block =
+        locked(
+            state -> {
+              Block made = state.nextBlock(tick.epochMs(), tick.ration(), tick.packsHandOffs());
+              if (history == null) {
+                beforeArchive.add(made, state::inClosedChannels);
+              }
+              return made;
+            });
+    Hash results = feed.add(block);
+    outcome.put(results);
+    if (history != null) {
+      long from = history.lastBlockEnd();
+      history.endBlock(
+          tick.ration(),
+          tick.packsHandOffs(),
+          tick.epochMs(),
+          results,
+          Postings.in(block, ledger::inClosedChannels));
+      outcome.put(history.head().hash()).count(history.lastBlockEnd());
+      if (archive.isStateDue(from, history.lastBlockEnd(), ledger.imageBytes())) {
+        archive.keepState(history.head(), history.lastBlockEnd(), locked(Ledger::image));
+      }
+    }
   }
 
   @Override
@@ -101,36 +196,28 @@ final class Chain implements Machine<Chain.Applied> {
 
   @Override
   public void agreed(Applied result) {
+    if (result.history() != null) {
+      archive.agreed(result.history());
+    }
     feed.release(result.height());
   }
 
-  private Block posted(Block block) {
-    postings.add(block, ledger::inClosedChannels);
-    return block;
-  }
-
-  /** The reply to that request. The caller holds the lock. */
-  Writable postings(Request.AskPostings request) {
-    List<List<Blob>> found = new ArrayList<>();
-    long bytes = 0;
-    for (Request.AskPostings.After wanted : request.accounts()) {
-      if (bytes < ENOUGH_REPLY_BYTES) {
-        found.add(postings.after(wanted.account(), wanted.height()));
-        bytes += found.getLast().stream().mapToLong(posting -> posting.bytes().length).sum();
-      }
+  /** Where each account's postings start in the archive. An append must have succeeded. */
+  List<Cursor> lastPostings(Request.AskPostings asked) {
+    Recording history = requireNonNull(recording);
+    List<Cursor> cursors = new ArrayList<>();
+    for (Request.AskPostings.After wanted : asked.accounts()) {
+      Cursor rest = cursors.isEmpty() ? asked.rest() : null;
+      cursors.add(rest == null ? history.lastPosting(wanted.account()) : rest);
     }
-    return out -> {
-      out.count(found.size());
-      for (List<Blob> own : found) {
-        out.count(own.size());
-        own.forEach(posting -> out.raw(posting.bytes()));
-      }
-    };
+    return cursors;
   }
 
-  private Receipt offer(Blob checked) {
-    Refusal refusal = ledger.offer(In.decode(checked.bytes(), Checked::read));
-    return refusal == null ? Receipt.QUEUED : new Receipt(refusal.because("it was not queued"));
+  /** The postings that are wanted from before the archive began, oldest first. */
+  List<Blob> postingsBeforeArchive(Request.AskPostings.After wanted) {
+    return wanted.height() >= requireNonNull(tip()).begun()
+        ? List.of()
+        : locked(_ -> beforeArchive.after(wanted.account(), wanted.height()));
   }
 
   /** Any thread may ask. */
@@ -143,8 +230,8 @@ final class Chain implements Machine<Chain.Applied> {
   }
 
   /** Checks signatures, with no lock. */
-  Checked check(Submission submission) {
-    return ledger.check(submission);
+  Admitted check(Submission submission) {
+    return Admitted.of(submission, ledger.check(submission));
   }
 
   /** Runs an action between blocks. */
@@ -168,7 +255,9 @@ final class Chain implements Machine<Chain.Applied> {
   @Override
   public Frozen freeze() {
     Image image = locked(Ledger::image);
-    Consumer<Consumer<byte[]>> posted = locked(_ -> postings.freeze());
+    Consumer<Consumer<byte[]>> posted = locked(_ -> beforeArchive.freeze());
+    byte[] history = recording == null ? null : recording.freeze();
+    Recording.Tip tip = tip();
     return new Frozen() {
       @Override
       public void writeNotes(Consumer<byte[]> notes) {
@@ -178,6 +267,16 @@ final class Chain implements Machine<Chain.Applied> {
       @Override
       public void write(Consumer<byte[]> chunks) {
         image.write(chunks);
+        if (history != null) {
+          chunks.accept(history);
+        }
+      }
+
+      @Override
+      public void beforePurge() throws IOException {
+        if (tip != null) {
+          archive.save(tip);
+        }
       }
 
       @Override
@@ -190,6 +289,12 @@ final class Chain implements Machine<Chain.Applied> {
   @Override
   public void restore(Iterator<byte[]> chunks) {
     ledger = Ledger.read(genesis, Ed25519.SCHEME, book, chunks);
+    Recording history =
+        chunks.hasNext() ? In.decode(chunks.next(), in -> Recording.read(in, archive)) : null;
+    if (history != null) {
+      archive.skipTo(history.tip());
+    }
+    recording = history;
     feed.skipTo(ledger.height());
   }
 
@@ -197,7 +302,7 @@ final class Chain implements Machine<Chain.Applied> {
   public void restoreNotes(Iterator<byte[]> notes) {
     lock.lock();
     try {
-      postings.restore(notes);
+      beforeArchive.restore(notes);
     } finally {
       lock.unlock();
     }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.BlockSizes;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Held;
@@ -21,9 +22,11 @@ import org.keelrow.ledger.client.Subject;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.feed.Snapshots;
 import org.keelrow.ledger.feed.Subscription;
+import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.protocol.chain.Answer;
@@ -41,6 +44,7 @@ final class Desk implements AutoCloseable {
   private final Batcher batcher;
   private final Intake intake;
   private final Chain chain;
+  private final Archive archive;
   private final Feed feed;
   private final Upgrades upgrades;
   private final Supplier<Seats> seats;
@@ -58,6 +62,7 @@ final class Desk implements AutoCloseable {
       Batcher batcher,
       Intake in,
       Chain chain,
+      Archive archive,
       Feed feed,
       Upgrades upgrades,
       Supplier<Seats> seats) {
@@ -67,6 +72,7 @@ final class Desk implements AutoCloseable {
     this.batcher = batcher;
     this.intake = in;
     this.chain = chain;
+    this.archive = archive;
     this.feed = feed;
     this.snapshots = new Snapshots(chain::snapshot);
     // However many clients probe, they share a few entries a second. Each block waits for one.
@@ -76,7 +82,7 @@ final class Desk implements AutoCloseable {
 
   CompletableFuture<? extends Writable> answer(Client client, Request request) {
     return switch (request) {
-      case Request.FromReplica(byte[] call) -> log.serve(call).thenApply(Blob::new);
+      case Request.FromReplica(byte[] call) -> serveReplica(call).thenApply(Blob::new);
       case Request.Submit submit ->
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
@@ -88,7 +94,7 @@ final class Desk implements AutoCloseable {
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
-      case Request.AskPostings asked -> read(_ -> chain.postings(asked));
+      case Request.AskPostings asked -> postings(asked);
       case Request.AskSizes _ ->
           read(ledger -> new BlockSizes(ledger.height(), ledger.recentBytes()));
       case Request.LookUp(Subject subject) ->
@@ -101,6 +107,10 @@ final class Desk implements AutoCloseable {
       case Request.Follow _, Request.CheckedFollow _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
+  }
+
+  CompletableFuture<byte[]> serveReplica(byte[] call) {
+    return Call.of(call) == Call.ARCHIVE ? archive.serve(Call.body(call)) : log.serve(call);
   }
 
   CompletableFuture<ReplicaState> probe() {
@@ -136,6 +146,14 @@ final class Desk implements AutoCloseable {
     Long after = request.after();
     Refusal.WRONG_STATE.unless(
         after == null || after <= feed.height(), "the ledger has gone back to an earlier block");
+  }
+
+  private CompletableFuture<PostingsPage> postings(Request.AskPostings asked) {
+    return sync()
+        .thenApplyAsync(_ -> chain.lastPostings(asked), reader)
+        .thenCompose(batcher::onceAgreed)
+        .thenCompose(
+            from -> archive.postings(asked.accounts(), from, chain::postingsBeforeArchive));
   }
 
   private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {

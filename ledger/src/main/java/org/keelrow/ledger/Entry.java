@@ -1,6 +1,8 @@
 package org.keelrow.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.history.Attestation;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
@@ -14,14 +16,18 @@ sealed interface Entry extends Writable {
   static Entry read(In in) {
     return switch (in.u8()) {
       case 1 -> new Tick(in.count(), Tick.UNBOUNDED, false, 0);
-      case 2 ->
-          new Batch(in.list(Integer.MAX_VALUE, i -> Blob.read(i, ReplicatedLog.MAX_ENTRY_BYTES)));
+      case 2 -> new UnsignedBatch(submissions(in));
       case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false, 0);
       case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, 0);
       case 5 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, in.count() + 1);
       case 6 -> new Adopt(Edition.read(in));
+      case 7 -> new Batch(submissions(in), in.id(), in.maybe(Attestation::read));
       default -> throw new Malformed("this kind of log entry needs a newer release");
     };
+  }
+
+  private static List<Blob> submissions(In in) {
+    return in.list(Integer.MAX_VALUE, each -> Blob.read(each, ReplicatedLog.MAX_ENTRY_BYTES));
   }
 
   /**
@@ -60,8 +66,24 @@ sealed interface Entry extends Writable {
     }
   }
 
-  /** Submissions whose signatures one replica has checked for all. */
-  record Batch(List<Blob> submissions) implements Entry {
+  /**
+   * Submissions whose signatures the replica in this seat has checked for all. The first such entry
+   * begins the hash chain and the archive.
+   *
+   * @param submissions each an encoded {@code Admitted}
+   * @param signed that replica's signature of a block, if it has a new one
+   */
+  record Batch(List<Blob> submissions, int seat, @Nullable Attestation signed) implements Entry {
+    @Override
+    public void write(Out out) {
+      out.u8(7).list(submissions).count(seat).maybe(signed);
+    }
+  }
+
+  /**
+   * A batch in a log of release 0.6.0 or earlier. Each submission is an encoded {@code Checked}.
+   */
+  record UnsignedBatch(List<Blob> submissions) implements Entry {
     @Override
     public void write(Out out) {
       out.u8(2).list(submissions);

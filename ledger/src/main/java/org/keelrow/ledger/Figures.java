@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import java.util.List;
 import java.util.Locale;
+import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Lane;
@@ -9,10 +10,12 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.ledger.Ledger;
 
 /** A replica's metrics. They are its own view, and need no quorum. */
-record Figures(Chain chain, Intake intake) {
+record Figures(Chain chain, Intake intake, Archive archive) {
   void addTo(Scrape scrape, boolean leads) {
     scrape.gauge("replica.leader", "1 if it leads", leads ? 1 : 0);
     scrape.counter("signatures.checked", "By the whole process", Ed25519.SCHEME.checked());
+    scrape.counter(
+        "replica.archived.bytes", "Since the archive began, without its states", archive.length());
     for (Traffic traffic : Traffic.values()) {
       scrape.gauge(
           "replica.unchecked.bytes",

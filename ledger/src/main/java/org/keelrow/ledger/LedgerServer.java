@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.feed.Feed;
@@ -40,6 +41,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Transport transport;
   private final ReplicaLinks links;
   private final Feed feed = new Feed();
+  private final Archive archive;
   private final Chain chain;
   private final ReplicatedLog<Chain.Applied> log;
   private final Desk desk;
@@ -59,20 +61,27 @@ public final class LedgerServer implements AutoCloseable {
   }
 
   LedgerServer(ProcessConfig config, int entriesPerSnapshot, RuleBook book) {
+    this(config, entriesPerSnapshot, book, Archive.Settings.keeping(config.archiveDays()));
+  }
+
+  LedgerServer(
+      ProcessConfig config, int entriesPerSnapshot, RuleBook book, Archive.Settings archiving) {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     var ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
-    this.chain = new Chain(genesis, book, feed, ticker);
     try {
+      this.archive = new Archive(config.data().resolve("archive"), archiving, links);
+      this.chain = new Chain(genesis, book, feed, ticker, archive);
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
-    var batcher = new Batcher(log);
+    var signer = new BlockSigner(network, transport.identity(), links.self(), archive);
+    var batcher = new Batcher(log, signer);
     var intake = new Intake(chain, batcher, config.threads());
     this.desk =
         new Desk(
@@ -81,11 +90,16 @@ public final class LedgerServer implements AutoCloseable {
             batcher,
             intake,
             chain,
+            archive,
             feed,
             new Upgrades(links, log, chain),
             links::seats);
-    var figures = new Figures(chain, intake);
-    problems.watch(this::problem).watch(log::slowness).watch(this::oldEdition);
+    var figures = new Figures(chain, intake, archive);
+    problems
+        .watch(this::problem)
+        .watch(log::slowness)
+        .watch(this::oldEdition)
+        .watch(archive::problem);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     var allowances = new Allowances(Runtime.getRuntime().maxMemory());
     transport.listen(
@@ -99,9 +113,10 @@ public final class LedgerServer implements AutoCloseable {
     var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
     loops.repeat("blocks", producer::makeNext);
     for (int seat : links.others()) {
-      loops.repeat("relay-" + seat, () -> links.collectFrom(seat, log::serve));
+      loops.repeat("relay-" + seat, () -> links.collectFrom(seat, desk::serveReplica));
     }
     loops.repeat("health", this::checkHealth);
+    archive.start();
   }
 
   private @Nullable Problem problem() {
@@ -131,6 +146,7 @@ public final class LedgerServer implements AutoCloseable {
     if (!log.alive()) {
       throw new IllegalStateException("the replicated log has stopped after the error above");
     }
+    archive.checkHealth();
     links.logChanges();
     if (led != log.leads()) {
       led = !led;
@@ -150,5 +166,6 @@ public final class LedgerServer implements AutoCloseable {
     transport.close();
     desk.close();
     log.close();
+    archive.close();
   }
 }

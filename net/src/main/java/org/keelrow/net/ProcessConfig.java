@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
  * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
+ * @param archiveDays for how long a replica keeps the ledger's history, if not for good
  */
 public record ProcessConfig(
     @JsonProperty(required = true) Role role,
@@ -36,7 +37,8 @@ public record ProcessConfig(
     List<Endpoint> keepers,
     List<Served> serves,
     @Nullable NodeSettings node,
-    @Nullable Address monitor) {
+    @Nullable Address monitor,
+    @JsonProperty("archive_days") @Nullable Integer archiveDays) {
 
   public enum Role {
     @JsonProperty("ledger")
@@ -100,6 +102,10 @@ public record ProcessConfig(
 
   public ProcessConfig {
     require(threads >= 0 && threads <= 256, "threads must be between 1 and 256");
+    require(
+        archiveDays == null || archiveDays > 0,
+        "archive_days must be at least 1. Leave it out to keep the archive for good");
+    require(archiveDays == null || role == Role.LEDGER, "only a replica takes archive_days");
     require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
     require(role != Role.NODE || node != null, "a node needs a [node] table");
     require(
@@ -109,6 +115,26 @@ public record ProcessConfig(
     ledger = List.copyOf(ledger);
     keepers = List.copyOf(keepers);
     serves = List.copyOf(serves);
+  }
+
+  /** With an archive that is kept for good. */
+  public ProcessConfig(
+      Role role,
+      String name,
+      Address listen,
+      Path identity,
+      Path genesis,
+      Path data,
+      @Nullable Address proxy,
+      int threads,
+      List<Endpoint> ledger,
+      List<Endpoint> keepers,
+      List<Served> serves,
+      @Nullable NodeSettings node,
+      @Nullable Address monitor) {
+    this(
+        role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
+        monitor, null);
   }
 
   /** Reads a file, or throws {@link ConfigException}. */

@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,15 +14,26 @@ import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Asks the ledger in which blocks the money moved that a snapshot shows. */
-record MissedPostings(LedgerClient ledger) {
+/**
+ * Asks the ledger's archive in which blocks the money moved that a snapshot shows.
+ *
+ * @param patience how long to wait for a replica that alone may have some of those blocks
+ */
+record MissedPostings(LedgerClient ledger, Duration patience) {
+  private static final Logger LOG = LoggerFactory.getLogger(MissedPostings.class);
   private static final long RETRY_MS = 50;
   private static final List<Posting> UNKNOWN = List.of(Posting.gap(0));
 
+  MissedPostings(LedgerClient ledger) {
+    this(ledger, Duration.ofSeconds(20));
+  }
+
   /**
-   * Waits for as long as the ledger is out of reach. A replica of an earlier release has none, so
-   * that leaves a gap.
+   * Waits for as long as the ledger is out of reach. While it makes blocks the parties have
+   * deadlines to meet, so postings that it cannot find in time leave a gap.
    *
    * @param running the accounts of the parties that have been given the block at {@code height}
    */
@@ -38,6 +50,7 @@ record MissedPostings(LedgerClient ledger) {
     running.forEach(account -> found.put(account, UNKNOWN));
     starting.forEach(party -> found.put(party.account(), UNKNOWN));
     int next = 0;
+    Long missingSince = null;
     while (next < wanted.size()) {
       try {
         for (List<Posting> own : ledger.postings(wanted.subList(next, wanted.size())).get()) {
@@ -48,7 +61,11 @@ record MissedPostings(LedgerClient ledger) {
           throw e;
         }
         if (why.code() != Refusal.OVERLOADED) {
-          break;
+          missingSince = missingSince == null ? System.nanoTime() : missingSince;
+          if (System.nanoTime() - missingSince > patience.toNanos()) {
+            LOG.warn("Cannot date the money of {} parties: {}", wanted.size() - next, why.detail());
+            break;
+          }
         }
         Thread.sleep(RETRY_MS);
       }

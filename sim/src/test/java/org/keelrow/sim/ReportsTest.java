@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -162,21 +161,6 @@ class ReportsTest {
         .filteredOn(event -> event.channel() == channel && event.interest() > 0)
         .map(Event::height)
         .containsExactly(events(ALICE, Event.Kind.PROXY_PAID).getFirst().height());
-  }
-
-  @Test
-  @ExpectedToFail("ends-3: money whose postings the replicas no longer have is booked later")
-  void moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting() {
-    world.run(1);
-    long after = scene.summary(ALICE).lastEvent();
-    world.host(ALICE).kill();
-    long paid = landed(new Item.Transfer(0, ALICE, 500));
-    world.run(WINDOW);
-    world.chain.postings.restore(Collections.emptyIterator());
-    world.host(ALICE).start();
-    world.run(WINDOW);
-
-    assertThat(ledgerEvents(after)).map(Event::height).containsExactly(paid);
   }
 
   @Test

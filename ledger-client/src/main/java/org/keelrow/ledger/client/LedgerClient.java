@@ -31,6 +31,9 @@ import org.keelrow.protocol.rules.Refused;
 public final class LedgerClient implements AutoCloseable {
   private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
 
+  /** As objects and then as events, postings take about twenty times their bytes. */
+  private static final long MAX_POSTINGS_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
   private final Transport transport;
   private final Network network;
   private final Replicas replicas;
@@ -101,12 +104,15 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.AskSizes(), BlockSizes::read);
   }
 
-  /** The postings of the first few of these accounts, and at least of one. */
+  /**
+   * The postings of the first few of these accounts, and at least of one, oldest first. A list
+   * starts with a {@link Posting#gap} if there were more than the archive has or this heap can
+   * take. It fails with {@code NOT_READY} if some are only at replicas that are away.
+   */
   public CompletableFuture<List<List<Posting>>> postings(List<Request.AskPostings.After> accounts) {
     int count = Math.min(accounts.size(), Request.AskPostings.MAX_COUNT);
-    return replicas.call(
-        new Request.AskPostings(List.copyOf(accounts.subList(0, count))),
-        in -> in.list(count, each -> each.list(Integer.MAX_VALUE, Posting::read)));
+    return new PostingPages(replicas, List.copyOf(accounts.subList(0, count)), MAX_POSTINGS_BYTES)
+        .gather();
   }
 
   /** What one replica says of itself, unless it is silent for a second. */

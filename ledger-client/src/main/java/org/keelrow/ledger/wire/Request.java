@@ -33,7 +33,9 @@ public sealed interface Request extends Writable {
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
       case 16 -> new CheckedFollow(Follow.read(in), in.maybe(Bookmark::read));
-      case 18 -> new AskPostings(in.list(AskPostings.MAX_COUNT, AskPostings.After::read));
+      case 18 ->
+          new AskPostings(
+              in.list(AskPostings.MAX_COUNT, AskPostings.After::read), in.maybe(Cursor::read));
       default -> throw new Malformed("unknown request");
     };
   }
@@ -177,8 +179,13 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** A list of postings for each of as many of these accounts as fit, and at least the first. */
-  record AskPostings(List<After> accounts) implements Request {
+  /**
+   * A {@link PostingsPage}. The refusal is {@code NOT_READY} if the archive's next posting is at no
+   * replica within reach.
+   *
+   * @param rest where the first account's list goes on, if an earlier page began it
+   */
+  record AskPostings(List<After> accounts, @Nullable Cursor rest) implements Request {
     public static final int MAX_COUNT = 4096;
 
     /** An account's postings in the blocks after this one. */
@@ -195,7 +202,7 @@ public sealed interface Request extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(18).list(accounts);
+      out.u8(18).list(accounts).maybe(rest);
     }
   }
 

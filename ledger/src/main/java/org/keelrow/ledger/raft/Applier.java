@@ -120,7 +120,7 @@ final class Applier<R> extends BaseStateMachine {
     if (format == 1) {
       return;
     }
-    running = Digests.extend(running, machine.outcome(result));
+    running = running.extend(machine.outcome(result));
     eras.applied(at, appender, serial);
     checkpoints.applied(at, payload.length, checkpointAfter, running, machine);
     agreement.applied(at.getIndex(), running, result);

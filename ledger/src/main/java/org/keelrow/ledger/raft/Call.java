@@ -3,7 +3,7 @@ package org.keelrow.ledger.raft;
 import java.util.Arrays;
 
 /** What one replica asks of another. On the wire: this kind's number, then the body. */
-enum Call {
+public enum Call {
   /** No body; the reply is the replica's current term. */
   TERM,
   /** Ratis's request; the reply is Ratis's, after one byte for the {@link Ballot.Voter}. */
@@ -13,13 +13,15 @@ enum Call {
   /** An entry for the leader to append; the reply is empty. */
   PROPOSE,
   /** An entry's index; the reply is a {@link Digests.Report}. */
-  DIGEST;
+  DIGEST,
+  /** A read of the ledger's archive, which the log does not serve. */
+  ARCHIVE;
 
-  byte[] with(byte[] body) {
+  public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);
   }
 
-  static Call of(byte[] request) {
+  public static Call of(byte[] request) {
     if (request.length == 0 || request[0] < 0 || request[0] >= values().length) {
       throw new IllegalArgumentException("unknown call between replicas");
     }
@@ -33,7 +35,7 @@ enum Call {
     return bytes;
   }
 
-  static byte[] body(byte[] prefixed) {
+  public static byte[] body(byte[] prefixed) {
     return Arrays.copyOfRange(prefixed, 1, prefixed.length);
   }
 }

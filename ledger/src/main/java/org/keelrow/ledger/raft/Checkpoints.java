@@ -35,7 +35,7 @@ final class Checkpoints {
   /** A checkpoint that is not settled after so many more entries may be replaced. */
   private static final int ENTRIES_TO_SETTLE = 1000;
 
-  private record Candidate(TermIndex at, FileInfo file) {}
+  private record Candidate(TermIndex at, FileInfo file, Machine.Frozen state) {}
 
   /** Ratis's own searches the folder while it has none, and fails if one is added meanwhile. */
   static final class Snapshots extends SimpleStateMachineStorage {
@@ -132,7 +132,7 @@ final class Checkpoints {
     try {
       var written = SnapshotFile.write(storage.resolve("candidate"), at.getIndex(), running, state);
       digests.add(written.state());
-      candidate = new Candidate(at, written.file());
+      candidate = new Candidate(at, written.file(), state);
     } catch (IOException | UncheckedIOException e) {
       standing.diskFailed(e);
     } catch (RuntimeException e) {
@@ -162,6 +162,7 @@ final class Checkpoints {
       return;
     }
     try {
+      agreed.state.beforePurge();
       Path file = snapshots.getSnapshotFile(agreed.at.getTerm(), index).toPath();
       MD5FileUtil.saveMD5File(file.toFile(), agreed.file.getFileDigest());
       Files.move(agreed.file.getPath(), file, StandardCopyOption.ATOMIC_MOVE);

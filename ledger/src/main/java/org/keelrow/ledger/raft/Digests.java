@@ -49,11 +49,6 @@ final class Digests {
   private final NavigableMap<Long, CompletableFuture<Hash>> awaited = new TreeMap<>();
   private final List<StateDigest> states = new ArrayList<>();
 
-  /** The digest of some parts and one more. */
-  static Hash extend(Hash digest, byte[] part) {
-    return Hash.of(new Out().put(digest).put(Hash.of(part)).toBytes());
-  }
-
   synchronized void add(long index, Hash digest) {
     running.put(index, digest);
     if (running.size() > MAX_RUNNING) {

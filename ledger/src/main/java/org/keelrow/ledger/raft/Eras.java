@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -112,6 +113,11 @@ final class Eras {
     public void writeNotes(Consumer<byte[]> notes) {
       notes.accept(eras);
       state.writeNotes(notes);
+    }
+
+    @Override
+    public void beforePurge() throws IOException {
+      state.beforePurge();
     }
   }
 }

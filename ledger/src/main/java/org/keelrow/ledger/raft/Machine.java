@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.function.Consumer;
 
@@ -22,6 +23,12 @@ public interface Machine<R> {
 
     /** What it remembers beside its state. Replicas may differ in that, and do not compare it. */
     default void writeNotes(Consumer<byte[]> notes) {}
+
+    /**
+     * A majority has this state, and the log up to it is about to be purged. Saves whatever else
+     * only that log could give again.
+     */
+    default void beforePurge() throws IOException {}
   }
 
   R apply(byte[] entry);

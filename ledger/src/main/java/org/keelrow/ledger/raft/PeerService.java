@@ -61,7 +61,7 @@ final class PeerService {
       case SNAPSHOT ->
           inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
-      case DIGEST -> throw new IllegalArgumentException("digests are no business of Ratis");
+      case DIGEST, ARCHIVE -> throw new IllegalArgumentException("that is no business of Ratis");
     };
   }
 

@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -111,7 +109,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.division = server.getDivision(group.getGroupId());
     this.info = division.getInfo();
     this.service = new PeerService(division, standing);
-    inBackground(() -> learnTerms(started));
+    Background.call(threads, () -> learnTerms(started));
     var watch = new Watch(division, standing, peers, delays, data.storage());
     var scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
@@ -242,25 +240,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (Call.of(request) == Call.DIGEST) {
       return digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
     }
-    return inBackground(() -> service.serve(request));
-  }
-
-  private <T> CompletableFuture<T> inBackground(Callable<T> task) {
-    var result = new CompletableFuture<T>();
-    Runnable run =
-        () -> {
-          try {
-            result.complete(task.call());
-          } catch (Exception e) {
-            result.completeExceptionally(e);
-          }
-        };
-    try {
-      threads.execute(run);
-    } catch (RejectedExecutionException e) {
-      result.completeExceptionally(new IOException("the log is closed", e));
-    }
-    return result;
+    return Background.call(threads, () -> service.serve(request));
   }
 
   /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */

@@ -55,7 +55,7 @@ final class SnapshotFile {
       state.write(
           chunk -> {
             writeChunk(out, chunk);
-            hash[0] = Digests.extend(hash[0], chunk);
+            hash[0] = hash[0].extend(chunk);
           });
       writeChunk(out, NOTES);
       state.writeNotes(note -> writeChunk(out, note));

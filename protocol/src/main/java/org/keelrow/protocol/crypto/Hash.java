@@ -30,6 +30,11 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
     return read(new In(HexFormat.of().parseHex(hex)));
   }
 
+  /** The digest of the parts that this one covers, and one more. */
+  public Hash extend(byte[] part) {
+    return of(new Out().put(this).put(of(part)).toBytes());
+  }
+
   public boolean isZero() {
     return (w0 | w1 | w2 | w3) == 0;
   }

@@ -18,7 +18,9 @@ public enum Domain {
   RELEASE,
   TRANSACTION,
   REQUEST,
-  REGISTRATION;
+  REGISTRATION,
+  BLOCK,
+  ATTESTATION;
 
   /** The version of every signed layout. */
   public static final int FORMAT = 1;

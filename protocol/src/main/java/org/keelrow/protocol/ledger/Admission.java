@@ -63,9 +63,40 @@ final class Admission {
         });
   }
 
-  private Checked check(Tx tx, long height) {
+  /** Repeats those tests of {@link #check} that a block does not. */
+  void audit(Admitted admitted) {
+    switch (admitted) {
+      case Admitted.Transaction whole -> {
+        requireSize(whole.tx());
+        requireSender(whole.tx());
+        whole.checked().items().forEach(item -> requireSigned(whole.tx().sender(), item));
+      }
+      case Admitted.Defence(Checked.Defence(Answer answer, int remover)) ->
+          Refusal.BAD_SIGNATURE.unless(
+              isSigned(answer)
+                  && (!(answer instanceof Answer.OnLease on)
+                      || withRemovalBy(remover, on).equals(on)),
+              "a signature is missing or bad");
+    }
+  }
+
+  private void requireSize(Tx tx) {
     Refusal.INVALID.unless(tx.items().size() <= network.params().itemsPerTx(), "too many items");
     Refusal.INVALID.unless(tx.encode().length <= Params.MAX_TX_BYTES, "over 16 KiB");
+  }
+
+  private void requireSender(Tx tx) {
+    Refusal.BAD_SIGNATURE.unless(
+        tx.signature().isBy(keys.keyOf(tx.sender()), tx.digest(network.id())),
+        "not signed by its sender");
+  }
+
+  private void requireSigned(int sender, Item item) {
+    Refusal.BAD_SIGNATURE.unless(isSigned(sender, item), "a signature is missing or bad");
+  }
+
+  private Checked check(Tx tx, long height) {
+    requireSize(tx);
     Checked.Items all = new Checked.Items(tx.sender(), tx.expiry(), tx.items());
     Checked.Items wanted =
         stillWanted(
@@ -73,14 +104,8 @@ final class Admission {
                 ? keep(all, this::requireCurrentForm)
                 : all,
             height);
-    Refusal.BAD_SIGNATURE.unless(
-        tx.signature().isBy(keys.keyOf(tx.sender()), tx.digest(network.id())),
-        "not signed by its sender");
-    return keep(
-        wanted,
-        item ->
-            Refusal.BAD_SIGNATURE.unless(
-                isSigned(tx.sender(), item), "a signature is missing or bad"));
+    requireSender(tx);
+    return keep(wanted, item -> requireSigned(tx.sender(), item));
   }
 
   private Checked check(Answer answer) {

@@ -38,6 +38,7 @@ import org.keelrow.protocol.rules.RuleBook;
  */
 public final class Ledger {
   public static final int SIZES_KEPT = 1000;
+  private static final int IMAGE_BYTES_AN_OBJECT = 200;
 
   private final Deque<Long> recentBytes = new ArrayDeque<>();
   private final Network network;
@@ -89,7 +90,19 @@ public final class Ledger {
     return admission.check(submission, height + 1);
   }
 
-  /** Queues a checked submission. Returns null if any of it was taken, and otherwise the reason. */
+  /**
+   * Checks again the size and the signatures of what a replica admitted, just before it is offered.
+   *
+   * @throws Refused if an honest replica would not have admitted all of it
+   */
+  public void audit(Admitted admitted) {
+    admission.audit(admitted);
+  }
+
+  /**
+   * Queues a checked submission. Returns null if any of it was taken, and otherwise the reason. A
+   * refusal changes nothing, except that {@code OVERLOADED} may have changed the queue.
+   */
   public @Nullable Refusal offer(Checked checked) {
     try {
       switch (checked) {
@@ -179,6 +192,16 @@ public final class Ledger {
   /** A copy of the whole state, queue included, that shares its immutable values. */
   public Image image() {
     return new Image(network.id(), height, state, queue);
+  }
+
+  /** The rough size of an {@link #image}, which takes no time to tell. */
+  public long imageBytes() {
+    long objects =
+        (long) accounts()
+            + state.channels.count()
+            + state.leases.table().all().size()
+            + state.contracts.table().all().size();
+    return queue.bytes() + IMAGE_BYTES_AN_OBJECT * objects;
   }
 
   /** Where all the money is. It visits every account, channel and lease. */

@@ -8,6 +8,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -21,8 +23,8 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
- * Each account's latest {@link Posting}s. They are no part of the ledger's state. When room runs
- * out, the accounts that have the most lose their oldest, so a busy one cannot crowd out the rest.
+ * Each account's latest {@link Posting}s, on the heap. Replicas keep here only those from before
+ * their archive began. When room runs out, the accounts that have the most lose their oldest.
  */
 public final class Postings {
   /** One account's fit in a reply. */
@@ -69,6 +71,13 @@ public final class Postings {
   public void add(Block block, Function<Hash, Set<Integer>> inClosedChannels) {
     knownAfter = block.height() > lastBlock + 1 ? block.height() - 1 : knownAfter;
     lastBlock = block.height();
+    in(block, inClosedChannels)
+        .forEach((account, posting) -> keep(account, new Kept(block.height(), posting.encode())));
+  }
+
+  /** A block's postings by account. Replicas archive them, so they are as fixed as the block. */
+  public static SortedMap<Integer, Posting> in(
+      Block block, Function<Hash, Set<Integer>> inClosedChannels) {
     Map<Integer, Draft> drafts = new HashMap<>();
     IntFunction<Draft> draft = id -> drafts.computeIfAbsent(id, _ -> new Draft());
     for (Status status : block.statuses()) {
@@ -87,11 +96,11 @@ public final class Postings {
         default -> {}
       }
     }
+    SortedMap<Integer, Posting> postings = new TreeMap<>();
     drafts.forEach(
-        (account, own) -> {
-          var posting = new Posting(block.height(), own.balance, own.channels, own.payouts);
-          keep(account, new Kept(block.height(), posting.encode()));
-        });
+        (id, own) ->
+            postings.put(id, new Posting(block.height(), own.balance, own.channels, own.payouts)));
+    return postings;
   }
 
   /**

@@ -176,6 +176,10 @@ final class TxQueue {
     restore(new Backlog(sender, old.bytes - bytesOf(entries), old.weight));
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   long arrivals() {
     return arrivals;
   }

@@ -1,0 +1,36 @@
+package org.keelrow.ledger;
+
+import java.util.List;
+import org.keelrow.ledger.archive.Archive;
+import org.keelrow.ledger.archive.Recording;
+import org.keelrow.ledger.history.Attestation;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Signs the blocks that a majority has made too, for this replica's next entry in the log. */
+final class BlockSigner {
+  private final Hash network;
+  private final Identity identity;
+  private final int seat;
+  private final Archive archive;
+  private long signed = -1;
+
+  BlockSigner(Hash network, Identity identity, int seat, Archive archive) {
+    this.network = network;
+    this.identity = identity;
+    this.seat = seat;
+    this.archive = archive;
+  }
+
+  /** It signs only the latest block, which stands for any that it has missed. */
+  Entry.Batch batchOf(List<Blob> submissions) {
+    Recording.Tip tip = archive.tip();
+    if (tip == null || tip.block().height() <= signed) {
+      return new Entry.Batch(submissions, seat, null);
+    }
+    signed = tip.block().height();
+    var claim = new Attestation.Claim(network, signed, tip.hash(), Hash.ZERO);
+    return new Entry.Batch(submissions, seat, Attestation.sign(identity, claim));
+  }
+}
