@@ -97,6 +97,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [one-stop-upgrade](one-stop-upgrade.md): An upgrade that stops everything, the fourth keeper, and a change of identity with no state.
 - [recover](recover.md): One command in place of the marker files.
 - [damaged-files](damaged-files.md): Mending damage by a restart with an empty disk.
+- [dialling](dialling.md): A dial races a name's addresses and the last one that worked, so it needs no name service.
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill.
 

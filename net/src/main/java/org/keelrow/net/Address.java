@@ -1,8 +1,14 @@
 package org.keelrow.net;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code host:port}. Port 0 asks a listener for any free port. */
 public record Address(String host, int port) {
@@ -25,9 +31,30 @@ public record Address(String host, int port) {
     return new Address("127.0.0.1", port);
   }
 
-  /** Looks the host up, which may block. */
+  /** Looks the host up, and leaves it unresolved if that takes over a second. */
   public InetSocketAddress resolve() {
-    return new InetSocketAddress(host, port);
+    List<InetAddress> answer =
+        Resolver.SYSTEM.lookUp(this, true).copy().completeOnTimeout(List.of(), 1, SECONDS).join();
+    return answer.isEmpty()
+        ? InetSocketAddress.createUnresolved(host, port)
+        : new InetSocketAddress(answer.getFirst(), port);
+  }
+
+  /**
+   * What to bind: the first of the host's addresses that is this machine's, or else the one that it
+   * had last time. It may block.
+   */
+  public InetSocketAddress forListening() throws UnknownHostException {
+    return Resolver.SYSTEM.forListening(this);
+  }
+
+  /** The host as an IP address, or null if it is a name. */
+  public @Nullable InetAddress literal() {
+    try {
+      return InetAddress.ofLiteral(host);
+    } catch (IllegalArgumentException name) {
+      return null;
+    }
   }
 
   @JsonValue

@@ -3,11 +3,13 @@ package org.keelrow.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open connection to an authenticated peer. Frames arrive in the order sent, with no gap, until
@@ -58,6 +60,10 @@ public final class Connection {
     return channel.remoteAddress() instanceof InetSocketAddress remote
         ? remote.getHostString()
         : "";
+  }
+
+  @Nullable InetAddress remoteIp() {
+    return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
   }
 
   /**
