@@ -72,31 +72,50 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
       throws IOException, InterruptedException {
     List<Map.Entry<Endpoint, Position>> holders =
         heads.entrySet().stream()
-            .filter(each -> isLog(each.getValue()))
+            .filter(
+                each ->
+                    isLog(each.getValue()) && !note.lost().contains(each.getKey().fingerprint()))
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
-    if (holders.isEmpty() && !isLog(restore.reached())) {
-      return false;
-    }
-    Position saved = heldByTwo(heads.values());
+    List<Position> ends = holders.stream().map(Map.Entry::getValue).toList();
+    Position saved = heldByTwo(ends);
     Position end = saved.isAfter(restore.reached()) ? saved : restore.reached();
     boolean accepted = note.isFinalFor(end);
-    boolean proven =
-        isLog(restore.reached())
-            && bearOut(holders.stream().map(Map.Entry::getValue).toList(), end);
-    if (!isLog(end) || !(proven || accepted)) {
+    if (!isLog(end) && (holders.isEmpty() || accepted)) {
+      return false;
+    }
+    boolean proven = isLog(restore.reached()) && bearOut(ends, end);
+    if (!(proven || accepted)) {
       throw new StartRefused(
           "the records of release 0.4 are not signed, and this node's disk and its keepers do not bear each other out. Nothing was changed."
               + " Run keelrow recover to see what each holds. Go on from that only if this node last ran 0.4");
     }
     if (saved.isAfter(restore.reached())) {
-      try (Source one = connect.apply(holders.get(0).getKey());
-          Source other = connect.apply(holders.get(1).getKey())) {
-        read(one, other, saved);
-      }
+      readFromAnyTwo(
+          holders.stream()
+              .filter(each -> !saved.isAfter(each.getValue()))
+              .map(Map.Entry::getKey)
+              .toList(),
+          connect,
+          saved);
     }
     seal(accepted);
     return true;
+  }
+
+  private void readFromAnyTwo(
+      List<Endpoint> holders, Function<Endpoint, Source> connect, Position head)
+      throws IOException, InterruptedException {
+    for (int first = 0; head.isAfter(restore.reached()); first++) {
+      try (Source one = connect.apply(holders.get(first));
+          Source other = connect.apply(holders.get((first + 1) % holders.size()))) {
+        read(one, other, head);
+      } catch (IOException e) {
+        if (first == holders.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void read(Source one, Source other, Position head)

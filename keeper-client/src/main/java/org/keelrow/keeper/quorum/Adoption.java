@@ -133,7 +133,7 @@ public final class Adoption {
         && followers.agree(members::isQuorum, each -> each.isCurrent() && each.isReachedBy(end))) {
       return Verdict.ADOPT;
     }
-    if (!followers.agree(this::isEveryone, each -> each.isReachedBy(end))) {
+    if (!followers.agree(this::isEveryone, each -> each.isReachedBy(end) || isUnfounded(each))) {
       return members.isNone() || !hasLastSave ? Verdict.AWAIT_ALL : Verdict.AWAIT_QUORUM;
     }
     Membership holders = members.isNone() ? firstMembers() : members;
@@ -143,6 +143,15 @@ public final class Adoption {
     }
     boolean isFinal = disk.isFinal() && (disk.sawLoss() || !countsOnFilesAside());
     return intact || isFinal ? Verdict.REINSTATE : Verdict.REFUSE;
+  }
+
+  /** Nothing proves a log of release 0.4, so one keeper alone cannot give a new node a past. */
+  private boolean isUnfounded(Follower claimant) {
+    return disk.isFinal()
+        && claimant.hasPromised()
+        && !claimant.state.head().isSealed()
+        && followers.all().stream()
+            .allMatch(each -> each.equals(claimant) || each.state.head().equals(Position.START));
   }
 
   private boolean isEveryone(Predicate<Fingerprint> these) {

@@ -49,6 +49,25 @@ record Faults(Simulation world, SimClock clock) {
     }
   }
 
+  /** The liar gives one keeper an entry that was never saved, and the node starts without both. */
+  void mislead(SimLiar liar) {
+    SimKeeper victim = clock.oneOf(world.keepers);
+    SimNode node = world.node();
+    split(Set.of(victim.index), 8000);
+    world.wanted.forEach(node::disconnect);
+    node.write();
+    world.nodeIsAway = true;
+    SimCache.Image disk = node.crash();
+    liar.leakTheLastEntry();
+    clock.runFor(2000);
+    liar.hide();
+    world.nodeIsAway = false;
+    world.startNode(node.machine, disk);
+    for (int waited = 0; waited < 4000 && !world.node().serves(); waited += 10) {
+      clock.runFor(10);
+    }
+  }
+
   private void restart(SimKeeper keeper) {
     keeper.crash();
     clock.after(clock.percent(70) ? clock.between(1, 100) : pause(), keeper::start);

@@ -43,6 +43,7 @@ final class SimLiar {
   private final SimClock clock;
   private final SimKeeper machine;
   private final Map<Long, Long> lastSentInEpoch = new HashMap<>();
+  private long steadyUntil;
   private Mood mood = Mood.HONEST;
   private Position offered = Position.START;
 
@@ -66,6 +67,17 @@ final class SimLiar {
                   .toList());
       default -> truth;
     };
+  }
+
+  void leakTheLastEntry() {
+    mood = Mood.LEAKS;
+    offered = world.log.positions.getLast();
+    steadyUntil = clock.now() + 2000;
+  }
+
+  void hide() {
+    mood = Mood.HIDES;
+    steadyUntil = clock.now() + 4000;
   }
 
   @Nullable State toNode(Message asked, State truth) {
@@ -131,6 +143,9 @@ final class SimLiar {
   }
 
   private boolean tick() {
+    if (!relents && clock.now() < steadyUntil) {
+      return true;
+    }
     if (relents || world.log.saved().equals(Position.START)) {
       mood = Mood.HONEST;
     } else if (clock.percent(4)) {

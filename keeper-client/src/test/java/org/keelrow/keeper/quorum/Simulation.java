@@ -51,11 +51,12 @@ final class Simulation {
 
   List<Endpoint> wanted = List.of();
   boolean closedInGoodOrder = true;
+  boolean nodeIsAway;
   int epochsSigned;
 
   private final List<Pipe> pipes;
   private final List<SimNode> nodes = new ArrayList<>();
-  private boolean nodeIsAway;
+
   private int shortestList = Membership.MOST;
 
   Simulation(long seed) {
@@ -104,6 +105,8 @@ final class Simulation {
     long saved = log.saved().seq();
     if (kind == Kind.DISASTER) {
       recoverByHand();
+    } else if (kind == Kind.DISKS && isListed() && clock.percent(30)) {
+      keepers.stream().flatMap(each -> Stream.ofNullable(each.liar)).forEach(faults::mislead);
     }
     requireProgress();
     return saved;
@@ -135,11 +138,10 @@ final class Simulation {
     shortestList = Math.min(shortestList, list.size());
   }
 
-  /** A node with an empty disk cannot find its log unless its config names one of its keepers. */
+  /** A node with an empty disk finds its log only if its config names an honest holder of it. */
   List<Endpoint> configFor(SimCache disk) {
     Membership members = disk.watermark() == null ? log.membersAt(log.saved()) : Membership.NONE;
-    return members.isNone()
-            || wanted.stream().map(Endpoint::fingerprint).anyMatch(members::includes)
+    return members.isNone() || members.isQuorum(new Membership(wanted)::includes)
         ? wanted
         : members.keepers();
   }
