@@ -17,7 +17,8 @@ import org.keelrow.protocol.doc.Amounts;
 
 /** A small network in which alice and bob each have a node, and share a channel. */
 final class TwoDesks {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final List<String> KEEPERS =
+      List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
 
   private TwoDesks() {}
 

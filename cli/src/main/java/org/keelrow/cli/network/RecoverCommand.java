@@ -142,11 +142,15 @@ public final class RecoverCommand implements Runnable {
   private void apply(NodeRecovery recovery, Recovery found) {
     Site site = folder.existing();
     Home node = recovery.node();
+    if (RunLock.isHidden(site)) {
+      throw Failure.refused(
+          "This machine runs in another container or as another user. Run this there, or stop it with 'keelrow down' first.");
+    }
     List<String> before = RunLock.lastStarted(node);
     RunLock.process(site, node).ifPresent(RunCommands::end);
     recovery.accept(found);
     screen.effects().sending("The decision is saved, and the node goes on from it when it can.");
-    if (RunLock.holder(site).isEmpty()) {
+    if (!RunLock.isHeld(site)) {
       screen.say(name + " goes on from there at its next start.");
     } else {
       RunLock.hurry(node);

@@ -42,7 +42,7 @@ public final class RunCommands {
           "Convert this machine's folder from an earlier release. It is safe to interrupt and repeat")
   static void upgrade(@Mixin SiteOption folder, @Mixin Screen screen) {
     Site site = folder.existing();
-    if (RunLock.holder(site).isPresent()) {
+    if (RunLock.isHeld(site)) {
       throw Failure.refused("This machine is running. Stop it with 'keelrow down' first.");
     }
     new Upgrade(
