@@ -98,6 +98,10 @@ final class Machines implements AutoCloseable {
     Files.move(home.folder().resolve("hidden.toml"), home.configFile());
   }
 
+  void convert() {
+    sites.forEach(site -> done(next, "upgrade --dir " + site.folder()));
+  }
+
   String upgradeRules() {
     return done(next, "replica upgrade --dir " + sites.getFirst().folder());
   }

@@ -209,6 +209,7 @@ public final class UpgradeCheck {
     for (Home node : away) {
       Machines.hide(node);
     }
+    machines.convert();
     machines.start(machines.next);
     claim.run();
     await("the keepers' answer", disputes::isLastDecided);
