@@ -42,6 +42,9 @@ keeper that is blank for a log has voted on nothing since, so this is as safe as
 The design also let any disk that was closed in good order refill blank keepers. Porting the test of retry-1 showed that an old backup is such a disk.
 So keepers that have files aside are refilled only by a node that saw them go blank while it ran, or on the operator's word.
 
+A run on real processes showed one more fault. Keepers that had all set their files aside said `ready`, since none of them knew of a log to wait for. The
+manual has an operator delete those files then. A keeper now waits for as long as it is blank for a log that one of its sets holds.
+
 ## The watchtower
 
 In 0.6.0 keepers worked out among themselves which last entries were saved, and answered from a doubtful one after 3 s. Now a keeper answers from

@@ -2,7 +2,6 @@ package org.keelrow.keeper;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.disk.HeldLogs;
+import org.keelrow.keeper.disk.OldFolder;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Fingerprint;
 import org.slf4j.Logger;
@@ -30,8 +30,15 @@ record DamagedFiles(Path data) {
     damage().setAside(List.copyOf(lastHolders().keySet()), "log", "records");
   }
 
-  boolean areAside() {
-    return Files.exists(damage().aside().folder());
+  /** The sets that may hold a log. One that an earlier release set aside does not say. */
+  List<Path> setsOf(Fingerprint log) {
+    try {
+      return damage().aside().sets().stream()
+          .filter(set -> new HeldLogs(set).contains(log) || OldFolder.isOld(set))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + damage().aside().folder(), e);
+    }
   }
 
   /** It may copy many records, so it needs a thread of its own. */

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,9 +68,15 @@ record LogProblems(SyncLoop loop, Peers peers, Quotas quotas) {
   }
 
   private static List<String> reasonsToWait(ServedLog log) {
-    return log.replica.condition() == Replica.Condition.UNCHECKED
-        ? List.of("it is still checking its own records")
-        : log.acceptor.holdups().stream().map(LogProblems::words).toList();
+    List<String> reasons = new ArrayList<>();
+    if (log.replica.condition() == Replica.Condition.UNCHECKED) {
+      reasons.add("it is still checking its own records");
+    }
+    if (log.hasFilesAside()) {
+      reasons.add("it has yet to get back what it set aside");
+    }
+    log.acceptor.holdups().forEach(holdup -> reasons.add(words(holdup)));
+    return reasons;
   }
 
   private static String words(Holdup holdup) {

@@ -1,6 +1,8 @@
 package org.keelrow.keeper;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +48,7 @@ final class Peers implements AutoCloseable {
     final Fingerprint id;
     final Replica replica;
     final Acceptor acceptor;
+    private final List<Path> setsAside;
     private List<Endpoint> dialled = List.of();
     private boolean wasCurrent;
     private boolean wasDamaged;
@@ -56,6 +59,7 @@ final class Peers implements AutoCloseable {
     private ServedLog(Fingerprint id) {
       this.id = id;
       replica = vault.replica(id);
+      setsAside = damaged.setsOf(id);
       Fingerprint self = transport.identity().fingerprint();
       acceptor = new Acceptor(self, random.nextLong(), replica, new Proofs(id), this);
     }
@@ -103,7 +107,7 @@ final class Peers implements AutoCloseable {
 
     @Override
     public boolean hasFilesAside() {
-      return replica.isBlank() && damaged.areAside();
+      return replica.isBlank() && setsAside.stream().anyMatch(Files::exists);
     }
 
     private void tick() {

@@ -234,6 +234,26 @@ class DamagedKeepersTest {
     assertOtherNodeRestores(others);
   }
 
+  @Test
+  void filesThatCanBeReadAgainButHaveLostTheLogAreNotTakenBack() throws Exception {
+    failReads(0, 1, 2, 3);
+    Files.write(setsOf(0).getFirst().resolve("log/0000000001.log"), new byte[0]);
+    takeBack(0);
+    assertThat(keepers.at(0, Replica::isBlank)).isTrue();
+    assertThat(damageOf(0).isNoted()).isFalse();
+    assertThat(setsOf(0)).hasSize(1).noneMatch(Damage::isReadableAgain);
+  }
+
+  /** The manual has an operator delete those files once the keeper is ready. */
+  @Test
+  void keepersThatAllSetTheirFilesAsideAreNotReadyButTakeOnANewNode() throws Exception {
+    damage(0, 1, 2, 3);
+    assertIsRefused(disk);
+    keepers.startNode(keepers.otherNode, new MapCache()).close();
+    Thread.sleep(2000); // Time to hear every peer.
+    assertThat(keepers.get(0).problems().holdups()).isNotNull();
+  }
+
   private void takeBack(int... some) throws Exception {
     for (int keeper : some) {
       endOutage(keeper);

@@ -34,6 +34,9 @@ public final class Scrubber implements AutoCloseable {
   /** Saves need the same disk, so a long pass comes seldom. */
   private static final int REST_PER_PASS = 9;
 
+  /** With its rests, even a first pass over a few files takes seconds. */
+  private static final long SHORT_PASS_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final long LEAST_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Reads everything once, and calls {@link #restIfDue} often. */
@@ -89,7 +92,7 @@ public final class Scrubber implements AutoCloseable {
   private void run(Pass pass) {
     try {
       for (long took = 0; ; ) {
-        rest(Math.max(LEAST_REST_NANOS, REST_PER_PASS * took));
+        rest(Math.max(LEAST_REST_NANOS, REST_PER_PASS * (took - SHORT_PASS_NANOS)));
         long began = System.nanoTime();
         try {
           pass.run(this);

@@ -29,7 +29,7 @@ public record HeldLogs(Path data) {
     }
   }
 
-  boolean contains(Fingerprint log) {
+  public boolean contains(Fingerprint log) {
     return Files.exists(note(log));
   }
 

@@ -22,18 +22,24 @@ import org.slf4j.LoggerFactory;
 public record OldFolder(Path data, Limits limits) {
   private static final Logger LOG = LoggerFactory.getLogger(OldFolder.class);
 
+  private static final String CONVERTED = "records/format-4";
+
+  public static boolean isOld(Path data) {
+    return Files.notExists(data.resolve(CONVERTED))
+        && !Files.notExists(data.resolve("records/CURRENT"));
+  }
+
   /** A new folder is only marked. */
   public void convert() throws IOException {
-    Path converted = data.resolve("records/format-4");
-    if (Files.notExists(converted)) {
-      if (!Files.notExists(data.resolve("records/CURRENT"))) {
-        LOG.info("Converting {} to the present format, which is done once", data);
-        for (Fingerprint node : convertRecords()) {
-          // 0.6.0 marked each node that it had yet to catch up for, after it had set files aside.
-          new HeldLogs(data).set(node, Files.notExists(data.resolve("mending/" + node)));
-        }
+    if (isOld(data)) {
+      LOG.info("Converting {} to the present format, which is done once", data);
+      for (Fingerprint node : convertRecords()) {
+        // 0.6.0 marked each node that it had yet to catch up for, after it had set files aside.
+        new HeldLogs(data).set(node, Files.notExists(data.resolve("mending/" + node)));
       }
-      PlainFiles.write(converted, new byte[0]);
+    }
+    if (Files.notExists(data.resolve(CONVERTED))) {
+      PlainFiles.write(data.resolve(CONVERTED), new byte[0]);
     }
     for (String marks : List.of("mending", "served")) {
       if (Files.exists(data.resolve(marks))) {

@@ -196,8 +196,8 @@ public final class Vault implements AutoCloseable {
    */
   public void takeBack(Fingerprint node, Vault aside, Executor ownThread)
       throws IOException, InterruptedException {
-    aside.compareWithSeal(node).run();
     Replica.Stored old = aside.replica(node).stored();
+    aside.compareWithSeal(node).run();
     if (old.blank() || aside.replica(node).condition() != Replica.Condition.SOUND) {
       throw new Damage.Found(aside.folder + " has lost records of log " + node.brief());
     }
