@@ -57,6 +57,18 @@ public record ContractView(
   /** Starts the reason of an open that the other end's owner, or its blotter, said no to. */
   public static final String REJECTED = "the other end rejected it";
 
+  /** Starts the reason where this end's owner said no. The owner's own words may follow. */
+  public static final String REJECTED_HERE = "rejected by this end";
+
+  /** Starts the reason of an open that the other end's party did not take. */
+  public static final String REFUSED = "the other end refused it";
+
+  public static final String EXPIRED = "it was not agreed in time";
+
+  public boolean wasRejectedHere() {
+    return reason.startsWith(REJECTED_HERE);
+  }
+
   /** Its number does not tell: an open that was signed and refused leaves an empty version. */
   public boolean isOpened() {
     return !version.lease().isZero();

@@ -353,6 +353,34 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the other row", () -> state(other, id) == State.WAITING);
   }
 
+  @Test
+  void aBuyerThatWasAwayLearnsWhatDiffers() throws Exception {
+    enter("alice", "AWAY", "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", "AWAY", Phase.INVITED).size() == 1);
+    stop("alice");
+    enter("bob", "AWAY", "sell", 2100, 0);
+    await("the rejection", () -> contracts("bob", "AWAY", Phase.FAILED).size() == 1);
+    restart("bob", false);
+    start("alice");
+    await("the answer", () -> state("alice", "AWAY") != State.WAITING);
+    assertThat(row("alice", "AWAY").getDetail()).isEqualTo("bob has price $2100.00, not $2000.00");
+  }
+
+  @Test
+  void aRowNoLongerDiffersThoughItsRejectionCrossedTheOthersMove() throws Exception {
+    done("far", "set_policy { trust_anyone: false }");
+    enter("alice", "CROSSED", "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", "CROSSED", Phase.INVITED).size() == 1);
+    stop("alice");
+    enter("bob", "CROSSED", "sell", 2100, 0);
+    await("the difference", () -> state("bob", "CROSSED") == State.DIFFERS);
+    stop("bob");
+    start("alice");
+    enter("alice", "far", "CROSSED", "buy", 2000, 0);
+    start("bob");
+    await("the notice", () -> state("bob", "CROSSED") == State.WAITING);
+  }
+
   /** Leaves a purchase whose offer was rejected, and gives that offer's terms. */
   private static Terms rejectedTerms(String id) throws Exception {
     reject(id);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,11 +127,15 @@ final class Blotter {
       SaleNotices notices = noNotices();
       takeBack(change.narrowed(), notices);
       Map<String, TradeNote> former = Maps.uniqueIndex(change.narrowed().keySet(), TradeNote::id);
-      for (List<TradeNote> part : Lists.partition(amidOffers(change), NOTES_PER_SAVE)) {
-        // A whole file's notices at once would keep the party too busy to save its rows.
-        for (TradeNote next : part) {
-          tellFormerCounterparty(former.getOrDefault(next.id(), next), next, notices);
-        }
+      List<TradeNote> changes =
+          amidOffers(change).stream()
+              .map(
+                  next ->
+                      former.containsKey(next.id())
+                          ? withFarewell(rows.asSpelt(next.id()), next, notices)
+                          : next)
+              .toList();
+      for (List<TradeNote> part : Lists.partition(changes, NOTES_PER_SAVE)) {
         saver.accept(part, change.riskAtRate(part, host.network().params()));
       }
     }
@@ -182,23 +187,57 @@ final class Blotter {
     return new SaleNotices(account, host.network().params().lease());
   }
 
-  /**
-   * The party takes commands in order, so this is saved before the row forgets that it differed.
-   *
-   * @return whether a notice was sent
-   */
-  private boolean tellFormerCounterparty(TradeNote known, TradeNote next, SaleNotices notices) {
-    boolean left = next.isClosed() || known.trade().peer() != next.trade().peer();
-    if (left && !known.isClosed() && notices.mayDifferThere(known)) {
-      TradeMatching matching = matching();
-      long height = matching.clock().height();
-      var notice =
-          SaleNotices.farewell(known, next.isClosed(), matching.terms(known.trade()), height);
-      host.submit(account, OWN_ID + "moved/" + height + "/" + known.id(), notice, _ -> {});
-      noticesOpen = true;
-      return true;
+  /** The row as it is to be saved, given the one that it replaces. */
+  private TradeNote withFarewell(@Nullable TradeNote saved, TradeNote next, SaleNotices notices) {
+    if (saved == null
+        || saved.isClosed()
+        || !next.hasLeft(saved.trade().peer())
+        || !notices.mayDifferThere(saved)) {
+      return next;
     }
-    return false;
+    long height = host.health().height();
+    List<Farewell> owed = new ArrayList<>(next.farewells());
+    owed.removeIf(earlier -> earlier.trade().peer() == saved.trade().peer());
+    // A notice's height must show that it came after this change.
+    owed.add(new Farewell(saved.trade(), height, height + 1));
+    return next.owing(owed);
+  }
+
+  /** Sends what these rows owe, strikes out what has arrived, and returns when to look again. */
+  private long sendFarewells(Set<String> ids, SaleNotices notices, TradeMatching matching) {
+    long height = matching.clock().height();
+    long next = Long.MAX_VALUE;
+    int sent = 0;
+    List<TradeNote> changed = new ArrayList<>();
+    for (String id : ids) {
+      TradeNote note = Objects.requireNonNull(rows.asSpelt(id));
+      List<Farewell> left = new ArrayList<>();
+      for (Farewell owed : note.farewells()) {
+        int peer = owed.trade().peer();
+        if (!note.hasLeft(peer) || notices.hasArrived(id, owed) || matching.isTooLate(owed)) {
+          continue;
+        }
+        long due = owed.due();
+        if (!notices.isOnItsWay(id, owed)) {
+          if (due <= height && sent < NOTES_PER_SAVE && notices.takeRoom(peer)) {
+            var notice = SaleNotices.farewell(note, owed, matching.terms(owed.trade()), height);
+            host.submit(account, OWN_ID + "moved/" + Hash.of(notice.encode()), notice, _ -> {});
+            noticesOpen = true;
+            sent++;
+            due = notices.retryAfter(height, owed.since());
+          }
+          next = due > height ? Math.min(next, due) : next;
+        }
+        left.add(new Farewell(owed.trade(), owed.since(), due));
+      }
+      if (!left.equals(note.farewells())) {
+        changed.add(note.owing(left));
+      }
+    }
+    save(changed);
+    return sent == NOTES_PER_SAVE
+        ? height
+        : sent > 0 ? Math.min(next, height + FIRST_PAUSE_BLOCKS) : next;
   }
 
   /** The check runs once the call has had its wait, and may refuse it. */
@@ -221,8 +260,7 @@ final class Blotter {
               .toList();
       cancelled = matching().next(cancelled, left).note();
       if (!cancelled.isOpened()) {
-        tellFormerCounterparty(note, cancelled, notices);
-        save(List.of(cancelled));
+        save(List.of(withFarewell(rows.asSpelt(note.id()), cancelled, notices)));
         return cancelled.show(names);
       }
     }
@@ -300,9 +338,10 @@ final class Blotter {
     long began = System.nanoTime();
     lastEvent = host.lastEvent(account);
     List<TradeNote> closed = new ArrayList<>();
-    List<TradeNote> unfinished = unfinished(closed);
+    Set<String> owing = new LinkedHashSet<>();
+    List<TradeNote> unfinished = unfinished(closed, owing);
     anyClosed = !closed.isEmpty();
-    boolean idle = unfinished.isEmpty() && !noticesOpen;
+    boolean idle = unfinished.isEmpty() && owing.isEmpty() && !noticesOpen;
     if (idle) {
       pace.forgetAll();
       refusals.clear();
@@ -371,7 +410,7 @@ final class Blotter {
           boolean atOnce = theirs != null || SaleNotices.hasChanged(after, related);
           long at = atOnce ? height : pace.quietUntil(note, height);
           // A notice's height must show that it came after the row's last change.
-          at = Math.max(at, after.pricedAt() + 1);
+          at = Math.max(Math.max(at, notices.retryAt(after)), after.pricedAt() + 1);
           if (at <= height) {
             giveNotice(note, matching);
             commands++;
@@ -379,9 +418,9 @@ final class Blotter {
           next = Math.min(next, at > height ? at : height + FIRST_PAUSE_BLOCKS);
         }
       }
-      if (tellFormerCounterparty(note, after, notices)) {
-        commands++;
-        next = Math.min(next, height + FIRST_PAUSE_BLOCKS);
+      after = withFarewell(note, after, notices);
+      if (!after.farewells().isEmpty()) {
+        owing.add(after.id());
       }
       if (!after.equals(note)) {
         changed.add(after);
@@ -389,7 +428,7 @@ final class Blotter {
       }
     }
     save(changed);
-    return next;
+    return Math.min(next, sendFarewells(owing, notices, matching));
   }
 
   private TradeNote withRefusal(TradeNote note) {
@@ -428,8 +467,9 @@ final class Blotter {
    * In their turn, so that a pass which stops short leaves none out for good.
    *
    * @param closed gets the finished rows that have not opened
+   * @param owing gets the ids of all rows that owe a farewell
    */
-  private List<TradeNote> unfinished(List<TradeNote> closed) {
+  private List<TradeNote> unfinished(List<TradeNote> closed, Set<String> owing) {
     List<TradeNote> notes = new ArrayList<>();
     List<TradeNote> before = new ArrayList<>();
     TradeMatching matching = matching();
@@ -441,6 +481,9 @@ final class Blotter {
           if (note.id().equals(resumeAt)) {
             before.addAll(notes);
             notes.clear();
+          }
+          if (!note.farewells().isEmpty()) {
+            owing.add(note.id());
           }
           if (!matching.isFinished(note)) {
             return notes.add(note);

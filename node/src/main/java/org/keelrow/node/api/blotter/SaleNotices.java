@@ -1,5 +1,7 @@
 package org.keelrow.node.api.blotter;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -32,13 +35,20 @@ import org.keelrow.rules.StripTerms;
  * contract, where a row that is entered later finds it. The party with the lower account speaks
  * first, and the other only answers.
  *
- * <p>Either side also gives notice when a row that differed ends or moves to another counterparty,
- * since the former one would hear no more of it. That notice carries the old terms.
+ * <p>Either side also gives notice when a row that may have differed ends or moves to another
+ * counterparty, since the former one would hear no more of it. That is a {@link Farewell}.
+ *
+ * <p>A notice counts as given only once its contract shows that it has arrived.
  */
 public final class SaleNotices {
   private static final Pattern REFERENCE =
       Pattern.compile(
           "notice at (\\d{1,18}) of the (sale|moved trade|ended trade) (.*)", Pattern.DOTALL);
+
+  /** Half of the invitations that a node lets one party have waiting. */
+  private static final int MOST_OPEN_WITH_A_PEER = 10_000;
+
+  private static final int FIRST_PAUSE_BLOCKS = 4;
 
   private record Key(int peer, String tradeId) {
     Key {
@@ -46,7 +56,16 @@ public final class SaleNotices {
     }
   }
 
-  private record Notice(long height, ContractView contract, Trade trade) {}
+  private record Notice(long height, ContractView contract, Trade trade) {
+    boolean isLost() {
+      return contract.reason().startsWith(ContractView.REFUSED)
+          || contract.reason().equals(ContractView.EXPIRED);
+    }
+
+    boolean isUnanswered() {
+      return contract.asks().stream().anyMatch(ask -> ask.stage() == Ask.Stage.SENT);
+    }
+  }
 
   private final int account;
   private final long lease;
@@ -55,9 +74,13 @@ public final class SaleNotices {
   /** When this node last heard that the counterparty has moved or ended its row. */
   private final Map<Key, Long> moved = new HashMap<>();
 
-  /** The trades of which an offer was rejected, perhaps for a difference. */
-  private final Set<Key> disagreed = new HashSet<>();
+  /** This party's latest farewell to each counterparty of a trade. */
+  private final Map<Key, Notice> farewells = new HashMap<>();
 
+  /** The trades whose terms this party has sent, in an offer or perhaps in a rejection. */
+  private final Set<Key> told = new HashSet<>();
+
+  private final Multiset<Integer> openByPeer = HashMultiset.create();
   private final List<Notice> onTheWay = new ArrayList<>();
 
   /** The lease length is in blocks. */
@@ -74,9 +97,9 @@ public final class SaleNotices {
     return notice(note, terms, height, "sale");
   }
 
-  /** For the counterparty of a row as it was before it ended or got another. */
-  static Command.Open farewell(TradeNote old, boolean ended, StripTerms terms, long height) {
-    return notice(old, terms, height, ended ? "ended trade" : "moved trade");
+  static Command.Open farewell(TradeNote note, Farewell owed, StripTerms terms, long height) {
+    return notice(
+        note.on(owed.trade()), terms, height, note.isClosed() ? "ended trade" : "moved trade");
   }
 
   private static Command.Open notice(TradeNote note, StripTerms terms, long height, String what) {
@@ -94,8 +117,8 @@ public final class SaleNotices {
   /** Takes note of any of the party's contracts that is a notice, or may call for one. */
   void add(ContractView contract) {
     int peer = contract.terms().account(contract.side().other());
-    if (TradeMatching.mayHaveDiffered(contract)) {
-      disagreed.add(new Key(peer, contract.reference()));
+    if (!contract.isOpened() && (contract.side() == Side.FIRST || contract.wasRejectedHere())) {
+      told.add(new Key(peer, contract.reference()));
     }
     Matcher reference = REFERENCE.matcher(contract.reference());
     StripTerms terms =
@@ -113,9 +136,12 @@ public final class SaleNotices {
       byTrade.computeIfAbsent(key, _ -> new ArrayList<>()).add(notice);
     } else if (contract.side() == Side.SECOND) {
       moved.merge(key, contract.progressedAt(), Math::max);
+    } else {
+      farewells.merge(key, notice, BinaryOperator.maxBy(Comparator.comparingLong(Notice::height)));
     }
     if (contract.side() == Side.FIRST && contract.phase() == ContractView.Phase.OPENING) {
       onTheWay.add(notice);
+      openByPeer.add(peer);
     }
   }
 
@@ -155,11 +181,47 @@ public final class SaleNotices {
             <= movedAt(note);
   }
 
-  /** An amended row no longer differs, though its counterparty may not have heard the new terms. */
+  /**
+   * Whether the counterparty may have found that its row differs from this one. It may whenever it
+   * has been sent the terms, since its answer can be on its way, or lost.
+   */
   boolean mayDifferThere(TradeNote note) {
-    return note.state() == State.DIFFERS
-        || disagreed.contains(new Key(note.trade().peer(), note.id()))
-        || (!note.trade().buying() && !latest(note).isZero());
+    Key key = new Key(note.trade().peer(), note.id());
+    return note.state() == State.DIFFERS || told.contains(key) || byTrade.containsKey(key);
+  }
+
+  boolean hasArrived(String tradeId, Farewell owed) {
+    return lastTry(tradeId, owed)
+        .filter(sent -> !sent.isLost() && !sent.isUnanswered())
+        .isPresent();
+  }
+
+  boolean isOnItsWay(String tradeId, Farewell owed) {
+    return lastTry(tradeId, owed).filter(Notice::isUnanswered).isPresent();
+  }
+
+  private Optional<Notice> lastTry(String tradeId, Farewell owed) {
+    return Optional.ofNullable(farewells.get(new Key(owed.trade().peer(), tradeId)))
+        .filter(sent -> sent.height > owed.since());
+  }
+
+  /** Counts one more notice to this party, unless too many are open. */
+  boolean takeRoom(int peer) {
+    return openByPeer.count(peer) < MOST_OPEN_WITH_A_PEER && openByPeer.add(peer);
+  }
+
+  /** When to repeat a notice if this try is lost. The pauses double. */
+  long retryAfter(long tried, long owedSince) {
+    return tried + Math.max(FIRST_PAUSE_BLOCKS, Math.min(tried - owedSince, lease / 4));
+  }
+
+  /** The height from which a sale's notice that was lost may be repeated, or 0. */
+  long retryAt(TradeNote note) {
+    return sent(note, Side.FIRST)
+        .filter(Notice::isLost)
+        .mapToLong(lost -> retryAfter(lost.height, note.pricedAt()))
+        .max()
+        .orElse(0);
   }
 
   private long movedAt(TradeNote note) {
@@ -189,7 +251,8 @@ public final class SaleNotices {
             .max(Comparator.comparingLong(Notice::height))
             .filter(
                 last ->
-                    last.trade.equals(note.trade())
+                    !last.isLost()
+                        && last.trade.equals(note.trade())
                         && last.height > Math.max(note.pricedAt(), height - lease))
             .isEmpty();
   }

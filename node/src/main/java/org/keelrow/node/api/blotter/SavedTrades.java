@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.Notes;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.rules.Labels;
 
 /** Finds a blotter's saved row by any spelling of its id. */
@@ -39,14 +40,18 @@ final class SavedTrades {
   @Nullable TradeNote find(String id) {
     List<TradeNote> all =
         Stream.concat(Labels.spellings(id).stream(), mixed.get().get(Labels.key(id)).stream())
-            .map(spelling -> host.views(account).note(TradeNote.keyOf(spelling)))
+            .map(this::asSpelt)
             .filter(Objects::nonNull)
-            .map(TradeNote::of)
             .toList();
     TradeNote standing = all.stream().max(STANDING).orElse(null);
     return standing == null || standing.stopped().isEmpty()
         ? standing
         : standing.stopping(all.stream().map(TradeNote::trade).toList());
+  }
+
+  @Nullable TradeNote asSpelt(String id) {
+    Blob note = host.views(account).note(TradeNote.keyOf(id));
+    return note == null ? null : TradeNote.of(note);
   }
 
   /** Whether another row stands for this one's trade. */

@@ -39,6 +39,8 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** While a row stands, the other side can wait to see whether the trade would pay. */
   private static final Duration USUAL_LIFETIME = Duration.ofDays(1);
 
+  private static final int TERMS_FOR_A_FAREWELL = 8;
+
   /** Starts the reason for a rejection, by which the other blotter knows it. */
   private static final String DIFFERS = "its blotter has ";
 
@@ -47,9 +49,6 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
       ContractView.WITHDRAWN + ", since its blotter's row has changed or ended";
 
   private static final String FAILED = "the last try failed: ";
-
-  /** How the party words an offer that its owner, or its blotter, said no to. */
-  private static final String REJECTED_HERE = "rejected by this end";
 
   private static final String REJECTED_BY_HAND =
       "its offer was rejected by hand; to ask for it again, import it with a lifetime"
@@ -140,12 +139,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return contracts.stream()
         .filter(contract -> contract.side() == Side.SECOND)
         .max(Comparator.comparingLong(ContractView::progressedAt))
-        .filter(last -> last.reason().equals(REJECTED_HERE) && isOfItsTime(note, last));
-  }
-
-  /** Whether either end said no to this offer, and may have found that the rows differ. */
-  static boolean mayHaveDiffered(ContractView offer) {
-    return offer.reason().equals(REJECTED_HERE) || offer.reason().contains(DIFFERS);
+        .filter(last -> last.wasRejectedHere() && isOfItsTime(note, last));
   }
 
   /**
@@ -156,9 +150,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     long from = note.pricedAt();
     Hash standing = note.contract();
     for (ContractView offer : contracts) {
-      if (offer.reason().equals(REJECTED_HERE)
-          ? !note.trade().buying()
-          : wasWithdrawnByHand(note, offer)) {
+      if (offer.wasRejectedHere() ? !note.trade().buying() : wasWithdrawnByHand(note, offer)) {
         from = Math.max(from, offer.progressedAt() + 1);
       } else if ((offer.phase() == Phase.OPENING
               || (offer.phase() == Phase.INVITED && standing.isZero()))
@@ -195,6 +187,14 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   boolean hasLapsed(TradeNote note) {
     return note.until() > 0 && clock.height() > note.until();
+  }
+
+  /**
+   * Whether it has been owed for long, or its trade has matured, so that no party would take it.
+   */
+  boolean isTooLate(Farewell owed) {
+    return clock.height()
+        >= Math.min(owed.since() + TERMS_FOR_A_FAREWELL * leaseBlocks, cutOff(owed.trade()));
   }
 
   boolean isOver(Trade trade) {
@@ -304,7 +304,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
           // The buyer takes a withdrawn approval for a rejection, and a waiting sale tells it more.
           return waiting(note, Hash.ZERO);
         }
-        int told = last.reason().indexOf(DIFFERS);
+        int told = last.wasRejectedHere() ? -1 : last.reason().indexOf(DIFFERS);
         return told < 0
             ? note.with(State.RETRYING, Hash.ZERO, FAILED + last.reason())
             : differs(note, Hash.ZERO, last.reason().substring(told + DIFFERS.length()));

@@ -26,6 +26,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param until the last height at which it may be matched; 0 until that is set
  * @param pricedAt the height at which it was entered or renewed, whose hubs' rates it accepts
  * @param stopped the terms on which its desk has ever cancelled it, the latest last
+ * @param farewells the notices that it still owes to former counterparties
  */
 record TradeNote(
     String id,
@@ -37,11 +38,13 @@ record TradeNote(
     String detail,
     long until,
     long pricedAt,
-    List<Trade> stopped)
+    List<Trade> stopped,
+    List<Farewell> farewells)
     implements Writable {
   static final int MAX_LABEL = 64;
 
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
+  private static final int MOST_FAREWELLS = 8;
   private static final int MOST_STOPPED = 32;
   private static final int MAX_DETAIL = 4096;
 
@@ -56,7 +59,7 @@ record TradeNote(
       String detail,
       long until,
       long pricedAt) {
-    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of());
+    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of(), List.of());
   }
 
   static Blob keyOf(String id) {
@@ -84,7 +87,8 @@ record TradeNote(
         in.text(MAX_DETAIL),
         format == 1 ? 0 : in.count(),
         format == 1 ? 0 : in.count(),
-        format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read));
+        format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read),
+        format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read));
   }
 
   private static State readState(In in) {
@@ -97,14 +101,15 @@ record TradeNote(
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
     return new TradeNote(
-        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped);
+        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped, farewells);
   }
 
   TradeNote standing(long from, long to) {
-    return new TradeNote(id, date, book, trade, state, contract, detail, to, from, stopped);
+    return new TradeNote(
+        id, date, book, trade, state, contract, detail, to, from, stopped, farewells);
   }
 
-  /** With a saved row's lifetime, and the terms that it stops. */
+  /** With a saved row's lifetime, the terms that it stops and the notices that it owes. */
   TradeNote standingAs(TradeNote known) {
     List<Trade> all =
         known.state == State.CANCELLED && state != State.CANCELLED
@@ -113,13 +118,24 @@ record TradeNote(
     List<Trade> latest =
         List.copyOf(all.subList(Math.max(0, all.size() - MOST_STOPPED), all.size()));
     return new TradeNote(
-        id, date, book, trade, state, contract, detail, known.until, known.pricedAt, latest);
+        id,
+        date,
+        book,
+        trade,
+        state,
+        contract,
+        detail,
+        known.until,
+        known.pricedAt,
+        latest,
+        known.farewells);
   }
 
   /** With the date and the book of a line. */
   TradeNote relabelled(TradeNote line) {
     return new TradeNote(
-        id, line.date, line.book, trade, state, contract, detail, until, pricedAt, stopped);
+        id, line.date, line.book, trade, state, contract, detail, until, pricedAt, stopped,
+        farewells);
   }
 
   /** As its desk cancels it. */
@@ -139,13 +155,23 @@ record TradeNote(
       }
     }
     return new TradeNote(
-        id, date, book, trade, state, contract, detail, until, pricedAt, List.copyOf(all));
+        id,
+        date,
+        book,
+        trade,
+        state,
+        contract,
+        detail,
+        until,
+        pricedAt,
+        List.copyOf(all),
+        farewells);
   }
 
   /** With a saved row's spelling of the id, which is its key. */
   TradeNote under(String spelling) {
     return new TradeNote(
-        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped);
+        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells);
   }
 
   /** Whether these terms are no amendment of a cancelled row. */
@@ -165,7 +191,20 @@ record TradeNote(
   }
 
   TradeNote on(Trade terms) {
-    return new TradeNote(id, date, book, terms, state, contract, detail, until, pricedAt, stopped);
+    return new TradeNote(
+        id, date, book, terms, state, contract, detail, until, pricedAt, stopped, farewells);
+  }
+
+  TradeNote owing(List<Farewell> all) {
+    List<Farewell> latest =
+        List.copyOf(all.subList(Math.max(0, all.size() - MOST_FAREWELLS), all.size()));
+    return new TradeNote(
+        id, date, book, trade, state, contract, detail, until, pricedAt, stopped, latest);
+  }
+
+  /** Whether it has ended, or is with another counterparty than this one. */
+  boolean hasLeft(int peer) {
+    return isClosed() || trade.peer() != peer;
   }
 
   /** The last height at which this end may sign its open. */
@@ -215,6 +254,6 @@ record TradeNote(
   public void write(Out out) {
     out.u8(FORMAT).text(id).text(date).text(book).put(trade);
     out.u8(state.getNumber()).put(contract).text(detail).count(until).count(pricedAt);
-    out.list(stopped);
+    out.list(stopped).list(farewells);
   }
 }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterUpload;
@@ -77,7 +76,7 @@ class BlotterPassTest {
   }
 
   @Test
-  void anImportSendsNoMoreNoticesThanItIsAboutToSaveRows() {
+  void anImportSavesTheNoticesThatItOwesAndWaitsForNone() {
     StringBuilder csv =
         new StringBuilder(
             "status,trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,"
@@ -90,13 +89,13 @@ class BlotterPassTest {
         BlotterUpload.newBuilder()
             .setPublisher("carol")
             .setCsv(ByteString.copyFromUtf8(csv.toString()));
-    List<Integer> sentBySave = new ArrayList<>();
-    blotter.upload(upload.build(), _ -> {}, (_, _) -> sentBySave.add(offers));
-    assertThat(sentBySave).containsExactly(2000, 4000, 4500);
+    List<TradeNote> saved = new ArrayList<>();
+    blotter.upload(upload.build(), _ -> {}, (part, _) -> saved.addAll(part));
+    assertThat(offers).isZero();
+    assertThat(saved).hasSize(4500).allMatch(row -> row.farewells().size() == 1);
   }
 
   @Test
-  @ExpectedToFail("front-4: a row that has ended does not remember that it owes a notice")
   void aLastNoticeThatCameToNothingIsSentAgain() throws Exception {
     save("T1", 1, State.DIFFERS);
     blotter.cancel("T1", () -> {});
@@ -106,6 +105,17 @@ class BlotterPassTest {
       Thread.sleep(10);
     }
     assertThat(offers).isGreaterThan(1);
+  }
+
+  @Test
+  void aNoticeThatIsOwedOutlastsARestartAndIsGivenUpInTheEnd() throws Exception {
+    save("T1", 1, State.DIFFERS);
+    blotter.cancel("T1", () -> {});
+    for (long height : List.of(100L, 1_000_000L, 2_000_000L)) {
+      scripted.height = height;
+      new Blotter(host, new Names(host.directory()), ALICE, () -> now).matchIfDue();
+    }
+    assertThat(offered).containsExactly("notice at 100 of the ended trade T1");
   }
 
   @Test

@@ -90,8 +90,20 @@ final class AskBases {
 
   /** Whether the other end's ask was rejected or withdrawn, which outlasts the ask itself. */
   static boolean wasRejected(ContractContext c, ContractState contract, long ask) {
+    if (!contract.isOpened() && !contract.isFrozen()) {
+      return contract.phase() instanceof Phase.Failed(Refusal why, _) && why == Refusal.REJECTED;
+    }
     RequestState used = c.requests.table.get(recordOf(contract, ask));
     return used != null && used.failed() != null && used.failed().code() == Refusal.REJECTED;
+  }
+
+  /** The saved words for how the other end's ask ended. */
+  static String ending(ContractContext c, ContractState contract, long ask) {
+    if (!contract.isOpened() && !contract.isFrozen()) {
+      return contract.reason();
+    }
+    RequestState used = c.requests.table.get(recordOf(contract, ask));
+    return used == null || used.failed() == null ? "" : used.failed().detail();
   }
 
   /** A freeze can go back to any version, so then only the one that stood will do. */

@@ -26,6 +26,9 @@ final class ContractAsks {
 
   private static final int FAILED_FOR_ANYONE = 256;
 
+  private static final String OVER = "that ask has been withdrawn or rejected";
+  private static final String BEFORE_REASON = ContractView.REJECTED_HERE + ": ";
+
   private ContractAsks() {}
 
   static boolean hasRoom(ContractState contract, Side side) {
@@ -95,10 +98,11 @@ final class ContractAsks {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
-        Step denied = request.ask().step();
         c.outbox.send(
             from,
-            new ContractMessage.Deny(request.contract(), denied.by(), denied.id(), refused.code()));
+            contract == null
+                ? new ContractMessage.Deny(request.contract(), step.by(), step.id(), refused.code())
+                : denial(c, contract, step, refused.code()));
       }
     }
   }
@@ -133,7 +137,7 @@ final class ContractAsks {
     }
     return deny.code() == Refusal.REJECTED && !contract.isOpened()
         ? ContractView.REJECTED
-        : "the other end refused it";
+        : ContractView.REFUSED;
   }
 
   /** The owner's decision on what the other end asked for. */
@@ -142,7 +146,9 @@ final class ContractAsks {
     boolean approve = decision.approve();
     StepId step = new StepId(contract.side.other(), id);
     Ask ask = contract.asks.get(step);
-    if (ask == null) {
+    if (ask == null && AskBases.wasRejected(c, contract, id)) {
+      Refusal.WRONG_STATE.unless(!approve, OVER);
+    } else if (ask == null) {
       if (!approve || contract.recent.get(step) == null) {
         AskBases.requireUnused(c, contract, id);
         throw Refusal.NOT_FOUND.because("nothing with this id waits for approval");
@@ -150,9 +156,7 @@ final class ContractAsks {
     } else if (ask.stage() != Ask.Stage.WAITING) {
       Refusal.WRONG_STATE.unless(
           approve == (ask.stage() == Ask.Stage.GRANTED),
-          approve
-              ? "that ask has been withdrawn or rejected"
-              : "it has been approved; withdraw the approval instead");
+          approve ? OVER : "it has been approved; withdraw the approval instead");
     } else if (approve) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
       if (contract.isFrozen()) {
@@ -165,12 +169,11 @@ final class ContractAsks {
       grant(c, contract, ask.until(Math.max(0, decision.until() - c.margins.window())));
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
     } else {
-      close(
-          c,
-          contract,
-          ask,
-          new Reply.Failed(Refusal.REJECTED, "rejected by this end"),
-          decision.reason());
+      String words =
+          decision.reason().isEmpty()
+              ? ContractView.REJECTED_HERE
+              : BEFORE_REASON + decision.reason();
+      close(c, contract, ask, new Reply.Failed(Refusal.REJECTED, words));
     }
   }
 
@@ -245,7 +248,7 @@ final class ContractAsks {
           contract.asks.forget(ask);
         } else {
           ContractOutcomes.drop(
-              c, contract, step, new Reply.Failed(Refusal.EXPIRED, "it was not agreed in time"));
+              c, contract, step, new Reply.Failed(Refusal.EXPIRED, ContractView.EXPIRED));
         }
         continue;
       }
@@ -288,11 +291,6 @@ final class ContractAsks {
 
   /** Ends an ask that will not be carried out. If it was the open, the contract has failed. */
   static void close(ContractContext c, ContractState contract, Ask ask, Reply.Failed failed) {
-    close(c, contract, ask, failed, "");
-  }
-
-  private static void close(
-      ContractContext c, ContractState contract, Ask ask, Reply.Failed failed, String reason) {
     if (ask.stage() == Ask.Stage.REJECTED) {
       return;
     }
@@ -302,15 +300,17 @@ final class ContractAsks {
       Resizes.onFailed(c, contract, failed);
     }
     if (step.by() != contract.side) {
-      if (ask.stage() == Ask.Stage.WAITING) {
-        // 0.4.0 kept no record of what it showed.
+      if (ask.stage() == Ask.Stage.WAITING
+          || (failed.code() == Refusal.REJECTED && needsApproval(contract, ask))) {
+        // 0.4.0 kept no record of what it showed, and trust would approve a repeat of a withdrawn
+        // ask.
         AskBases.shown(c, contract, step.id());
       }
       AskBases.ended(c, contract, step.id(), failed);
     }
-    // The other end's stays, so that a repeat of it is not put to the owner again.
+    // One that the owner has rejected stays in view until it expires. A withdrawn one does not.
     if (step.by() == contract.side
-        || failed.code() != Refusal.REJECTED
+        || !failed.detail().startsWith(ContractView.REJECTED_HERE)
         || !hasRoomForRejected(contract)) {
       contract.asks.remove(StepId.of(step));
     } else {
@@ -322,9 +322,20 @@ final class ContractAsks {
     } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
       c.book(Event.Kind.ASK_REJECTED, contract, step.id(), failed.detail());
     }
-    c.outbox.send(
-        contract.peer(),
-        new ContractMessage.Deny(contract.address, step.by(), step.id(), failed.code(), reason));
+    c.outbox.send(contract.peer(), denial(c, contract, step, failed.code()));
+  }
+
+  /**
+   * Its reason is read from what was saved, so the answer to a repeat says all that the first did.
+   */
+  private static ContractMessage.Deny denial(
+      ContractContext c, ContractState contract, Step step, Refusal code) {
+    String words =
+        code == Refusal.REJECTED && step.by() != contract.side
+            ? AskBases.ending(c, contract, step.id())
+            : "";
+    String reason = words.startsWith(BEFORE_REASON) ? words.substring(BEFORE_REASON.length()) : "";
+    return new ContractMessage.Deny(contract.address, step.by(), step.id(), code, reason);
   }
 
   /**
@@ -394,6 +405,7 @@ final class ContractAsks {
 
   private static void take(ContractContext c, ContractState contract, Ask asked) {
     Step step = asked.step();
+    Refusal.REJECTED.unless(!AskBases.wasRejected(c, contract, step.id()), OVER);
     Refusal.EXPIRED.unless(
         asked.expiry() >= c.height()
             && asked.expiry() <= c.margins.askExpiry(c.height()) + c.margins.window(),
@@ -460,7 +472,7 @@ final class ContractAsks {
         contract.peer(),
         ask.stage() == Ask.Stage.GRANTED
             ? new ContractMessage.Grant(contract.address, step.id())
-            : new ContractMessage.Deny(contract.address, step.by(), step.id(), code));
+            : denial(c, contract, step, code));
   }
 
   private static void send(ContractContext c, ContractState contract, Ask ask) {

@@ -1,0 +1,55 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.rules.Refusal;
+
+/** What each end is left knowing of an ask that was rejected or withdrawn. */
+class RejectionsTest {
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final Hash contract = scene.open(3 * LEASE);
+  private final Clients.Request settle;
+  private final long ask;
+
+  RejectionsTest() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    settle = scene.clients.ask(ALICE, new Command.Settle(contract, 5L));
+    world.run(1);
+    ask = scene.view(ALICE, contract).asks().getFirst().step().id();
+  }
+
+  @Test
+  void aReasonArrivesThoughItsFirstMessageIsLostAndItsSenderRestarts() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Deny));
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, false, "too high")));
+    world.run(1);
+    assertThat(scene.view(BOB, contract).asks())
+        .map(Ask::stage)
+        .containsExactly(Ask.Stage.REJECTED);
+    scene.restart(BOB);
+    world.wires.gates.clear();
+    assertThat(scene.ended(settle).outcome)
+        .isEqualTo(new Reply.Failed(Refusal.REJECTED, "the other end refused it: too high"));
+  }
+
+  @Test
+  void aWithdrawnAskIsNotShownAsRejected() {
+    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(contract, ask)));
+    world.run(1);
+    assertThat(scene.view(BOB, contract).asks()).isEmpty();
+    assertThat(scene.ended(scene.clients.ask(BOB, new Command.Decide(contract, ask, true))).outcome)
+        .isEqualTo(
+            new Reply.Failed(Refusal.WRONG_STATE, "that ask has been withdrawn or rejected"));
+  }
+}
