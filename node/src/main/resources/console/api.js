@@ -36,9 +36,9 @@ async function send(path, options) {
 
 export const toJson = (whole) => JSON.stringify(whole, (_, value) => (typeof value === 'bigint' ? `${value}` : value));
 
-export async function call(name, query = {}) {
+export async function call(name, query = {}, limitMs = TIME_LIMIT_MS) {
   const body = toJson(query);
-  const signal = AbortSignal.timeout(TIME_LIMIT_MS);
+  const signal = AbortSignal.timeout(limitMs);
   return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
 }
 

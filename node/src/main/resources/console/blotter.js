@@ -11,6 +11,7 @@ import { badge, link, note, paged, table, warning } from './widgets.js';
 
 /** In base 64, this is what fits one message of the API. */
 const MAX_BYTES = 6_000_000;
+const IMPORT_LIMIT_MS = 30 * 60_000;
 const LINES_SHOWN = 20;
 const MARKS = { 'as the file shows': undefined, point: 'POINT', comma: 'COMMA' };
 
@@ -68,7 +69,7 @@ async function importFile(party) {
       lifetime_ms: read('lifetime') ? read('lifetime', readSpan) : 0,
       decimal_mark: MARKS[read('mark')],
       dry_run,
-    });
+    }, IMPORT_LIMIT_MS);
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
     if (receipt.saved && receipt.bad === 0) {
       notice('good', `${party} · Entered: ${counts}`);

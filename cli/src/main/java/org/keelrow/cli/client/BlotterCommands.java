@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -17,6 +19,7 @@ import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -33,6 +36,7 @@ public final class BlotterCommands {
   /** What fits one message of the API. */
   private static final int MAX_BYTES = 8_000_000;
 
+  private static final int IMPORT_MINUTES = 30;
   private static final String CHECK = "See 'keelrow blotter list'.";
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -85,11 +89,13 @@ public final class BlotterCommands {
         .notation()
         .mark()
         .ifPresent(mark -> upload.setDecimalMark(BlotterUpload.DecimalMark.valueOf(mark.name())));
+    Function<KeelrowBlockingStub, BlotterReceipt> send =
+        calls ->
+            calls.withDeadlineAfter(IMPORT_MINUTES, TimeUnit.MINUTES).importBlotter(upload.build());
     BlotterReceipt receipt =
         dryRun
-            ? session.calls().importBlotter(upload.build())
-            : session.change(
-                calls -> calls.importBlotter(upload.build()), BlotterReceipt::getSaved, CHECK);
+            ? send.apply(session.calls())
+            : session.change(send, BlotterReceipt::getSaved, CHECK);
     session.print(receipt, screen -> show(receipt, screen));
     if (receipt.getBad() > 0 && !skipBadRows) {
       throw Failure.refused(

@@ -11,6 +11,7 @@ import org.keelrow.net.Descriptors;
  * @param unpaidCalls answers on their way that no token's share covers
  * @param pingGap how often a connection is pinged, and how long its answer may take; at most 32 s,
  *     since Armeria also gives its milliseconds to Linux as a keep-alive time in seconds
+ * @param requestLimit how long a call may take, or a blotter's upload may pause
  */
 record ApiLimits(
     long heapBytes,
@@ -18,7 +19,8 @@ record ApiLimits(
     int connections,
     int unpaidCalls,
     Duration pingGap,
-    Duration certificateGap) {
+    Duration certificateGap,
+    Duration requestLimit) {
   static final ApiLimits DEFAULT =
       new ApiLimits(
           Runtime.getRuntime().maxMemory(),
@@ -26,5 +28,6 @@ record ApiLimits(
           Descriptors.API_WITH_A_TOKEN.fit(3072),
           4096,
           Duration.ofSeconds(15),
-          Duration.ofSeconds(10));
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(30));
 }

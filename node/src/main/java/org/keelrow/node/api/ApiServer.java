@@ -52,7 +52,6 @@ public final class ApiServer implements AutoCloseable {
   /** Far above the 1 MiB of a stream, so that streams which are held back leave room for others. */
   private static final int CONNECTION_WINDOW = 1 << 30;
 
-  private static final Duration REQUEST_LIMIT = Duration.ofSeconds(30);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
   private static final String CONSOLE_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -125,7 +124,7 @@ public final class ApiServer implements AutoCloseable {
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW)
             .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxRequestLength(Gate.LARGEST_MESSAGE)
-            .requestTimeout(REQUEST_LIMIT)
+            .requestTimeout(limits.requestLimit())
             .idleTimeout(IDLE_LIMIT)
             .disableServerHeader()
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")

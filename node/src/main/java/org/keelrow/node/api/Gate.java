@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
@@ -153,11 +154,17 @@ final class Gate implements DecoratingHttpServiceFunction {
     ApiCall call = new ApiCall(caller, share, context);
     AtomicLong body = new AtomicLong();
     context.setAttr(BODY, body);
+    boolean upload = context.path().equals(CALLS + "ImportBlotter");
+    long limitMs = context.requestTimeoutMillis();
     HttpRequest counted =
         request.peekData(
             data -> {
               if (share.calls.isUsedUp()) {
                 throw Share.usedUp().toFailure();
+              }
+              if (upload) {
+                // A large file on a slow link may take as long as it keeps coming.
+                context.setRequestTimeoutMillis(TimeoutMode.SET_FROM_NOW, limitMs);
               }
               body.addAndGet(data.length());
               call.hold(data.length());

@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.RequestTimeoutException;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.StatusRuntimeException;
 import java.util.Map;
@@ -58,6 +59,13 @@ final class HttpErrors {
   static @Nullable HttpResponse ofFailure(ServiceRequestContext call, Throwable failure) {
     if (Throwables.getRootCause(failure) instanceof ContentTooLargeException) {
       return of(call.request(), Gate.tooLarge(call.path()));
+    }
+    if (failure instanceof RequestTimeoutException) {
+      return of(
+          call.request(),
+          new ApiError(
+              ErrorCode.UNREACHABLE,
+              "the call was not sent and answered within the node's time limit"));
     }
     return failure instanceof StatusRuntimeException refused ? of(refused.getStatus()) : null;
   }

@@ -307,6 +307,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void importBlotter(BlotterUpload upload, StreamObserver<BlotterReceipt> out) {
+    // Each of its saves has a limit, and cutting off the answer would not stop it.
+    untimed();
     Function<Caller, BlotterReceipt> work =
         caller -> blotters.upload(caller, trader(caller, upload.getParty()), upload);
     if (upload.getDryRun()) {

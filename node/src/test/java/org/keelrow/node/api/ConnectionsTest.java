@@ -51,7 +51,8 @@ class ConnectionsTest extends ScriptedApiTestBase {
 
   @Override
   ApiLimits limits() {
-    return new ApiLimits(1L << 30, 20, 20, 100, pingGap, Duration.ofMillis(50));
+    return new ApiLimits(
+        1L << 30, 20, 20, 100, pingGap, Duration.ofMillis(50), ApiLimits.DEFAULT.requestLimit());
   }
 
   @Test

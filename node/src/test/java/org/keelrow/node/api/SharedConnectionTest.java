@@ -29,7 +29,7 @@ class SharedConnectionTest extends ScriptedApiTestBase {
   @Override
   ApiLimits limits() {
     Duration gap = ApiLimits.DEFAULT.pingGap();
-    return new ApiLimits(384 << 20, 100, 100, 1000, gap, gap);
+    return new ApiLimits(384 << 20, 100, 100, 1000, gap, gap, ApiLimits.DEFAULT.requestLimit());
   }
 
   @Test

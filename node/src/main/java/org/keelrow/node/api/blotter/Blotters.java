@@ -28,6 +28,7 @@ import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.node.api.common.Page;
+import org.keelrow.node.api.common.QueryThreads;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -202,7 +203,8 @@ public final class Blotters implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(POLL);
       try {
         if (host.health().isReady()) {
-          blotter.matchIfDue();
+          // A long pass on this virtual thread would hold up all others on its core.
+          QueryThreads.run(blotter::matchIfDue);
         }
       } catch (RuntimeException failure) {
         ApiError error = ApiError.of(failure);

@@ -6,8 +6,9 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /**
- * The threads that work on queries, whose number the shares' turns limit. They are not virtual,
- * since those take no turns on a core: one token's queue of scans kept all others waiting.
+ * The threads that work on queries, whose number the shares' turns limit, and on blotters. They are
+ * not virtual, since those take no turns on a core: one token's queue of scans kept all others
+ * waiting.
  */
 public final class QueryThreads {
   private static final Executor POOL =
@@ -17,5 +18,10 @@ public final class QueryThreads {
 
   public static <T> CompletableFuture<T> start(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, POOL);
+  }
+
+  /** Blocks until it is done. */
+  public static void run(Runnable work) {
+    CompletableFuture.runAsync(work, POOL).join();
   }
 }

@@ -10,6 +10,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,7 @@ import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 
 /** What an import reads, refuses and saves. */
@@ -474,6 +477,19 @@ class BlotterImportTest extends ScriptedApiTestBase {
   private static TradeMatching after(int hours) {
     Instant now = Instant.parse("2030-01-01T00:00:00Z").plusSeconds(3600L * hours);
     return new TradeMatching(new BlockClock(1 + 1800L * hours, now, 2000), 86_400, String::valueOf);
+  }
+
+  /** Virtual threads take no turns, so a long pass on one would hold up the node's dials. */
+  @Test
+  void rowsAreNotMatchedOnAVirtualThread() throws Exception {
+    CompletableFuture<Thread> matcher = new CompletableFuture<>();
+    host.script =
+        _ -> {
+          matcher.complete(Thread.currentThread());
+          return Reply.Done.with(1);
+        };
+    send(upload(HEADER + GOOD).setDryRun(true));
+    assertThat(matcher.get(1, TimeUnit.MINUTES).isVirtual()).isFalse();
   }
 
   @Test
