@@ -321,7 +321,7 @@ class ExitCodesTest {
     Path identity = Files.move(node.identityFile(), folder.resolve("identity.away"));
     Files.createDirectories(node.identityFile().resolve("taken"));
     try {
-      assertThat(keelrow("keys new-identity hubs").failed(3)).contains("has begun");
+      assertThat(keelrow("keys new-identity hubs").failed(3)).contains("run it again");
     } finally {
       PlainFiles.deleteTree(node.identityFile());
       Files.move(identity, node.identityFile());

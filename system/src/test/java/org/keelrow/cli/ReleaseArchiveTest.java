@@ -67,7 +67,7 @@ class ReleaseArchiveTest {
     try {
       assertThat(run(folder, "./keelrow", "up", "--fast").lines())
           .filteredOn(line -> line.contains(" " + Version.CURRENT))
-          .hasSize(9);
+          .hasSize(10);
       // No file may pass 1 MB, and there is no locale, as under cron.
       String pay =
           "ulimit -f 1000; unset LANG LC_ALL LC_CTYPE; ./keelrow channel deposit london 5 --as miller"

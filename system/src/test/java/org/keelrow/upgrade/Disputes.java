@@ -15,9 +15,6 @@ import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelQuery;
 import org.keelrow.drill.audit.Exports;
 import org.keelrow.drill.run.Threads;
-import org.keelrow.ledger.client.Follower;
-import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
@@ -25,32 +22,27 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 
 /** Watches the ledger's windows, and claims channels with old versions as a cheat would. */
-final class Disputes implements Follower {
+final class Disputes {
   /** A claim that a desk will make against its hub, with a version that will be old by then. */
   record Stale(Desk cheat, String hub, Channel channel) {}
 
   final Map<Hash, Status.Lease> leases = new ConcurrentHashMap<>();
-  volatile long height;
   private final Map<Integer, Status.Channel> channels = new ConcurrentHashMap<>();
   private final List<Channel> defended = new ArrayList<>();
-  private final LedgerClient ledger;
+  private final LedgerLink ledger;
   private final Hash network;
 
-  Disputes(LedgerClient ledger, Hash network) {
+  Disputes(LedgerLink ledger, Hash network) {
     this.ledger = ledger;
     this.network = network;
   }
 
-  @Override
-  public void onBlock(Block block) {
-    for (Status status : block.statuses()) {
-      if (status instanceof Status.Channel channel) {
-        channels.put(channel.id(), channel);
-      } else if (status instanceof Status.Lease lease) {
-        leases.put(lease.address(), lease);
-      }
+  void onStatus(Status status) {
+    if (status instanceof Status.Channel channel) {
+      channels.put(channel.id(), channel);
+    } else if (status instanceof Status.Lease lease) {
+      leases.put(lease.address(), lease);
     }
-    height = block.height();
   }
 
   static Channel channel(Desk desk, String hub) {
@@ -74,7 +66,8 @@ final class Disputes implements Follower {
         Machines.await(
             "the stale claim",
             () -> {
-              var _ = ledger.submit(Tx.sign(network, account, signer, height + 20, List.of(claim)));
+              ledger.submit(
+                  Tx.sign(network, account, signer, ledger.height() + 20, List.of(claim)));
               Threads.sleep(Duration.ofMillis(250));
               return !status(latest).isUsable();
             });

@@ -23,10 +23,6 @@ import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LedgerAccount;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Readiness;
-import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.protocol.chain.Lane;
-import org.keelrow.protocol.ledger.Totals;
 import org.keelrow.upgrade.Disputes.Stale;
 import org.keelrow.upgrade.Trading.Deal;
 
@@ -53,7 +49,7 @@ public final class UpgradeCheck {
   private final long started = System.nanoTime();
   private final Trading trading = new Trading();
   private final Machines machines;
-  private final LedgerClient ledger;
+  private final LedgerLink ledger;
   private final Disputes disputes;
   private final List<Desk> traders;
   private final List<Desk> everyone;
@@ -61,7 +57,7 @@ public final class UpgradeCheck {
   /** Whether the old release is 0.4.0, which has the ledger's first edition. */
   private final boolean isFromFirstEdition;
 
-  private UpgradeCheck(Machines machines, LedgerClient ledger) {
+  private UpgradeCheck(Machines machines, LedgerLink ledger) {
     this.machines = machines;
     this.ledger = ledger;
     isFromFirstEdition = machines.sites.getFirst().genesis().edition().isFirst();
@@ -74,9 +70,9 @@ public final class UpgradeCheck {
   public static void main(String[] arguments) throws IOException {
     List<Path> paths = Stream.of(arguments).map(path -> Path.of(path).toAbsolutePath()).toList();
     try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2));
-        Readiness readiness = new Readiness(machines.sites.getFirst())) {
+        LedgerLink ledger = new LedgerLink(machines.sites.getFirst())) {
       machines.start(machines.old);
-      UpgradeCheck check = new UpgradeCheck(machines, readiness.ledger());
+      UpgradeCheck check = new UpgradeCheck(machines, ledger);
       try {
         check.run();
       } finally {
@@ -88,10 +84,10 @@ public final class UpgradeCheck {
   }
 
   private void run() throws IOException {
-    ledger.followAll(disputes);
+    ledger.follow(machines.old, disputes::onStatus);
     Map<Desk, Long> before = new HashMap<>();
     everyone.forEach(desk -> before.put(desk, worth(desk.summary())));
-    long supply = sum(ledger.totals().join().totals());
+    long supply = ledger.supply();
     List<Stale> stale = startTrading();
     List<Deal> burst = openAtOnce();
     tradeIn(EVERYTHING);
@@ -120,7 +116,7 @@ public final class UpgradeCheck {
     cashOut();
     log("%d stale claims were answered".formatted(disputes.checkAnswers()));
     checkMoney(before);
-    assertThat(sum(ledger.totals().join().totals())).isEqualTo(supply);
+    assertThat(ledger.supply()).isEqualTo(supply);
     machines.sites.forEach(site -> machines.awaitStatus(machines.next, site));
   }
 
@@ -171,9 +167,9 @@ public final class UpgradeCheck {
   private void crowdsOpenAndRenew(List<Deal> older) {
     Map<Deal, Lease> then = new HashMap<>();
     older.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
-    long from = disputes.height;
+    long from = ledger.height();
     List<Deal> opened = openAtOnce();
-    log("%d opens took %d blocks".formatted(BURST, disputes.height - from));
+    log("%d opens took %d blocks".formatted(BURST, ledger.height() - from));
     opened.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
     then.forEach(
         (deal, first) ->
@@ -200,7 +196,7 @@ public final class UpgradeCheck {
     Desk renewing = traders.get(1);
     long renewals = renewing.summary().getRenewals();
     await(stage + ": a renewal", () -> renewing.summary().getRenewals() > renewals);
-    log(stage + ": trading works at block " + disputes.height);
+    log(stage + ": trading works at block " + ledger.height());
   }
 
   /** Starts all but two nodes, whose keepers must answer from what the old release wrote. */
@@ -209,6 +205,7 @@ public final class UpgradeCheck {
     for (Home node : away) {
       Machines.hide(node);
     }
+    ledger.follow(machines.next, disputes::onStatus);
     machines.convert();
     machines.start(machines.next);
     claim.run();
@@ -221,22 +218,22 @@ public final class UpgradeCheck {
 
   /** The old nodes fill the old ledger with hand-offs. Returns the height of the stop. */
   private long stopInTheMiddleOfAnExit(Runnable claim) {
-    long from = disputes.height;
+    long from = ledger.height();
     claim.run();
     for (Desk trader : List.of(traders.get(6), traders.get(0))) {
       String close =
           "close_channel: {channel: %d}".formatted(Disputes.channel(trader, HUB).getId());
       Thread.startVirtualThread(() -> trader.done(close));
     }
-    int[] queued = {0};
+    long[] queued = {0};
     await(
         "hand-offs both in their windows and in the queue",
         () -> {
-          queued[0] = ledger.overview().join().waiting().get(Lane.HAND_OFFS.ordinal());
+          queued[0] = ledger.queuedHandOffs();
           return disputes.handOffs(from, Long.MAX_VALUE) > FEW * 2 && queued[0] > 0;
         });
     machines.stop();
-    long stopped = disputes.height;
+    long stopped = ledger.height();
     log(
         "stopped at block %d, with %d hand-offs in their windows and %d transactions of them queued"
             .formatted(stopped, disputes.handOffs(from, stopped), queued[0]));
@@ -307,15 +304,6 @@ public final class UpgradeCheck {
         + party.getReserved()
         + party.getInPots()
         + party.getLedger().getBonded();
-  }
-
-  private static long sum(Totals totals) {
-    return totals.free()
-        + totals.bonded()
-        + totals.inChannels()
-        + totals.inPots()
-        + totals.feesPaid()
-        + totals.bondsLost();
   }
 
   private static <T> void inParallel(List<T> items, Consumer<T> job) {
