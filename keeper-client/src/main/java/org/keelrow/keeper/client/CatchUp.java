@@ -185,8 +185,8 @@ public final class CatchUp {
     Position last = fetched.entries().getLast().position();
     return disk.call(
         replica -> {
-          boolean isNews = !replica.holds(last); // Otherwise the node is feeding it again.
-          return disk.hasRoomFor(fetched.entries()) && replica.onEntries(fetched) && isNews
+          boolean isFedByNode = replica.holds(last) && last.epoch() == fetched.head().epoch();
+          return disk.hasRoomFor(fetched.entries()) && replica.onEntries(fetched) && !isFedByNode
               ? replica.fetchAfter(last)
               : List.of();
         });

@@ -35,10 +35,10 @@ final class Follower {
   }
 
   void onState(State next) {
+    // A keeper can lose its match, by fetching from a peer before this epoch has an entry there.
+    sent = next.matched() < state.matched() ? next.matched() : Math.max(sent, next.matched());
     state = next;
     reinstate &= !isCurrent();
-    // A keeper can lose its match, by fetching from a peer before this epoch has an entry there.
-    sent = next.matched() == State.NO_MATCH ? State.NO_MATCH : Math.max(sent, next.matched());
   }
 
   boolean hasPromised() {

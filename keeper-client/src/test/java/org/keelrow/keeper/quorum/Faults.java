@@ -54,6 +54,9 @@ record Faults(Simulation world, SimClock clock) {
     SimKeeper victim = clock.oneOf(world.keepers);
     SimNode node = world.node();
     split(Set.of(victim.index), 8000);
+    world.keepers.stream()
+        .filter(each -> !each.equals(victim))
+        .forEach(each -> cut(each.index, liar.machine.index, 2100));
     world.wanted.forEach(node::disconnect);
     node.write();
     world.nodeIsAway = true;

@@ -41,7 +41,7 @@ final class SimLiar {
 
   private final Simulation world;
   private final SimClock clock;
-  private final SimKeeper machine;
+  final SimKeeper machine;
   private final Map<Long, Long> lastSentInEpoch = new HashMap<>();
   private long steadyUntil;
   private Mood mood = Mood.HONEST;

@@ -138,9 +138,12 @@ final class Simulation {
     shortestList = Math.min(shortestList, list.size());
   }
 
-  /** A node with an empty disk finds its log only if its config names an honest holder of it. */
+  /**
+   * A node whose disk has no list finds its log only if its config names an honest holder of it.
+   */
   List<Endpoint> configFor(SimCache disk) {
-    Membership members = disk.watermark() == null ? log.membersAt(log.saved()) : Membership.NONE;
+    Membership members =
+        log.membersAt(disk.end()).isNone() ? log.membersAt(log.saved()) : Membership.NONE;
     return members.isNone() || members.isQuorum(new Membership(wanted)::includes)
         ? wanted
         : members.keepers();
