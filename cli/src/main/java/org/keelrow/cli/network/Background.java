@@ -23,7 +23,7 @@ import org.keelrow.deploy.TextFiles;
 public final class Background {
   public static final Duration START_PATIENCE = Duration.ofMinutes(2);
 
-  private static final Duration POLL = Duration.ofMillis(100);
+  static final Duration POLL = Duration.ofMillis(100);
 
   /** Job control gives it a process group of its own, which Ctrl-C in this terminal misses. */
   private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";

@@ -2,9 +2,11 @@ package org.keelrow.cli.network;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -46,7 +48,11 @@ public final class LocalCommands {
       String api,
       List<String> parties,
       String version,
-      List<Problem> problems) {}
+      List<Problem> problems) {
+    boolean waits() {
+      return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.WAITING);
+    }
+  }
 
   private LocalCommands() {}
 
@@ -86,9 +92,23 @@ public final class LocalCommands {
                   + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
       Background.start(site);
     }
-    List<State> states = states(site);
+    List<State> states = settled(() -> states(site), Background.START_PATIENCE);
     show(states, screen);
     return exit(states);
+  }
+
+  /**
+   * A process that was ready may wait again while later ones start, so it looks until none does.
+   */
+  static List<State> settled(Supplier<List<State>> look, Duration patience) {
+    long started = System.nanoTime();
+    List<State> states = look.get();
+    while (states.stream().anyMatch(State::waits)
+        && System.nanoTime() - started < patience.toNanos()) {
+      LockSupport.parkNanos(Background.POLL.toNanos());
+      states = look.get();
+    }
+    return states;
   }
 
   @Command(description = "Stop this machine's processes. Their state is kept")
