@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -73,11 +74,14 @@ public final class LedgerServer implements AutoCloseable {
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     var ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     try {
-      this.archive = new Archive(config.data().resolve("archive"), archiving, links);
+      Path archived = config.data().resolve("archive");
+      FileAccess.require(config.data(), archived);
+      this.archive = new Archive(archived, archiving, links);
       this.chain = new Chain(genesis, book, feed, ticker, archive);
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
     } catch (IOException e) {
+      transport.close();
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
     var signer = new BlockSigner(network, transport.identity(), links.self(), archive);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -29,20 +30,35 @@ final class ReplicaProcesses implements AutoCloseable {
 
   void start(int... seats) throws IOException {
     for (int seat : seats) {
-      var command =
-          new ProcessBuilder(
-              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-              "-Djava.io.tmpdir=" + folder,
-              "-Dorg.slf4j.simpleLogger.log.org.keelrow=info",
-              "-cp",
-              System.getProperty("java.class.path"),
-              LedgerMain.class.getName(),
-              writeConfig(seat).toString());
-      command.environment().put("JDK_JAVA_OPTIONS", javaFlags);
-      var log =
-          ProcessBuilder.Redirect.appendTo(folder.resolve("ledger-" + seat + ".log").toFile());
-      running.put(seat, command.redirectErrorStream(true).redirectOutput(log).start());
+      running.put(seat, command(seat).start());
     }
+  }
+
+  /** Gives the exit code of a replica that is bound by files' modes, even if this user is root. */
+  int runWithoutPrivileges(int seat) throws Exception {
+    ProcessBuilder command = command(seat);
+    if (System.getProperty("user.name").equals("root")) {
+      command.command().addAll(0, List.of("setpriv", "--bounding-set=-all", "--inh-caps=-all"));
+    }
+    Process process = command.start();
+    running.put(seat, process);
+    Await.until("it exits", () -> !process.isAlive());
+    return process.exitValue();
+  }
+
+  private ProcessBuilder command(int seat) {
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djava.io.tmpdir=" + folder,
+            "-Dorg.slf4j.simpleLogger.log.org.keelrow=info",
+            "-cp",
+            System.getProperty("java.class.path"),
+            LedgerMain.class.getName(),
+            writeConfig(seat).toString());
+    command.environment().put("JDK_JAVA_OPTIONS", javaFlags);
+    var log = ProcessBuilder.Redirect.appendTo(folder.resolve("ledger-" + seat + ".log").toFile());
+    return command.redirectErrorStream(true).redirectOutput(log);
   }
 
   void kill(int... seats) {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.net.DirectReads;
+import org.keelrow.ledger.raft.Reads;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Warnings;
 import org.keelrow.protocol.codec.Blob;
@@ -199,7 +199,7 @@ final class Repairs {
   /** Stops at the end of the segment, or after mending something. */
   private long scrubSegment(long from, long end) throws IOException, InterruptedException {
     long at = from;
-    try (InputStream in = stream.open(from, DirectReads::open)) {
+    try (InputStream in = stream.open(from, Reads.FROM_DISK)) {
       while (at < end && stream.segmentOf(at) == stream.segmentOf(from)) {
         at += paced(Records.read(in, at));
       }
@@ -217,7 +217,7 @@ final class Repairs {
     if (state == null) {
       return;
     }
-    try (InputStream in = states.open(segment, DirectReads::open)) {
+    try (InputStream in = states.open(segment, Reads.FROM_DISK)) {
       for (long at = 0; at < state.bytes(); ) {
         at += paced(Records.read(in, at));
       }

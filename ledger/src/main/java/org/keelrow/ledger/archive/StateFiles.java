@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.raft.Reads;
 import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
@@ -48,11 +49,11 @@ final class StateFiles {
 
   List<Blob> read(long segment, long from, long before) {
     return Records.readWhole(
-        () -> StreamFiles.skip(open(segment, Files::newInputStream), from), from, before);
+        () -> StreamFiles.skip(open(segment, Reads.CACHED), from), from, before);
   }
 
-  InputStream open(long segment, StreamFiles.Opener opener) throws IOException {
-    return opener.open(files.path(segment));
+  InputStream open(long segment, Reads reads) throws IOException {
+    return reads.open(files.path(segment));
   }
 
   /**

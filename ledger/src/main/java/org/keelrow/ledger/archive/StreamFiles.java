@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.ledger.raft.Reads;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.Blob;
@@ -22,11 +23,6 @@ final class StreamFiles {
   private final int segmentBytes;
   private final Set<Long> unsynced = ConcurrentHashMap.newKeySet();
 
-  /** Opens a file at its start. */
-  interface Opener {
-    InputStream open(Path file) throws IOException;
-  }
-
   StreamFiles(Path folder, int segmentBytes) {
     this.files = new NumberedFiles(folder, 10, ".blocks");
     this.segmentBytes = segmentBytes;
@@ -38,13 +34,13 @@ final class StreamFiles {
 
   /** The whole records from one offset that start before another. */
   List<Blob> read(long from, long before) {
-    return Records.readWhole(() -> open(from, Files::newInputStream), from, before);
+    return Records.readWhole(() -> open(from, Reads.CACHED), from, before);
   }
 
   /** It runs on through the files, so after a short one it gives bytes that match no checksum. */
-  InputStream open(long offset, Opener opener) throws IOException {
+  InputStream open(long offset, Reads reads) throws IOException {
     var stream =
-        new FilterInputStream(opener.open(files.path(segmentOf(offset)))) {
+        new FilterInputStream(reads.open(files.path(segmentOf(offset)))) {
           private long segment = segmentOf(offset);
 
           @Override
@@ -52,7 +48,7 @@ final class StreamFiles {
             int read = in.read(into, at, most);
             while (read < 0) {
               in.close();
-              in = opener.open(files.path(++segment));
+              in = reads.open(files.path(++segment));
               read = in.read(into, at, most);
             }
             return read;

@@ -30,6 +30,7 @@ final class StreamWriter implements AutoCloseable {
     this.mark = mark;
     this.agreed = mark.read(-1);
     cutBack();
+    mark.write(agreed, false); // So that a start finds a file that it may not write.
   }
 
   void append(long offset, byte[] bytes) {

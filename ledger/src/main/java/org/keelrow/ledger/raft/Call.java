@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** What one replica asks of another. On the wire: this kind's number, then the body. */
 public enum Call {
-  /** No body; the reply is the replica's current term. */
+  /** No body; the reply is the replica's current term, and its number of seats. */
   TERM,
   /** Ratis's request; the reply is Ratis's, after one byte for the {@link Ballot.Voter}. */
   VOTE,

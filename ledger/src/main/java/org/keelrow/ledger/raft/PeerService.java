@@ -1,7 +1,6 @@
 package org.keelrow.ledger.raft;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,6 +21,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.keelrow.protocol.codec.Out;
 
 /** Hands other replicas' calls to Ratis, as far as this replica's {@link Standing} allows. */
 final class PeerService {
@@ -55,7 +55,11 @@ final class PeerService {
     Call call = Call.of(request);
     byte[] body = Call.body(request);
     return switch (call) {
-      case TERM -> ByteBuffer.allocate(8).putLong(division.getInfo().getCurrentTerm()).array();
+      case TERM ->
+          new Out()
+              .i64(division.getInfo().getCurrentTerm())
+              .count(division.getRaftConf().getCurrentPeers().size())
+              .toBytes();
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(body));
       case APPEND -> inTurn(() -> append(AppendEntriesRequestProto.parseFrom(body)).toByteArray());
       case SNAPSHOT ->

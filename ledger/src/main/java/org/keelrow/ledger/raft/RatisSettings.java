@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +23,17 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties of(Path folder) {
-    var settings = new RaftProperties();
+    var settings =
+        new RaftProperties() {
+          /** Ratis would split the path at a comma, and fill in anything like a variable. */
+          @Override
+          public List<File> getFiles(String name, List<File> otherwise) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(folder.toFile())
+                : super.getFiles(name, otherwise);
+          }
+        };
     RaftConfigKeys.Rpc.setType(settings, new PeerRpcType());
-    RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
     RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(ELECTION_MIN_MS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(ELECTION_MAX_MS));
 

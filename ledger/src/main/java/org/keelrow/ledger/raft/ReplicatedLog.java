@@ -3,7 +3,6 @@ package org.keelrow.ledger.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -45,6 +44,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private static final Duration STALL_LIMIT = Duration.ofSeconds(3);
 
   private final Peers peers;
+  private final SeatCount seats;
   private final LogFolder data;
   private final Standing standing;
   private final Digests digests = new Digests();
@@ -73,6 +73,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       throws IOException {
     long started = System.nanoTime();
     this.peers = peers;
+    this.seats = new SeatCount(folder, network, peers.count());
     this.data = new LogFolder(folder, network, peers.count() == 1);
     this.standing = new Standing(peers.count());
     if (data.isMending()) {
@@ -107,6 +108,12 @@ public final class ReplicatedLog<R> implements AutoCloseable {
             .build();
     server.start();
     this.division = server.getDivision(group.getGroupId());
+    try {
+      seats.require(division.getRaftConf().getCurrentPeers().size());
+    } catch (IOException inItsLog) {
+      server.close();
+      throw inItsLog;
+    }
     this.info = division.getInfo();
     this.service = new PeerService(division, standing);
     Background.call(threads, () -> learnTerms(started));
@@ -138,7 +145,14 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private void askTerm(int peer, BiConsumer<Integer, Long> heard) {
     peers
         .call(peer, Call.TERM.with(new byte[0]))
-        .thenAccept(reply -> heard.accept(peer, ByteBuffer.wrap(reply).getLong()));
+        .thenAccept(
+            reply -> {
+              In in = new In(reply);
+              long term = in.i64();
+              if (seats.agrees(peer, in.id())) {
+                heard.accept(peer, term);
+              }
+            });
   }
 
   /** How long the log may stand still before something is wrong. It is longer on slow disks. */
@@ -196,6 +210,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   private synchronized void noteCaughtUp() {
     if (standing.inDoubt()) {
+      seats.confirmed();
       data.mended();
       data.noLongerBlank();
       standing.caughtUp();
@@ -275,6 +290,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     if (standing.isDiskStalled()) {
       return Problem.fault("disk_stalled", "has waited too long for its disk to sync the log");
+    }
+    if (!standing.knowsTerms() && seats.problem() != null) {
+      return seats.problem();
     }
     if (standing.isDamaged()) {
       return Problem.waitingFor(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +23,8 @@ record SegmentFile(List<TermIndex> entries, int bytes) {
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
 
   /** After the header, each entry has its length before it, and a checksum of both after it. */
-  static SegmentFile read(Path file) throws IOException {
-    byte[] all = Files.readAllBytes(file);
+  static SegmentFile read(Path file, Reads reads) throws IOException {
+    byte[] all = reads.all(file);
     List<TermIndex> entries = new ArrayList<>();
     int end = HEADER.length;
     if (all.length < end || !ByteBuffer.wrap(all, 0, end).equals(ByteBuffer.wrap(HEADER))) {

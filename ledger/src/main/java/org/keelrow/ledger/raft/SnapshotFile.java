@@ -7,6 +7,8 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -73,14 +75,27 @@ final class SnapshotFile {
     }
   }
 
-  /** Throws unless the file has the checksum that is saved beside it. */
-  static void verify(Path file) throws IOException {
-    MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+  /**
+   * Throws unless the file has the checksum that is saved beside it. Ratis would compute that from
+   * a mapping, in which a failed read is an error of the JVM.
+   */
+  static void verify(Path file, Reads reads) throws IOException {
+    MessageDigest md5 = MD5FileUtil.newMD5();
+    try (InputStream in = reads.open(file)) {
+      in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), md5));
+    } catch (IOException e) {
+      throw new IOException(file + " cannot be read (" + e.getMessage() + ")", e);
+    }
+    try {
+      MD5FileUtil.verifySavedMD5(file.toFile(), MD5Hash.newInstance(md5.digest()));
+    } catch (IOException e) {
+      throw new IOException(file + " does not match its checksum", e);
+    }
   }
 
   /** Returns nothing for a file of format 1. */
   static @Nullable Seal restore(Path file, Machine<?> machine) throws IOException {
-    verify(file);
+    verify(file, Reads.CACHED);
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       int format = in.readUnsignedByte();
       if (format > FORMAT) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -55,10 +56,10 @@ record StoredLog(Path storage) {
 
   private record Segment(Path file, long start, long end) {
     /** The open file is read up to a torn entry. */
-    SegmentFile read() throws Damage {
+    SegmentFile read(Reads reads) throws Damage {
       SegmentFile whole;
       try {
-        whole = SegmentFile.read(file);
+        whole = SegmentFile.read(file, reads);
       } catch (IOException e) {
         String what = file + " cannot be read (" + e.getMessage() + ")";
         throw end == OPEN ? new DamageInUse(what) : new Damage(what);
@@ -86,15 +87,15 @@ record StoredLog(Path storage) {
     TermIndex base = TermIndex.valueOf(0, -1);
     for (Path snapshot : snapshots) {
       try {
-        SnapshotFile.verify(snapshot);
+        SnapshotFile.verify(snapshot, Reads.CACHED);
         base = position(snapshot);
         needless.removeAll(List.of(snapshot, checksumOf(snapshot)));
         break;
       } catch (IOException e) {
-        notes.add(snapshot + " does not match its checksum");
+        notes.add(String.valueOf(e.getMessage()));
       }
     }
-    TermIndex last = follow(base, segments, wholeBytes, needless, notes);
+    TermIndex last = follow(Reads.CACHED, base, segments, wholeBytes, needless, notes);
     long reach = last.getIndex();
     long had = LastAgreed.read(storage).index();
     had = snapshots.isEmpty() ? had : Math.max(had, position(snapshots.getFirst()).getIndex());
@@ -132,6 +133,7 @@ record StoredLog(Path storage) {
    * @param wholeBytes gets the length of the open file without any torn end
    */
   private static TermIndex follow(
+      Reads reads,
       TermIndex base,
       List<Segment> segments,
       Map<Path, Integer> wholeBytes,
@@ -150,7 +152,7 @@ record StoredLog(Path storage) {
         notes.add(segment.file + " does not follow from entry " + reach);
         throw new Damage(String.join("; ", notes));
       }
-      SegmentFile whole = segment.read();
+      SegmentFile whole = segment.read(reads);
       List<TermIndex> entries = whole.entries();
       // A snapshot from the leader may go beyond this log, or overrule its end.
       superseded = segment.start <= base.getIndex() && !entries.contains(base);
@@ -177,22 +179,42 @@ record StoredLog(Path storage) {
     TermIndex base = TermIndex.valueOf(0, -1);
     if (!snapshots.isEmpty()) {
       try {
-        SnapshotFile.verify(snapshots.getFirst());
+        SnapshotFile.verify(snapshots.getFirst(), Reads.FROM_DISK);
+        compareWithCache(checksumOf(snapshots.getFirst()));
       } catch (IOException e) {
-        throw new Damage(snapshots.getFirst() + " does not match its checksum");
+        throw new Damage(String.valueOf(e.getMessage()));
       }
       base = position(snapshots.getFirst());
     }
     long enough = Math.max(had, base.getIndex());
     List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
     long reach =
-        follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>()).getIndex();
+        follow(
+                Reads.FROM_DISK,
+                base,
+                written,
+                new HashMap<>(),
+                new ArrayList<>(),
+                new ArrayList<>())
+            .getIndex();
     if (reach < had) {
       // Ratis stops if a new term finds no open file to close.
       boolean closable = segments().stream().anyMatch(file -> file.end == OPEN);
       throw closable ? new DamageInUse(endsEarly(reach, had)) : new Damage(endsEarly(reach, had));
     }
     checkTermAndVote();
+    try {
+      compareWithCache(current("raft-meta"));
+    } catch (IOException e) {
+      throw new DamageInUse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** For a small file whose cached bytes have passed their check. */
+  private static void compareWithCache(Path file) throws IOException {
+    if (!Arrays.equals(Reads.FROM_DISK.all(file), Reads.CACHED.all(file))) {
+      throw new IOException(file + " has changed on the disk");
+    }
   }
 
   private String endsEarly(long reach, long had) {

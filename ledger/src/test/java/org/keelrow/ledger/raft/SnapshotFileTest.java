@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,21 @@ class SnapshotFileTest {
     public void restore(Iterator<byte[]> chunks) {
       chunks.forEachRemaining(all::add);
     }
+  }
+
+  /** A mapping could not hold it, and would turn a failed read into an error of the JVM. */
+  @Test
+  void oneOfOver2GiBIsCheckedAsAStream(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("snapshot");
+    try (var sparse = new RandomAccessFile(file.toFile(), "rw")) {
+      sparse.writeByte(1);
+      sparse.writeInt(-1);
+      sparse.setLength(2049L << 20);
+    }
+    byte[] byMd5sum = HexFormat.of().parseHex("b37bf9664eb86d56130035666cfef1ae");
+    MD5FileUtil.saveMD5File(file.toFile(), MD5Hash.newInstance(byMd5sum));
+
+    assertThat(SnapshotFile.restore(file, new Chunks())).isNull();
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.Await;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /** One real follower, to which a test speaks in the place of the two other replicas. */
@@ -143,7 +144,7 @@ final class PlayedLeaders implements Peers, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
     return Call.of(request) == Call.TERM
-        ? CompletableFuture.completedFuture(new byte[Long.BYTES])
+        ? CompletableFuture.completedFuture(new Out().i64(0).count(count()).toBytes())
         : CompletableFuture.failedFuture(new IOException("no answer"));
   }
 
