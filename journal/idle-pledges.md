@@ -1,5 +1,7 @@
 # A keeper restarts while its node and one peer are down
 
+Release 0.7.0 replaced this quorum by [three of four](keeper-quorum.md).
+
 **Problem.** With keeper C away, keeper A restarted on B's pledge only once its running node had told it what was sent. A node starts only with two keepers that count. So if the node was down too, each waited for the other
 until C came back. A cannot simply trust B's log: it may have saved entries with C that B never saw, and its own disk may be old.
 

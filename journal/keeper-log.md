@@ -1,5 +1,7 @@
 # Keepers: a single-writer log on two of three
 
+Release 0.7.0 replaced this quorum by [three of four](keeper-quorum.md).
+
 **Problem.** An update waits for three saves in a row, within a p99 of 25 ms, also while a keeper
 dies. Any keeper may come back with an old disk and not know it.
 

@@ -1,5 +1,7 @@
 # A restarted keeper no longer takes its node's word
 
+Release 0.7.0 replaced this quorum by [three of four](keeper-quorum.md).
+
 This replaces "What cannot be had" in `keeper-log.md`.
 
 **Problem.** A restarted keeper counted once it held all that its running node had saved. If it had lost its disk, that

@@ -1,5 +1,7 @@
 # How a keeper works, in detail
 
+Release 0.7.0 replaced this quorum by [three of four](keeper-quorum.md).
+
 [The manual](../docs/keepers.md) says what keepers promise and how to run one. This entry has the design behind that, as it stood after
 [pledges](keeper-pledges.md), [sealing](sealed-records.md) and [fewer merges](keeper-writes.md), with the runs that were made of a keeper alone.
 
