@@ -35,6 +35,7 @@
     <native.rocksdb>linux64</native.rocksdb>
     <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
     <forkCount>0.25C</forkCount>
+    <test.flags>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true</test.flags>
     <armeria.version>1.35.0</armeria.version>
     <bouncycastle.version>1.83</bouncycastle.version>
     <grpc.version>1.85.1</grpc.version>
@@ -315,7 +316,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true</argLine>
+          <argLine>${test.flags}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>

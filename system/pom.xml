@@ -12,7 +12,7 @@
   <description>The tests on real networks, which run side by side (tests only)</description>
 
   <properties>
-    <system.forks>0.625C</system.forks>
+    <system.forks>0.375C</system.forks>
   </properties>
 
   <dependencies>
@@ -42,6 +42,8 @@
           </execution>
         </executions>
         <configuration>
+          <!-- These tests mostly start things and wait, so optimising their code wastes cores. -->
+          <argLine>${test.flags} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <forkCount>${system.forks}</forkCount>
           <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
