@@ -16,7 +16,9 @@ final class Grants {
   /** More than this many asks are dropped, as if they were lost. */
   private static final int MOST_WAITING = 4096;
 
-  private static final double MOST_GROWTH = 2;
+  /** Rounds bring most of their work after the next ask, so doubling them overshoots. */
+  private static final double MOST_GROWTH = 1.5;
+
   private static final double MOST_SHRINKING = 0.5;
   private static final int ADDED = 4;
 
