@@ -58,7 +58,7 @@ public interface Host {
   Store store();
 
   /**
-   * One party's saved records.
+   * One party's saved records. A read of a contract or lease may wait for a save.
    *
    * @throws Refused as {@link #store} does, or {@code NOT_FOUND}
    */

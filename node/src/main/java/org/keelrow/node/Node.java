@@ -24,6 +24,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.store.DefendedRecords;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.node.store.WithArchive;
 import org.keelrow.node.store.WriteBehindStore;
@@ -52,6 +53,9 @@ import org.slf4j.LoggerFactory;
 
 /** A node: its parties, and their ways to the keepers, the ledger and other nodes. */
 public final class Node implements Host, AutoCloseable {
+  /** How long a read waits for the save that lets a version count. */
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration WRITE_BEHIND = Duration.ofMillis(250);
 
@@ -275,7 +279,7 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Views views(int account) {
     shardOf(account);
-    return new Views(account, network, books);
+    return new Views(account, network, new DefendedRecords(books, READ_PATIENCE));
   }
 
   @Override

@@ -181,6 +181,11 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
+  public boolean marksMaySetPayout() {
+    return name.equals(NAME);
+  }
+
+  @Override
   public Manner manner(Blob operation) {
     return ForwardOperation.of(operation) instanceof ForwardOperation.Mark
         ? Manner.MARK

@@ -187,6 +187,11 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
+  public boolean marksMaySetPayout() {
+    return forward.marksMaySetPayout();
+  }
+
+  @Override
   public Manner manner(Blob operation) {
     return forward.manner(StripOperation.of(operation).operation().toBlob());
   }

@@ -58,6 +58,7 @@ final class Audit {
     }
     archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
     archive.contracts.values().forEach(terms -> StepEventAudit.check(world, clients, terms));
+    world.honest().forEach(host -> host.keepers.early.check());
   }
 
   private void checkMoney(int account) {
@@ -203,7 +204,8 @@ final class Audit {
       if (lease != null
           && stands
           && version.number() >= floor
-          && archive.hasSigned(account, version)) {
+          && archive.hasSigned(account, version)
+          && !world.host(account).keepers.early.isForgotten(version)) {
         long gain =
             version.settled()
                 ? version.gain()

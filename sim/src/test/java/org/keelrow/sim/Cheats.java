@@ -38,6 +38,7 @@ final class Cheats {
   private final Harassment harassment;
   private final EarlySettlements earlySettlements;
   private final SwitchedAsks switchedAsks;
+  private final Informers informers;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ final class Cheats {
     harassment = new Harassment(world, clients, loot, forgeries);
     switchedAsks = new SwitchedAsks(world, loot, forgeries, dice.fork());
     earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
+    informers = new Informers(world, loot, claims, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -86,6 +88,7 @@ final class Cheats {
     world.chain.readers.add(loot.seen::note);
     world.chain.watchers.add(this::onBlock);
     harassment.schedule();
+    informers.schedule();
     for (int account : world.plan.cheats()) {
       Host host = world.host(account);
       host.keepers.watching = dice.percent(25);
@@ -114,6 +117,7 @@ final class Cheats {
     if (dice.percent(forgePercent)) {
       soon(forgeries::any);
     }
+    informers.onBlock();
     soon(switchedAsks::step);
     soon(claims.fast::handOffLate);
     if (forgePercent > 0) {
@@ -178,6 +182,7 @@ final class Cheats {
     if (!harassment.passes(letter)
         || !underpayments.passes(letter)
         || !plots.passes(letter)
+        || !informers.passes(letter)
         || !claims.fast.passes(letter)) {
       return false;
     }

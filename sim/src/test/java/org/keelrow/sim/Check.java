@@ -34,6 +34,8 @@ enum Check {
   HARM_BOUNDED,
   /** Rule 1. */
   SIGNS_ONCE,
+  /** Rule 1: a keeper reads no signature of its party that is not saved. */
+  SAVED_BEFORE_SHOWN,
   /** Rule 5. */
   DEADLINES_GROW,
   /** A party's own statement disagrees with the ledger. */

@@ -64,6 +64,11 @@ final class Claims {
         new Item.ClaimChannel(channel, anyOrNone(loot.ofChannel(channel))));
   }
 
+  void claimChannel(Cosigned<ChannelVersion> signed) {
+    int channel = signed.body().channel();
+    submit(loot.seen.partiesOf(channel), new Item.ClaimChannel(channel, signed));
+  }
+
   void claimLease(LeaseTerms terms) {
     submit(terms.parties(), new Item.ClaimLease(terms, anyOrNone(loot.ofLease(terms))));
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
@@ -18,6 +19,7 @@ import org.keelrow.protocol.party.RecordCodecs;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Records.Kind;
+import org.keelrow.protocol.store.Unshown;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
@@ -54,13 +56,19 @@ class ContractRecordsTest {
 
     // A payer that has just started first writes to see that it can.
     assertThat(kindsWrittenBy(0)).containsOnly(Kind.CONTRACT).hasSize(4);
-    assertThat(kindsWrittenBy(1)).containsExactly(Kind.CONTRACT, Kind.CONTRACT);
+    assertThat(kindsWrittenBy(1)).containsOnly(Kind.CONTRACT).hasSize(3);
     assertThat(written)
         .filteredOn(write -> RecordCodecs.kindOf(write.key()) == Kind.CONTRACT)
         .extracting(write -> requireNonNull(write.value()))
-        .allSatisfy(value -> assertThat(value).hasSizeLessThan(350))
+        .allSatisfy(value -> assertThat(sizeWithoutAnEarlierAnswer(value)).isLessThan(350))
         .extracting(value -> new Blob(value).toString())
         .noneMatch(value -> value.contains(new Blob(contract.encode()).toString()));
+  }
+
+  private int sizeWithoutAnEarlierAnswer(byte[] value) {
+    In in = new In(value);
+    Unshown.read(in, contract);
+    return value.length - in.offset();
   }
 
   @Test

@@ -43,12 +43,17 @@ final class Defences {
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteTerm));
   }
 
-  void onSaved(int account, Answer answer) {
+  /** The party has saved it, perhaps where its keepers cannot read it. */
+  void onHeld(int account, Answer answer) {
     world.archive.note(answer);
     if (answer instanceof Answer.OnLease lease
         && lease.version().version() instanceof LeaseVersion.Active term) {
       termsSaved(account, lease.lease()).put(term.rank(), term);
     }
+  }
+
+  /** The party has saved it for its keepers to read. */
+  void onSaved(int account, Answer answer) {
     Subject.Dispute dispute = Subject.dispute(Subject.status(world.chain.ledger, answer));
     if (dispute == null || (dispute.window() == null && !dispute.decided())) {
       of(account, Subject.of(answer)).put(Subject.rank(answer), answer);

@@ -33,6 +33,11 @@ final class Disk implements Store {
     }
   }
 
+  /** For checks, whose reads are not counted. */
+  byte @Nullable [] peek(byte[] key) {
+    return records.get(key);
+  }
+
   List<Write> all() {
     return records.entrySet().stream().map(one -> new Write(one.getKey(), one.getValue())).toList();
   }

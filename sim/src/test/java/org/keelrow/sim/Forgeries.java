@@ -361,7 +361,7 @@ final class Forgeries {
     return next > 2 && dice.percent(15) ? next - 2 : next;
   }
 
-  private Signature sign(int account, Cosigned.Document document) {
+  Signature sign(int account, Cosigned.Document document) {
     return Stamps.keyOf(account).sign(document.digest(world.network.id()));
   }
 

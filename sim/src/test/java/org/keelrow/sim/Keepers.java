@@ -1,17 +1,22 @@
 package org.keelrow.sim;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.party.lease.SavedLeases;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Unshown;
 import org.keelrow.protocol.store.Write;
 
 /**
  * A party's keepers, seen as one: the records that two of them hold, the batches that so far only
- * one holds, and a watchtower over what is saved. Beside a {@link Quorum} it only keeps count.
+ * one holds, and a watchtower. Beside a {@link Quorum} it only keeps count.
  */
 final class Keepers {
   final int account;
@@ -25,27 +30,51 @@ final class Keepers {
   /** Whether they read the ledger as late in a window as the promises allow. */
   boolean late;
 
+  /** Each sees every write that leaves the node, even one that no honest keeper gets. */
+  final List<Consumer<Write>> readers = new ArrayList<>();
+
+  final EarlySignatures early;
+
   private final World world;
 
   private final Dice dice;
   private final Lookout lookout;
   private final Deque<List<Write>> onOne = new ArrayDeque<>();
 
+  /** The last value that one keeper got of each record, if they answer from what is not saved. */
+  private final Disk received = new Disk();
+
   Keepers(World world, int account) {
     this.world = world;
     this.account = account;
     dice = world.dice.fork();
-    lookout =
-        new Lookout(
-            world, this, "keeper" + account, key -> Stream.ofNullable(disk.get(key)).toList());
+    early = new EarlySignatures(world, account);
+    lookout = new Lookout(world, this, "keeper" + account, this::values);
     if (!world.plan.hasAQuorum(account)) {
       world.chain.watchers.add(lookout::onBlock);
+    }
+  }
+
+  /** All that a keeper can read of a write. */
+  static @Nullable Answer readablePart(Write write) {
+    return write.value() == null ? null : Records.answer(write.key(), write.value());
+  }
+
+  /** A batch leaves the node. */
+  void onSent(List<Write> writes) {
+    for (Write write : writes) {
+      early.onSent(write, disk);
+      readers.forEach(reader -> reader.accept(write));
     }
   }
 
   /** The next batch reaches its first keeper. */
   void receive(List<Write> writes) {
     onOne.add(writes);
+    if (world.plan.hasEagerKeepers()) {
+      received.apply(writes);
+      lookout.onSave(writes);
+    }
   }
 
   /** The oldest batch that only one keeper holds reaches a second. */
@@ -57,12 +86,21 @@ final class Keepers {
     disk.apply(writes);
     lookout.onSave(writes);
     for (Write write : writes) {
-      Answer answer = write.value() == null ? null : Records.answer(write.key(), write.value());
+      early.onSaved(write);
+      if (write.value() != null
+          && Unshown.heldAnswer(write.key(), write.value()) instanceof Answer held) {
+        world.defences.onHeld(account, held);
+      }
+      Answer answer = readablePart(write);
       if (answer != null) {
         world.defences.onSaved(account, answer);
       }
       checkLease(write);
     }
+  }
+
+  private List<byte[]> values(byte[] key) {
+    return Stream.of(disk.get(key), received.get(key)).filter(Objects::nonNull).toList();
   }
 
   /** A lease's own invariants spare a record that holds a term it never signed. Only cheats may. */

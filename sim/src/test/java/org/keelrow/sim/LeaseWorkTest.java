@@ -22,6 +22,7 @@ import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.ForwardOperation;
@@ -51,9 +52,9 @@ class LeaseWorkTest {
     open("open", 100_00, Route.via(HUBS));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 45));
-    assertThat(work.get("bytes")).isLessThan(11_800);
-    assertThat(network.confirmedAfter()).isEqualTo(22);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "writes", 51));
+    assertThat(work.get("bytes")).isLessThan(14_400);
+    assertThat(network.confirmedAfter()).isEqualTo(24);
   }
 
   @Test
@@ -91,6 +92,19 @@ class LeaseWorkTest {
   }
 
   @Test
+  void aPayeesSecondWriteDoesNotDelayThePayer() {
+    Hash contract = open("open", 100_00, Route.via(HUBS));
+    network.run();
+    work.clear();
+    Command pay = new Command.Update(contract, new BalancePayment(5).toBlob());
+    parties.get(0).party().onCommand(0, "pay", pay);
+    network.run();
+
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 6, "writes", 10, "saves", 7));
+    assertThat(network.confirmedAfter()).isEqualTo(7);
+  }
+
+  @Test
   void aRenewal() {
     open("open", 100_00, new Route(HUBS, 2 * RENEW_AT, RENEW_AT, false));
     network.run();
@@ -99,8 +113,8 @@ class LeaseWorkTest {
     blocks(30);
 
     assertThat(parties.get(0).party().renewals()).isOne();
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 18, "LEASE", 16, "versions", 6));
-    assertThat(work.get("bytes")).isLessThan(16_500);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 24, "LEASE", 17, "versions", 6));
+    assertThat(work.get("bytes")).isLessThan(20_300);
   }
 
   @Test
@@ -111,8 +125,8 @@ class LeaseWorkTest {
     parties.get(0).party().onCommand(0, "close", new Command.Settle(contract, 5L));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 16, "versions", 4));
-    assertThat(work.get("bytes")).isLessThan(18_600);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 20, "versions", 4));
+    assertThat(work.get("bytes")).isLessThan(24_200);
   }
 
   @Test

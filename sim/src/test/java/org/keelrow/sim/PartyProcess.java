@@ -228,6 +228,7 @@ final class PartyProcess {
 
   private void save(List<Write> writes, long ticket) {
     writes.forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
+    host.keepers.onSent(writes);
     if (log != null) {
       log.save(writes, () -> saved(ticket));
       return;

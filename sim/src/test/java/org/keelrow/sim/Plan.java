@@ -121,6 +121,16 @@ record Plan(
     return isOverworked() ? 150 : 5 * partyTicks();
   }
 
+  /** Whether a keeper of each honest party works for the cheats. */
+  boolean hasInformers() {
+    return commands > 0 && !cheats.isEmpty() && seed / 10 % 5 < 2;
+  }
+
+  /** Whether honest keepers answer with the highest version that they can read, saved or not. */
+  boolean hasEagerKeepers() {
+    return commands > 0 && seed / 10 % 7 < 4;
+  }
+
   /** How many rationed claims a block opens. */
   int ration() {
     return isOverworked() ? 3 : Capacity.rationedClaimsPerBlock(params);

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.party.Party;
+import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.party.core.Stored;
 
 /** Holds the party to its structure, which docs/architecture.md describes. */
@@ -34,7 +35,7 @@ class MachinesTest {
   private static final Set<String> BOUNDARY = Set.of("Setup", "Effects", "Send", "Answered");
 
   private static final Set<String> SAVES =
-      Set.of("save", "changed", "completed", "saveWithTheNextChange");
+      Set.of("save", "changed", "completed", "completing", "saveWithTheNextChange");
 
   private static final Set<String> EFFECTS = Set.of("Outbox", "Journal", "Requests");
 
@@ -47,7 +48,11 @@ class MachinesTest {
       assignableTo(Stored.class)
           .or(assignableTo(Stored.Part.class))
           .and(
-              describe("not the base", type -> !type.getName().startsWith(Stored.class.getName())));
+              describe(
+                  "not the base",
+                  type ->
+                      !type.getName().startsWith(Stored.class.getName())
+                          && !type.isEquivalentTo(Defended.class)));
 
   @Test
   void aMachineSeesOnlyTheCoreAndTheSeam() {

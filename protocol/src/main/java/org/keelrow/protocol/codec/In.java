@@ -36,6 +36,13 @@ public final class In {
     return at;
   }
 
+  /** Steps over the next byte if it is this one, and says whether it was. */
+  public boolean skips(int u8) {
+    boolean found = !isDone() && Byte.toUnsignedInt(bytes[at]) == u8;
+    at += found ? 1 : 0;
+    return found;
+  }
+
   public boolean isDone() {
     return at == bytes.length;
   }

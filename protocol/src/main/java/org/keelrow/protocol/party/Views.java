@@ -17,6 +17,7 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.party.channel.ChannelRecord;
 import org.keelrow.protocol.party.contract.ContractRecord;
 import org.keelrow.protocol.party.core.Journal;
@@ -56,6 +57,11 @@ public final class Views {
   public @Nullable ContractView contract(Hash address) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
     return value == null ? null : contractIn(address, value);
+  }
+
+  /** A contract's terms, which are read without its version unless it is stored in format 1. */
+  public @Nullable ContractTerms terms(Hash address) {
+    return ContractRecord.terms(store, account, address);
   }
 
   /** Whether a request id has a record. */

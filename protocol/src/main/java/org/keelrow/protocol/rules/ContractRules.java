@@ -168,6 +168,14 @@ public interface ContractRules {
     return false;
   }
 
+  /**
+   * Whether {@link #outcome} may depend on an operation whose manner is {@code MARK}. If it never
+   * does, the end that accepts a mark is spared a save.
+   */
+  default boolean marksMaySetPayout() {
+    return true;
+  }
+
   /** The rules and parameters that say when a part matures, and what it waits for. */
   record Part(ContractRules rules, Blob params) {}
 

@@ -25,6 +25,9 @@ public final class Records {
   /** Of a contract's record that leaves out its address, and whatever is under {@code TERMS}. */
   public static final int BRIEF_CONTRACT = 2;
 
+  /** Of a record that starts with an {@link Unshown}. */
+  static final int UNSHOWN = 3;
+
   /** The longest key. */
   public static final int MAX_KEY = 256;
 
@@ -166,10 +169,21 @@ public final class Records {
   }
 
   private static @Nullable Answer answer(byte[] key, In value) {
-    if (key[Integer.BYTES] != Kind.CONTRACT.ordinal()) {
+    value.skips(UNSHOWN);
+    return answerOf(contractOf(key), value);
+  }
+
+  /** The address in a contract's key, or null for any other. */
+  static @Nullable Hash contractOf(byte[] key) {
+    return key[Integer.BYTES] == Kind.CONTRACT.ordinal() ? In.decode(id(key), Hash::read) : null;
+  }
+
+  /** Reads the start of this contract's value or, with none, of any other. */
+  static @Nullable Answer answerOf(@Nullable Hash contract, In value) {
+    if (contract == null) {
       return answer(value);
     }
-    Cosigned<ContractVersion> complete = completeVersion(value, In.decode(id(key), Hash::read));
+    Cosigned<ContractVersion> complete = completeVersion(value, contract);
     return complete == null ? null : new Answer.OnContract(complete);
   }
 

@@ -42,7 +42,6 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
@@ -412,9 +411,9 @@ public final class Commands {
     if (accepted.request().hasUpdate()) {
       return TermsMapping.rulesOf(accepted.request().getUpdate().getOperation());
     }
-    // The record has just been written, so this does not wait for the disk.
-    ContractView view = host.views(accepted.account()).contract(version.contract());
-    return view == null ? "" : view.terms().rules();
+    // The record has just been written, and its terms need no further save, so this never waits.
+    var terms = host.views(accepted.account()).terms(version.contract());
+    return terms == null ? "" : terms.rules();
   }
 
   private void change(Accepted accepted, Summary summary, Consumer<Reply> callback) {

@@ -22,6 +22,7 @@ import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.SavedProxies;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Unshown;
 
 /**
  * A channel's stored form. Later releases added fields at the end, and only this class knows what a
@@ -88,6 +89,7 @@ public final class ChannelRecord {
 
   static ChannelState decode(int account, byte[] value) {
     In in = new In(value);
+    Unshown unshown = Unshown.read(in, null);
     Answer.OnChannel answer = Records.answer(in, Answer.OnChannel.class);
     Status.Channel status = Status.read(in, Status.Channel.class);
     Versions<ChannelVersion, Change> versions =
@@ -121,18 +123,21 @@ public final class ChannelRecord {
     long heardAt = in.isDone() ? 0 : in.count();
 
     boolean open = claimedAt == 0 && !claimedHere && status.isUsable();
-    return new ChannelState(
-        status,
-        open ? ChannelPhase.Open.NOW : ChannelPhase.claimed(status, claimedAt, claimedHere),
-        versions,
-        new Counted(counted, unapplied, overtaken, lastOvertaken, removalsGiven),
-        withdrawals,
-        unwritten,
-        reason,
-        proxies,
-        writtenOff,
-        handOffUntil,
-        heardAt);
+    ChannelState channel =
+        new ChannelState(
+            status,
+            open ? ChannelPhase.Open.NOW : ChannelPhase.claimed(status, claimedAt, claimedHere),
+            versions,
+            new Counted(counted, unapplied, overtaken, lastOvertaken, removalsGiven),
+            withdrawals,
+            unwritten,
+            reason,
+            proxies,
+            writtenOff,
+            handOffUntil,
+            heardAt);
+    channel.restore(unshown);
+    return channel;
   }
 
   static byte[] encode(ChannelState channel) {

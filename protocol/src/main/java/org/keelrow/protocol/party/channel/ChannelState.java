@@ -18,8 +18,8 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.party.core.Heights;
-import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.Removals;
@@ -30,7 +30,7 @@ import org.keelrow.protocol.store.Records;
  * and withdrawals. Its proxies are in their leases' records. It is always in memory, and {@link
  * ChannelRecord} is its stored form.
  */
-final class ChannelState extends Stored implements ChannelFacts {
+final class ChannelState extends Defended implements ChannelFacts {
   final Side side;
   final Versions<ChannelVersion, Change> versions;
   final Counted counted;
@@ -144,7 +144,13 @@ final class ChannelState extends Stored implements ChannelFacts {
     return reason;
   }
 
-  @Nullable Answer answer() {
+  @Override
+  public long heldRank() {
+    return versions.held().number();
+  }
+
+  @Override
+  public @Nullable Answer answer() {
     Cosigned<ChannelVersion> complete = versions.complete();
     return complete == null ? null : new Answer.OnChannel(complete);
   }
@@ -315,8 +321,8 @@ final class ChannelState extends Stored implements ChannelFacts {
         changes,
         versions.pending().stream().filter(mine -> !mine.version().equals(version)).toList(),
         given);
+    completing(false);
     versions.complete(version, own, others);
-    completed();
   }
 
   /** Decides to claim it. That is saved before the claim leaves, and ends all signing. */
@@ -398,7 +404,7 @@ final class ChannelState extends Stored implements ChannelFacts {
   }
 
   @Override
-  public byte[] encode() {
+  protected byte[] encodeWhole() {
     return ChannelRecord.encode(this);
   }
 

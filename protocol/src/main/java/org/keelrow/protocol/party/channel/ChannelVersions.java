@@ -132,7 +132,8 @@ final class ChannelVersions {
       send(
           c,
           channel,
-          versions.propose(c, seal(channel, next, versions.nextNumber(), changes), changes));
+          versions.propose(
+              c, channel, seal(channel, next, versions.nextNumber(), changes), changes));
 
       c.busy.add(channel);
     }
@@ -214,7 +215,7 @@ final class ChannelVersions {
     ChannelVersion version = proposal.version();
     channel.complete(
         version,
-        c.sign(version.digest(c.network)),
+        channel.sign(c, version.digest(c.network)),
         proposal.signature(),
         proposal.changes(),
         removals);

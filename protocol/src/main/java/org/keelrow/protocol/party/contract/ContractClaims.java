@@ -106,10 +106,10 @@ final class ContractClaims {
     }
     boolean neverOpened = !contract.isOpened() || contract.untold.opensAfter(stood.number());
     StepEvents.tell(c, contract);
-    for (ContractState.Overtaken overtaken : contract.overtaken()) {
-      if (overtaken.proposal().version().equals(stood)) {
-        ContractOutcomes.stood(c, contract, overtaken.proposal());
-        StepEvents.of(c, contract, stood, overtaken.proposal().changes(), neverOpened)
+    for (Proposal<ContractVersion, Step> overtaken : contract.overtaken()) {
+      if (overtaken.version().equals(stood)) {
+        ContractOutcomes.stood(c, contract, overtaken);
+        StepEvents.of(c, contract, stood, overtaken.changes(), neverOpened)
             .forEach(event -> StepEvents.note(c, contract, event));
       }
     }

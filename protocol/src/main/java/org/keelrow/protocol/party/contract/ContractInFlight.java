@@ -15,10 +15,8 @@ import org.keelrow.protocol.rules.ContractRules;
 
 /** A contract's work that is kept only in memory. After a restart, repeats bring it back. */
 final class ContractInFlight {
-  /**
-   * A reply that waits for the complete version with this number, saved by this batch, to count.
-   */
-  record Unconfirmed(long batch, long number, long id, boolean mark, Reply reply) {}
+  /** A reply about the version with this number, which waits for the one then held to count. */
+  record Unconfirmed(long held, long number, long id, boolean mark, Reply reply) {}
 
   /** Steps that this end is to propose, until they are in a complete version. */
   final Map<StepId, Step> queue = new LinkedHashMap<>();

@@ -54,7 +54,8 @@ public final class ContractMachine extends Machine<ContractState> {
     c.breaches.check(address, contract);
     c.totals.add(contract, 1);
     boolean atRest =
-        contract.versions.pending().isEmpty()
+        contract.isSaved()
+            && contract.versions.pending().isEmpty()
             && contract.untold.all().isEmpty()
             && (contract.phase().endedAt().isPresent()
                 || (contract.isLive()

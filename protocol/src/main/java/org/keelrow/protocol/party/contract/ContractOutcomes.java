@@ -113,17 +113,17 @@ final class ContractOutcomes {
   static void confirmLater(
       ContractState contract, long id, boolean mark, long number, Reply reply) {
     contract.inFlight.unconfirmed.add(
-        new ContractInFlight.Unconfirmed(contract.completedIn(), number, id, mark, reply));
+        new ContractInFlight.Unconfirmed(contract.heldRank(), number, id, mark, reply));
   }
 
   /** Rule 3, for the replies that wait. */
   static void confirm(ContractContext c, ContractState contract) {
-    contract.forgetOvertaken(c.batches);
+    contract.forgetOvertaken();
     StepEvents.tell(c, contract);
     Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
       ContractInFlight.Unconfirmed next = all.next();
-      if (!c.batches.isSaved(next.batch())) {
+      if (!contract.isSaved(next.held())) {
         return;
       }
       Reply reply = confirmed(contract, next.number(), next.reply());

@@ -18,6 +18,7 @@ import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
@@ -28,6 +29,7 @@ import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Unshown;
 
 /**
  * A contract's stored form, beside its {@link FixedFields}. In format 1 those are part of it, and
@@ -79,6 +81,16 @@ public final class ContractRecord {
         contract.asks.interestById(contract.side.other()));
   }
 
+  /** A stored contract's terms, or null if there is none. */
+  public static @Nullable ContractTerms terms(Store store, int account, Hash address) {
+    FixedFields fixed = FixedFields.load(store, account, address);
+    if (fixed != null) {
+      return fixed.terms();
+    }
+    ContractState contract = load(store, account, address);
+    return contract == null ? null : contract.terms;
+  }
+
   /** What a stored contract's own record shows of this end's mark with this id. */
   public static MarkTrace traceOf(Store store, int account, Hash address, long id) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
@@ -112,8 +124,9 @@ public final class ContractRecord {
   private static @Nullable ContractState join(
       Store store, int account, Hash address, byte[] value) {
     In in = new In(value);
+    Unshown unshown = Unshown.read(in, address);
     Cosigned<ContractVersion> complete = Records.completeVersion(in, address);
-    boolean brief = value[0] == Records.BRIEF_CONTRACT;
+    boolean brief = value[0] != Records.FORMAT;
     FixedFields fixed = brief ? FixedFields.load(store, account, address) : FixedFields.read(in);
     if (fixed == null) {
       return null;
@@ -147,7 +160,7 @@ public final class ContractRecord {
     String reason = in.text(Event.MAX_TEXT);
 
     boolean overflowed = !in.isDone() && in.flag();
-    List<ContractState.Overtaken> overtaken =
+    List<Proposal<ContractVersion, Step>> overtaken =
         in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readOvertaken);
     boolean priced = !in.isDone();
     OptionalLong signedAt = priced ? Heights.read(in) : OptionalLong.empty();
@@ -190,6 +203,7 @@ public final class ContractRecord {
             overtaken,
             changedIn,
             reason);
+    contract.restore(unshown);
     contract.restoreFirstVisit(firstVisit);
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));
@@ -220,10 +234,7 @@ public final class ContractRecord {
     writePhase(out, contract.phase());
     out.count(waits.since()).count(contract.firstVisit()).count(funding.payout());
     out.text(contract.reason()).flag(contract.recent.hasOverflowed());
-    out.count(contract.overtaken().size());
-    for (ContractState.Overtaken signed : contract.overtaken()) {
-      out.put(signed.proposal());
-    }
+    out.list(contract.overtaken());
     out.count(Heights.stored(waits.signedAt())).maybe(routing.price());
     out.count(waits.storedPartsPassed()).count(contract.changedIn()).count(funding.trustStake());
     out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
@@ -282,11 +293,10 @@ public final class ContractRecord {
 
   private static UntoldSteps.Untold readUntold(In in) {
     return new UntoldSteps.Untold(
-        0, in.count(), in.choice(Event.Kind.values()), in.signed(), in.text(Event.MAX_TEXT));
+        in.count(), in.choice(Event.Kind.values()), in.signed(), in.text(Event.MAX_TEXT));
   }
 
-  /** Whatever is read is saved, so the batch that overtook it counts. */
-  private static ContractState.Overtaken readOvertaken(In in) {
-    return new ContractState.Overtaken(0, Proposal.read(in, ContractVersion::read, Step::read));
+  private static Proposal<ContractVersion, Step> readOvertaken(In in) {
+    return Proposal.read(in, ContractVersion::read, Step::read);
   }
 }

@@ -21,9 +21,8 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.core.Batches;
+import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.party.core.Heights;
-import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -32,9 +31,7 @@ import org.keelrow.protocol.store.Write;
  * One end's state of a contract: its {@link Phase}, its {@link Dispute}, and the parts that hold
  * its versions, asks, leases and waits. {@link ContractRecord} is its stored form.
  */
-final class ContractState extends Stored {
-  /** A proposal of this end's that could still stand, until the batch that overtook it counts. */
-  record Overtaken(long batch, Proposal<ContractVersion, Step> proposal) {}
+final class ContractState extends Defended {
 
   final Hash address;
   final ContractTerms terms;
@@ -52,12 +49,15 @@ final class ContractState extends Stored {
 
   private Phase phase;
   private Dispute dispute;
-  private List<Overtaken> overtaken;
+  private List<Proposal<ContractVersion, Step>> overtaken;
   private long changedIn;
   private String reason;
 
   /** Whether its {@link FixedFields} have been written as a record of their own. */
   private transient boolean termsWritten;
+
+  /** From this version on, no other that could stand differs in its lease or in being settled. */
+  private transient long fundedAsOf;
 
   ContractState(
       Hash address,
@@ -73,7 +73,7 @@ final class ContractState extends Stored {
       UntoldSteps untold,
       Phase phase,
       Dispute dispute,
-      List<Overtaken> overtaken,
+      List<Proposal<ContractVersion, Step>> overtaken,
       long changedIn,
       String reason) {
     this.address = address;
@@ -94,6 +94,7 @@ final class ContractState extends Stored {
     this.changedIn = changedIn;
     this.reason = reason;
     side = versions.side;
+    fundedAsOf = versions.held().number();
   }
 
   static ContractState unopened(ContractTerms terms, Side side, String reference, boolean stays) {
@@ -159,9 +160,14 @@ final class ContractState extends Stored {
     return dispute instanceof Dispute.Frozen;
   }
 
-  /** Rule 3: whether this end may act on the held version. */
+  /** Whether keepers can defend what the held version says of its lease and its settlement. */
+  boolean isFundingSaved() {
+    return isSaved(fundedAsOf);
+  }
+
+  /** Rule 3: whether this end may act on that. */
   boolean counts() {
-    return !isDisputed() && isSaved();
+    return !isDisputed() && isFundingSaved();
   }
 
   /** Rule 7. Nor is anything signed above a settled version, on which rule 6 relies. */
@@ -176,7 +182,13 @@ final class ContractState extends Stored {
         : versions.held();
   }
 
-  @Nullable Answer answer() {
+  @Override
+  public long heldRank() {
+    return versions.held().number();
+  }
+
+  @Override
+  public @Nullable Answer answer() {
     Cosigned<ContractVersion> complete = versions.complete();
     return complete == null ? null : new Answer.OnContract(complete);
   }
@@ -186,14 +198,15 @@ final class ContractState extends Stored {
     return versions.anyPending(signed -> StepId.of(signed).equals(id));
   }
 
-  List<Overtaken> overtaken() {
+  /** This end's proposals that could still stand, until a version that overtook them counts. */
+  List<Proposal<ContractVersion, Step>> overtaken() {
     return overtaken;
   }
 
   /** The step, if it is in an overtaken proposal. */
   @Nullable Step overtaken(StepId id) {
-    for (Overtaken signed : overtaken) {
-      for (Step step : signed.proposal.changes()) {
+    for (Proposal<ContractVersion, Step> signed : overtaken) {
+      for (Step step : signed.changes()) {
         if (StepId.of(step).equals(id)) {
           return step;
         }
@@ -218,15 +231,24 @@ final class ContractState extends Stored {
 
   // Transitions.
 
-  /** Holds a complete version, and keeps the proposals that it overtakes. */
-  void complete(ContractVersion version, Signature own, Signature others) {
-    completed();
+  /**
+   * Holds a complete version, and keeps the proposals that it overtakes.
+   *
+   * @param setsNoPayout whether it pays as the held version does
+   */
+  void complete(ContractVersion version, Signature own, Signature others, boolean setsNoPayout) {
+    boolean overtakes = false;
+    boolean fundedAlike = isFundedAlike(version, versions.held());
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       if (signed.version().number() != version.number()) {
-        Overtaken more = new Overtaken(completedIn(), signed);
-        overtaken = Stream.concat(overtaken.stream(), Stream.of(more)).toList();
+        overtaken = Stream.concat(overtaken.stream(), Stream.of(signed)).toList();
+        overtakes = true;
+        fundedAlike &= isFundedAlike(version, signed.version());
       }
     }
+    fundedAsOf = fundedAlike ? fundedAsOf : version.number();
+    // An overtaken step may be reported as failed, so keepers must be able to beat it.
+    completing(setsNoPayout && !overtakes);
     versions.complete(version, own, others);
     phase = phase.isOver() ? phase : Phase.of(version);
   }
@@ -234,6 +256,7 @@ final class ContractState extends Stored {
   /** Holds a version of its own that stood on the ledger, and that it never got back. */
   void adopt(ContractVersion stood) {
     completed();
+    fundedAsOf = stood.number();
     versions.adopt(stood);
     phase = phase.isOver() ? phase : Phase.of(stood);
   }
@@ -245,9 +268,10 @@ final class ContractState extends Stored {
   }
 
   /** Forgets the overtaken proposals that a saved version has killed. */
-  void forgetOvertaken(Batches batches) {
+  void forgetOvertaken() {
     if (!overtaken.isEmpty() && !isDisputed()) {
-      overtaken = overtaken.stream().filter(signed -> !batches.isSaved(signed.batch)).toList();
+      overtaken =
+          overtaken.stream().filter(signed -> !isSaved(signed.version().number() + 1)).toList();
       saveWithTheNextChange();
     }
   }
@@ -350,7 +374,7 @@ final class ContractState extends Stored {
   }
 
   @Override
-  public byte[] encode() {
+  protected byte[] encodeWhole() {
     return ContractRecord.encode(this);
   }
 
@@ -382,6 +406,10 @@ final class ContractState extends Stored {
         && dispute instanceof Dispute.Frozen frozen
         && frozen.status().shown().lease().equals(held.lease())
         && funding.payout() == funding.stakes().of(side) + side.pick(held.gain(), -held.gain());
+  }
+
+  private static boolean isFundedAlike(ContractVersion one, ContractVersion other) {
+    return one.lease().equals(other.lease()) && !one.settled() && !other.settled();
   }
 
   private boolean isInvited() {

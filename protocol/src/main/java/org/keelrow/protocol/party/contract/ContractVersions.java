@@ -43,7 +43,11 @@ final class ContractVersions {
         && !contract.isDisputed()
         && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
-      contract.complete(mine.version(), mine.signature(), accept.signature());
+      contract.complete(
+          mine.version(),
+          mine.signature(),
+          accept.signature(),
+          setNoPayout(c, contract, mine.changes()));
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
@@ -119,7 +123,7 @@ final class ContractVersions {
       }
     }
     if (!steps.isEmpty() || !versions.pending().isEmpty()) {
-      send(c, contract, versions.propose(c, next.version(versions.nextNumber()), steps));
+      send(c, contract, versions.propose(c, contract, next.version(versions.nextNumber()), steps));
 
     } else if (!contract.inFlight.queue.isEmpty()) {
       contract.markReady();
@@ -152,7 +156,11 @@ final class ContractVersions {
     ContractVersion version = proposal.version();
     if (mayAccept && objections.isEmpty() && version.equals(next.version(version.number()))) {
       ContractVersion before = contract.versions.held();
-      contract.complete(version, c.sign(version.digest(c.network)), proposal.signature());
+      contract.complete(
+          version,
+          contract.sign(c, version.digest(c.network)),
+          proposal.signature(),
+          setNoPayout(c, contract, proposal.changes()));
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {
@@ -162,6 +170,12 @@ final class ContractVersions {
           contract.peer(),
           new ContractMessage.Refuse(contract.address, version.number(), objections));
     }
+  }
+
+  private static boolean setNoPayout(ContractContext c, ContractState contract, List<Step> steps) {
+    return steps.isEmpty()
+        || (!c.rulesOf(contract).marksMaySetPayout()
+            && steps.stream().allMatch(step -> ContractRepeats.isMark(c, contract, step)));
   }
 
   private static void send(

@@ -133,7 +133,7 @@ final class Contracts {
   }
 
   private static void tellLeases(ContractContext c, ContractState contract, long maturity) {
-    if (!contract.isSaved()) {
+    if (!contract.isFundingSaved()) {
       contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
       return;
     }

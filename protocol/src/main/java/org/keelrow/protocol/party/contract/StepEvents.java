@@ -36,7 +36,6 @@ final class StepEvents {
   static void openFailed(ContractContext c, ContractState contract, Reply.Failed why) {
     Untold event =
         new Untold(
-            contract.completedIn(),
             contract.versions.held().number(),
             Event.Kind.CONTRACT_FAILED,
             0,
@@ -54,7 +53,7 @@ final class StepEvents {
     long shown = status == null ? -1 : status.shown().number();
     int decided = 0;
     for (Untold next : contract.untold.all()) {
-      if (shown >= next.version() || (!contract.isDisputed() && c.batches.isSaved(next.batch()))) {
+      if (shown >= next.version() || (!contract.isDisputed() && contract.isSaved(next.version()))) {
         note(c, contract, next);
       } else if (!contract.isFrozen()) {
         break;
@@ -77,16 +76,15 @@ final class StepEvents {
 
   private static Untold of(
       ContractState contract, ContractVersion version, Step step, boolean opens) {
-    long batch = contract.completedIn();
+
     long number = version.number();
     long gain = contract.side.pick(version.gain(), -version.gain());
     Event.Kind moved = opens ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_MOVED;
     return switch (step.kind()) {
-      case APPLY -> new Untold(batch, number, Event.Kind.CONTRACT_UPDATED, number, "");
-      case MOVE -> new Untold(batch, number, moved, number, "");
+      case APPLY -> new Untold(number, Event.Kind.CONTRACT_UPDATED, number, "");
+      case MOVE -> new Untold(number, moved, number, "");
       case SETTLE ->
           new Untold(
-              batch,
               number,
               Event.Kind.CONTRACT_SETTLED,
               gain,

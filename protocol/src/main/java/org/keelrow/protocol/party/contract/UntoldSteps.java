@@ -7,12 +7,8 @@ import org.keelrow.protocol.party.core.Stored;
 
 /** The events of steps whose versions are complete and do not count yet (rule 3), in order. */
 final class UntoldSteps extends Stored.Part {
-  /**
-   * One step's event.
-   *
-   * @param batch the one that saves its version, or 0 if it was read from a record
-   */
-  record Untold(long batch, long version, Event.Kind kind, long amount, String text) {}
+  /** One step's event. */
+  record Untold(long version, Event.Kind kind, long amount, String text) {}
 
   private List<Untold> all;
 

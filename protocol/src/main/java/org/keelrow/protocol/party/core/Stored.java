@@ -93,14 +93,23 @@ public abstract class Stored {
     return List.of(new Write(key(account), deleted ? null : encode()));
   }
 
-  /** Rule 3: whether its newest complete version is on the keepers' disks. */
-  public final boolean isSaved() {
-    return table == null || table.batches.isSaved(completedIn);
+  // Only a record that is Defended has use for the next four.
+
+  /** Whether it needs another write before its newest complete version can count. */
+  boolean awaitsShowing() {
+    return false;
   }
 
-  public final long completedIn() {
-    return completedIn;
+  /** Its last chance to change, if this batch has used it. */
+  void beforeFlush(long batch) {}
+
+  /** The highest version that may count once it is saved as it is now. */
+  long rankOnceSaved() {
+    return 0;
   }
+
+  /** A write for which that was the rank is saved. */
+  void onSaved(long rank) {}
 
   /** Whether it has changed since it was last written. */
   public final boolean isDirty() {

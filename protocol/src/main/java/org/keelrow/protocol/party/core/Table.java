@@ -19,7 +19,7 @@ import org.keelrow.protocol.store.Write;
  * so that a party's heap does not grow with its book.
  */
 public final class Table<K, R extends Stored> {
-  private record Written<R>(long batch, R record) {}
+  private record Written<R>(long batch, R record, long rank) {}
 
   final Batches batches;
 
@@ -67,6 +67,9 @@ public final class Table<K, R extends Stored> {
   public void hold(R record) {
     record.table = this;
     cache.put(identify.apply(record), record);
+    if (record.awaitsShowing()) {
+      list(record);
+    }
   }
 
   /** Writes a record in this batch, although its changes were deferred. */
@@ -122,12 +125,13 @@ public final class Table<K, R extends Stored> {
     List<R> records = new ArrayList<>(used);
     used.clear();
     for (R record : records) {
+      record.beforeFlush(batch);
       record.listed = false;
       if (record.dirty) {
         listener.accept(record);
         record.flush(account, writes);
         record.writtenIn = batch;
-        unsaved.add(new Written<>(batch, record));
+        unsaved.add(new Written<>(batch, record, record.rankOnceSaved()));
       } else if (record.deferred) {
         listener.accept(record);
       } else if (record.writtenIn == 0) {
@@ -141,6 +145,7 @@ public final class Table<K, R extends Stored> {
     while (!unsaved.isEmpty() && unsaved.peek().batch <= batch) {
       Written<R> written = unsaved.remove();
       R record = written.record;
+      record.onSaved(written.rank);
       if (record.completedIn >= written.batch && !record.deleted) {
         list(record);
         listener.accept(record);

@@ -176,8 +176,9 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     return Side.proposerOf(next) == side ? next : next + 1;
   }
 
-  public Proposal<V, C> propose(MachineContext c, V version, List<C> changes) {
-    Proposal<V, C> proposal = new Proposal<>(version, changes, c.sign(version.digest(c.network)));
+  public Proposal<V, C> propose(MachineContext c, Defended record, V version, List<C> changes) {
+    Proposal<V, C> proposal =
+        new Proposal<>(version, changes, record.sign(c, version.digest(c.network)));
     await(proposal);
     c.batches.count(changes.size());
     proposedAt = c.height();

@@ -86,7 +86,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
       }
     }
     c.agenda.add(lease.firstVisit(), address);
-    if (!atRest && lease.firstVisit() > 0) {
+    if (!(atRest && lease.isSaved()) && lease.firstVisit() > 0) {
       c.agenda.add(0, address);
     }
   }

@@ -22,6 +22,7 @@ import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Unshown;
 
 /**
  * A lease's stored form. Later releases added fields at the end, and only this class knows what a
@@ -37,6 +38,7 @@ final class LeaseRecord {
 
   static LeaseState decode(int account, Hash address, byte[] value, Params params) {
     In in = new In(value);
+    Unshown unshown = Unshown.read(in, null);
     Answer.OnLease answer = Records.answer(in, Answer.OnLease.class);
     LeaseTerms terms = LeaseTerms.read(in);
     int position = terms.parties().indexOf(account);
@@ -102,6 +104,7 @@ final class LeaseRecord {
             since,
             reason,
             reference);
+    lease.restore(unshown);
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;

@@ -294,7 +294,7 @@ final class LeaseRounds {
 
   private static void sign(LeaseContext c, LeaseState lease, SignedLease offered) {
     List<Signature> signatures = new ArrayList<>(offered.signatures());
-    signatures.addFirst(c.sign(offered.version().digest(c.network, lease.address)));
+    signatures.addFirst(lease.sign(c, offered.version().digest(c.network, lease.address)));
     SignedLease signed = new SignedLease(offered.version(), signatures);
     lease.signed(signed, c.height());
     if (!lease.isFirst()) {
@@ -313,13 +313,14 @@ final class LeaseRounds {
   }
 
   private static void complete(LeaseContext c, LeaseState lease, SignedLease signed) {
+    lease.endRound(c.height());
     if (signed.version() instanceof LeaseVersion.Active) {
       holdTerm(c, lease, signed);
     } else {
       Bookings.noteUnfinished(c, lease, signed.version());
       lease.close(signed);
     }
-    lease.roundEnded(c.height());
+
     LeaseClaims.answer(c, lease);
     boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();
     if (!lease.isLast() && !lastHopOfOpen) {

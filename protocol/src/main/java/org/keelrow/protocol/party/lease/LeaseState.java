@@ -13,14 +13,14 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.store.Records;
 
 /**
  * One party's state of a lease: its {@link Role}, the {@link Agreement} so far, and the parts that
  * hold its round, its proxies and its {@link Exit}. {@link LeaseRecord} is its stored form.
  */
-final class LeaseState extends Stored {
+final class LeaseState extends Defended {
   final Hash address;
   final LeaseTerms terms;
   final int position;
@@ -177,7 +177,8 @@ final class LeaseState extends Stored {
     return term == null ? null : (LeaseVersion.Active) term.version();
   }
 
-  long heldRank() {
+  @Override
+  public long heldRank() {
     SignedLease term = agreement.term();
     return isClosed() ? LeaseVersion.CLOSED_RANK : term == null ? 0 : term.version().rank();
   }
@@ -197,7 +198,8 @@ final class LeaseState extends Stored {
         : term == null || term.signatures().isEmpty() ? null : term;
   }
 
-  @Nullable Answer answer() {
+  @Override
+  public @Nullable Answer answer() {
     SignedLease best = best();
     return best == null ? null : new Answer.OnLease(address, best, proxies.removals());
   }
@@ -282,10 +284,10 @@ final class LeaseState extends Stored {
     save();
   }
 
-  /** The version that it has just come to hold counts once this batch is saved. */
-  void roundEnded(long height) {
+  /** Comes just before it holds a version that everyone has signed. */
+  void endRound(long height) {
     since = height;
-    completed();
+    completing(false);
   }
 
   /** Rule 4's first ground: from now on this party never signs the lease. */
@@ -383,7 +385,7 @@ final class LeaseState extends Stored {
   }
 
   @Override
-  public byte[] encode() {
+  protected byte[] encodeWhole() {
     return LeaseRecord.encode(this);
   }
 

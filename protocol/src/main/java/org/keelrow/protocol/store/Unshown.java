@@ -1,0 +1,65 @@
+package org.keelrow.protocol.store;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * The start of a record whose newest complete version keepers may not read yet. It gives them an
+ * earlier answer. The whole record follows in its usual form, and so is sealed.
+ *
+ * @param shown what keepers defend meanwhile
+ * @param awaited whether the newest version counts only once keepers can read it
+ */
+public record Unshown(@Nullable Answer shown, boolean awaited) {
+  /**
+   * Reads it if the value has one, and leaves the reader at the record's usual form.
+   *
+   * @param contract the address, if the record is a contract's
+   */
+  public static @Nullable Unshown read(In value, @Nullable Hash contract) {
+    return value.skips(Records.UNSHOWN)
+        ? new Unshown(Records.answerOf(contract, value), value.flag())
+        : null;
+  }
+
+  /** The rank of a stored version that must be shown before it counts, or 0 if there is none. */
+  public static long awaitedRank(byte[] key, byte[] value) {
+    if (!Records.mayHoldAnswer(key) || value[0] != Records.UNSHOWN) {
+      return 0;
+    }
+    Unshown start = requireNonNull(read(new In(value), Records.contractOf(key)));
+    return start.awaited ? rankOf(heldAnswer(key, value)) : 0;
+  }
+
+  /** The best answer in a party's own record, whether or not keepers can read it. */
+  public static @Nullable Answer heldAnswer(byte[] key, byte[] value) {
+    In in = new In(value);
+    Hash contract = Records.contractOf(key);
+    read(in, contract);
+    return Records.answerOf(contract, in);
+  }
+
+  /** No answer ranks as the unsigned version 0. */
+  public static long rankOf(@Nullable Answer answer) {
+    return answer == null ? 0 : answer.rank();
+  }
+
+  /** The stored form of a record that starts with this. */
+  public byte[] before(byte[] record) {
+    Out answer =
+        shown instanceof Answer.OnContract(var version)
+            ? Records.beginContract(version)
+            : Records.begin(shown);
+    byte[] start = answer.flag(awaited).toBytes();
+    return new Out(1 + start.length + record.length)
+        .u8(Records.UNSHOWN)
+        .raw(start)
+        .raw(record)
+        .toBytes();
+  }
+}

@@ -1,0 +1,78 @@
+package org.keelrow.sim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.store.Write;
+
+/** The signatures of one party that a keeper could read before they were saved. */
+final class EarlySignatures {
+  private final World world;
+  private final int account;
+
+  /** The digests of those that have not been saved since, by their record's key. */
+  private final Map<Blob, Set<Hash>> unsaved = new HashMap<>();
+
+  private @Nullable Answer first;
+
+  EarlySignatures(World world, int account) {
+    this.world = world;
+    this.account = account;
+  }
+
+  void onSent(Write write, Disk saved) {
+    Answer answer = Keepers.readablePart(write);
+    if (answer == null) {
+      return;
+    }
+    Hash digest = digestOf(answer);
+    if (!world.archive.hasSigned(account, digest) && !isIn(saved.peek(write.key()), digest)) {
+      unsaved.computeIfAbsent(new Blob(write.key()), _ -> new HashSet<>()).add(digest);
+      first = first == null ? answer : first;
+    }
+  }
+
+  void onSaved(Write write) {
+    Set<Hash> digests = unsaved.get(new Blob(write.key()));
+    if (digests != null) {
+      digests.removeIf(digest -> isIn(write.value(), digest));
+    }
+  }
+
+  /** Whether the party signed this, and cannot know it. Such a version is not pending. */
+  boolean isForgotten(Cosigned.Document document) {
+    return unsaved.values().stream()
+        .anyMatch(digests -> digests.contains(document.digest(world.network.id())));
+  }
+
+  void check() {
+    Check.SAVED_BEFORE_SHOWN.that(
+        first == null,
+        "%s let its keepers read %s before its signature was saved",
+        world.plan.nameOf(account),
+        String.valueOf(first));
+  }
+
+  private boolean isIn(byte @Nullable [] record, Hash digest) {
+    return record != null
+        && new String(record, ISO_8859_1)
+            .contains(new String(Stamps.keyOf(account).sign(digest).bytes(), ISO_8859_1));
+  }
+
+  private Hash digestOf(Answer answer) {
+    Hash network = world.network.id();
+    return switch (answer) {
+      case Answer.OnChannel(var signed) -> signed.body().digest(network);
+      case Answer.OnContract(var signed) -> signed.body().digest(network);
+      case Answer.OnLease(var lease, var signed, _) -> signed.version().digest(network, lease);
+    };
+  }
+}
