@@ -76,17 +76,18 @@ final class ContractCheck {
 
   private void checkConfirmed(int party, Promise promise, ContractState state) {
     Status.Contract claimed = evidence.ledger().contract(promise.id);
-    if (claimed != null && claimed.window() == null && claimed.shown().number() < promise.version) {
+    long frozenAt = claimed != null && claimed.window() == null ? claimed.shown().number() : Long.MAX_VALUE;
+    boolean undone = evidence.requests().cheatUndidItsOwnStep(promise, frozenAt, evidence.misconduct());
+    if (frozenAt < promise.version && !undone) {
       found.accept(
           Finding.of(
               Finding.Kind.STALE_WON,
               promise.id,
               "frozen at version %d, below the confirmed %d",
-              claimed.shown().number(),
-              promise.version));
+              frozenAt, promise.version));
     }
     ForwardPosition position = state.getForward();
-    if (state.getVersion() < promise.version) {
+    if (state.getVersion() < (undone ? frozenAt : promise.version)) {
       found.accept(
           Finding.of(
               Finding.Kind.CONFIRMED_LOST,
@@ -95,7 +96,7 @@ final class ContractCheck {
               party,
               state.getVersion(),
               promise.version));
-    } else if (!promise.possibleMarks().contains(position.getMark())) {
+    } else if (!undone && !promise.possibleMarks().contains(position.getMark())) {
       found.accept(
           Finding.of(
               Finding.Kind.CONFIRMED_LOST,

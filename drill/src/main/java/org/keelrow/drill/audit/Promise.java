@@ -1,5 +1,6 @@
 package org.keelrow.drill.audit;
 
+import org.keelrow.drill.run.Call;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,10 @@ final class Promise {
   /** Whether any update of it has failed. */
   boolean troubled;
 
+  /** The call that {@link #version} was confirmed to, and the version confirmed before it. */
+  private @Nullable Call latest;
+
+  private long versionBefore;
   private long markVersion;
 
   /** One version can carry several marks, and the record does not say which came last. */
@@ -45,6 +50,21 @@ final class Promise {
     this.askedAt = askedAt;
     this.openedAt = openedAt;
     this.marks = new long[] {deal.price()};
+  }
+
+  void confirm(long number, Call call) {
+    if (number > version) {
+      versionBefore = version;
+      version = number;
+      latest = call;
+    } else if (number < version) {
+      versionBefore = Math.max(versionBefore, number);
+    }
+  }
+
+  /** The call that the latest version was confirmed to, if a freeze here leaves out no other. */
+  @Nullable Call aloneAbove(long frozenAt) {
+    return versionBefore <= frozenAt && frozenAt < version ? latest : null;
   }
 
   void confirmMark(long number, long price) {

@@ -99,6 +99,17 @@ final class RequestRecord implements Observer {
     return byId.values();
   }
 
+  /**
+   * Whether a freeze undid only the last step of a cheat, whose other end has been down since. A
+   * reply to one end does not show that the other's keepers can read the version yet.
+   */
+  boolean cheatUndidItsOwnStep(Promise promise, long frozenAt, Misconduct misconduct) {
+    Call last = promise.aloneAbove(frozenAt);
+    return last != null
+        && misconduct.isCheat(last.party())
+        && outages.since(promise.deal.first() + promise.deal.second() - last.party(), last.dueNanos());
+  }
+
   long operations() {
     return operations;
   }
@@ -117,7 +128,7 @@ final class RequestRecord implements Observer {
     long cutOff = sent.call().request().getOpen().getTerms().getForward().getCutOff();
     Promise promise =
         new Promise(deal, Hash.parse(result.getId()), cutOff, sent.height(), ledger.height());
-    promise.version = result.getNumber();
+    promise.confirm(result.getNumber(), sent.call());
     byDeal.put(deal.number(), promise);
     byId.put(promise.id, promise);
     if (Stream.concat(deal.hubs().stream(), Stream.of(deal.first(), deal.second()))
@@ -149,6 +160,6 @@ final class RequestRecord implements Observer {
     } else if (request.hasUpdate()) {
       promise.confirmMark(number, request.getUpdate().getOperation().getMark());
     }
-    promise.version = Math.max(promise.version, number);
+    promise.confirm(number, sent.call());
   }
 }

@@ -257,6 +257,26 @@ class PlantedErrorsTest {
     assertThat(promise.gainsInDoubt()).isEmpty();
   }
 
+  @Test
+  void aFreezeMayLeaveOutOnlyACheatsLastStepAndOnlyIfTheOtherEndWasDown() {
+    Misconduct cheating = new Misconduct();
+    cheating.cheats(marked.deal().first());
+    for (int down : List.of(marked.deal().first(), marked.deal().second())) {
+      RequestRecord requests =
+          new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (party, _) -> party == down);
+      Result.Builder done =
+          Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
+      tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), done.setNumber(1));
+      tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
+      tell(requests, Requests.mark(marked.id(), 8), done.setNumber(5));
+
+      Promise promise = Objects.requireNonNull(requests.promise(marked.id()));
+      assertThat(requests.cheatUndidItsOwnStep(promise, 3, cheating)).isEqualTo(down == marked.deal().second());
+      assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isFalse();
+      assertThat(requests.cheatUndidItsOwnStep(promise, 3, new Misconduct())).isFalse();
+    }
+  }
+
   private static void tell(RequestRecord requests, Request.Builder request, Result.Builder result) {
     Call call = new Call(marked.deal().first(), request.build(), marked.deal(), 0);
     requests.onSent(call);
