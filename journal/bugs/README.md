@@ -4,6 +4,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.6.0, by kind
 
+- [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).
 - [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).
 - [strain-1](strain-1.md): A long drill's audit called deleted contracts lost.

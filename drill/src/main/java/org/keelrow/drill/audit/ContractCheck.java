@@ -76,15 +76,18 @@ final class ContractCheck {
 
   private void checkConfirmed(int party, Promise promise, ContractState state) {
     Status.Contract claimed = evidence.ledger().contract(promise.id);
-    long frozenAt = claimed != null && claimed.window() == null ? claimed.shown().number() : Long.MAX_VALUE;
-    boolean undone = evidence.requests().cheatUndidItsOwnStep(promise, frozenAt, evidence.misconduct());
+    long frozenAt =
+        claimed != null && claimed.window() == null ? claimed.shown().number() : Long.MAX_VALUE;
+    boolean undone =
+        evidence.requests().cheatUndidItsOwnStep(promise, frozenAt, evidence.misconduct());
     if (frozenAt < promise.version && !undone) {
       found.accept(
           Finding.of(
               Finding.Kind.STALE_WON,
               promise.id,
               "frozen at version %d, below the confirmed %d",
-              frozenAt, promise.version));
+              frozenAt,
+              promise.version));
     }
     ForwardPosition position = state.getForward();
     if (state.getVersion() < (undone ? frozenAt : promise.version)) {

@@ -1,6 +1,5 @@
 package org.keelrow.drill.audit;
 
-import org.keelrow.drill.run.Call;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Request;
 import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.run.Call;
 import org.keelrow.protocol.crypto.Hash;
 
 /** What the record says of one contract whose open was confirmed. Only the recorder changes it. */

@@ -107,7 +107,8 @@ final class RequestRecord implements Observer {
     Call last = promise.aloneAbove(frozenAt);
     return last != null
         && misconduct.isCheat(last.party())
-        && outages.since(promise.deal.first() + promise.deal.second() - last.party(), last.dueNanos());
+        && outages.since(
+            promise.deal.first() + promise.deal.second() - last.party(), last.dueNanos());
   }
 
   long operations() {

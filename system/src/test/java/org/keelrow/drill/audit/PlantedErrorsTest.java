@@ -266,12 +266,16 @@ class PlantedErrorsTest {
           new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (party, _) -> party == down);
       Result.Builder done =
           Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
-      tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), done.setNumber(1));
+      tell(
+          requests,
+          Request.newBuilder().setOpen(OpenContract.getDefaultInstance()),
+          done.setNumber(1));
       tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
       tell(requests, Requests.mark(marked.id(), 8), done.setNumber(5));
 
       Promise promise = Objects.requireNonNull(requests.promise(marked.id()));
-      assertThat(requests.cheatUndidItsOwnStep(promise, 3, cheating)).isEqualTo(down == marked.deal().second());
+      assertThat(requests.cheatUndidItsOwnStep(promise, 3, cheating))
+          .isEqualTo(down == marked.deal().second());
       assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isFalse();
       assertThat(requests.cheatUndidItsOwnStep(promise, 3, new Misconduct())).isFalse();
     }
