@@ -81,11 +81,7 @@ public final class CatchUp {
 
   public void run() throws IOException, InterruptedException {
     if (disk.call(Replica::condition) == Replica.Condition.DAMAGED) {
-      // A peer that is asked for a copy makes a fresh one, so a later try may do.
-      if (!(peer.fetch(List.of()) instanceof Copy first
-          && (copy(first) || goBackTo(first, disk.call(Replica::head))))) {
-        throw new IOException("its copy is older than the damaged records here");
-      }
+      mend();
       return;
     }
     List<Position> after = disk.call(replica -> replica.fetchAfter(null));
@@ -133,6 +129,18 @@ public final class CatchUp {
     return peer.fetch(List.of()) instanceof Copy first
         && first.position().equals(offered.position())
         && download(first, after);
+  }
+
+  /** A peer that is asked for a copy makes a fresh one, so a later try may do. */
+  private void mend() throws IOException, InterruptedException {
+    if (!(peer.fetch(List.of()) instanceof Copy first
+        && (copy(first) || (isFresh(first) && goBackTo(first, disk.call(Replica::head)))))) {
+      throw new IOException("its copy is older than the damaged records here");
+    }
+  }
+
+  private boolean isFresh(Copy copy) throws IOException, InterruptedException {
+    return peer.fetch(List.of(copy.position())) instanceof Entries next && next.committed() == copy.position().seq();
   }
 
   private boolean download(Copy first, List<Entry> after) throws IOException, InterruptedException {
