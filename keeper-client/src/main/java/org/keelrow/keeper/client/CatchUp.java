@@ -140,7 +140,8 @@ public final class CatchUp {
   }
 
   private boolean isFresh(Copy copy) throws IOException, InterruptedException {
-    return peer.fetch(List.of(copy.position())) instanceof Entries next && next.committed() == copy.position().seq();
+    return peer.fetch(List.of(copy.position())) instanceof Entries next
+        && next.committed() == copy.position().seq();
   }
 
   private boolean download(Copy first, List<Entry> after) throws IOException, InterruptedException {
