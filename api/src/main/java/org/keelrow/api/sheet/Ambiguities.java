@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.api.sheet.Numbers.Mark;
@@ -39,6 +40,9 @@ final class Ambiguities {
           .collect(Collectors.joining());
     }
   }
+
+  /** Those who write a date so put its day first. */
+  private static final Pattern DOTTED = Pattern.compile("\\d\\d?\\. ?\\d\\d?\\. ?\\d{4}");
 
   private final List<Row> rows;
   private final Notation stated;
@@ -99,7 +103,9 @@ final class Ambiguities {
     }
     var others = orders.computeIfAbsent(column, _ -> evidence(List.of(column), Dates::ordersOf));
     for (Dates.Order order : Dates.Order.values()) {
-      if (others.proves(order)) {
+      boolean customary = order == Dates.Order.DAY_FIRST && DOTTED.matcher(text).lookingAt();
+      if (Dates.ordersOf(text).contains(order)
+          && (customary ? others.allows(order) : others.proves(order))) {
         return Dates.readings(text, Set.of(order)).getFirst();
       }
     }

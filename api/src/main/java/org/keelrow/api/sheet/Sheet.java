@@ -3,6 +3,7 @@ package org.keelrow.api.sheet;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -29,7 +30,6 @@ public final class Sheet {
 
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
   private static final Pattern BETWEEN_CELLS = Pattern.compile("[,;\\t\"]");
-  private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
 
   private static final int MOST_TITLE_LINES = 20;
   private static final int MOST_ROWS = 150_000;
@@ -163,7 +163,7 @@ public final class Sheet {
   }
 
   private static String unpadded(String cell) {
-    return PADDING.matcher(cell).replaceAll("");
+    return CharMatcher.whitespace().trimFrom(cell);
   }
 
   private static String columnName(String heading) {

@@ -1,5 +1,6 @@
 package org.keelrow.api.sheet;
 
+import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -14,6 +15,9 @@ final class Wording {
 
   /** A symbol, such as a tick or a currency's sign, can change what a cell says, so it is kept. */
   private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}\\p{Sc}\\p{So}]+");
+
+  private static final CharMatcher ASCII_SIGNS =
+      CharMatcher.forPredicate(c -> !Character.isLetterOrDigit(c) && c != '$');
 
   /** No symbol takes back a word that cancels. */
   private static final Pattern SYMBOLS = Pattern.compile("[ \\p{So}]+");
@@ -37,6 +41,10 @@ final class Wording {
   /** Cut short, since a pattern's repeats use the stack. */
   static String words(String cell) {
     String start = cell.substring(0, Math.min(cell.length(), 200)).toLowerCase(Locale.ROOT);
+    // Nearly every cell is of this sort, for which the patterns below change nothing more.
+    if (CharMatcher.ascii().matchesAllOf(start)) {
+      return ASCII_SIGNS.trimAndCollapseFrom(start, ' ');
+    }
     String kept =
         SIGNS.matcher(Normalizer.normalize(start, Normalizer.Form.NFC)).replaceAll(" ").strip();
     String bare = SYMBOLS.matcher(kept).replaceAll(" ").strip();

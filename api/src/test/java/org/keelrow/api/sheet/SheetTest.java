@@ -105,6 +105,7 @@ class SheetTest {
 
   @Test
   void twoOtherCellsShowTheOrderOfADateUnlessOneDisagrees() {
+    assertThat(first("03.04.2027,1").date("trade_date")).isEqualTo("2027-04-03");
     String days = "03/04/2027,1\n24/03/2027,1\n25/03/2027,1";
     assertThat(first(days).date("trade_date")).isEqualTo("2027-04-03");
     assertThat(first("03/04/2027,1\n3/24/2027,1\n3/25/2027,1").date("trade_date"))
