@@ -139,9 +139,17 @@ public final class Paths {
 
   private static boolean isFunded(Status.Channel channel, int left, Amounts stakes) {
     Side side = channel.sideOf(left);
-    return channel
-        .deposited()
-        .minus(channel.withdrawn())
-        .covers(Amounts.seenBy(side, stakes.first(), stakes.second()));
+    return hasFunded(channel, side, stakes.first(), stakes.second())
+        && hasFunded(channel, side.other(), stakes.second(), stakes.first());
+  }
+
+  /**
+   * A side that takes out its winnings still has its deposit there. That is taken to be so if the
+   * channel holds enough for it, or if more has come out than the side ever put in.
+   */
+  private static boolean hasFunded(Status.Channel channel, Side side, long own, long others) {
+    long deposited = channel.deposited().of(side);
+    long net = deposited - channel.withdrawn().of(side);
+    return deposited >= own && (net >= own || net < 0 || channel.holds() > deposited + others);
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
@@ -85,16 +87,40 @@ class PathsTest {
     assertThat(Paths.cheapest(directory, 0, 1, stakes, 80_000, _ -> false)).containsExactly(3, 5);
   }
 
+  /** Hub 5 is free, and trader 1 has paid it in their channel. */
+  @ParameterizedTest
+  @CsvSource({
+    "1000,1200,2200,5",
+    "1000,1000,2000,5",
+    "1000,950,1950,5",
+    "5000,5200,2200,5",
+    "1000,1000,1000,2",
+    "0,200,2200,2"
+  })
+  void aHubThatTakesOutOnlyItsWinningsIsStillFunded(long in, long out, long traders, int chosen) {
+    Profile profile = new Profile("party5", "", Hash.ZERO, new Profile.Offer(0, 10, 5000));
+    statuses.add(new Status.Listing(5, new Blob(new byte[] {5}), 0, profile));
+    channel(0, 5, 9000);
+    channel(5, 1, new Amounts(in, traders), new Amounts(out, 0));
+    directory.apply(new Block(1, true, List.of(), statuses));
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false))
+        .containsExactly(chosen);
+  }
+
   private void channel(int first, int second, long holds) {
+    channel(first, second, new Amounts(holds, 0), Amounts.NONE);
+  }
+
+  private void channel(int first, int second, Amounts deposited, Amounts withdrawn) {
     statuses.add(
         new Status.Channel(
             statuses.size(),
             first,
             second,
             0,
-            new Amounts(holds, 0),
-            Amounts.NONE,
-            holds,
+            deposited,
+            withdrawn,
+            deposited.total() - withdrawn.total(),
             0,
             null,
             false,
