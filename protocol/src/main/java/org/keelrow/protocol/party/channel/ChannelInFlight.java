@@ -15,6 +15,8 @@ final class ChannelInFlight {
   /** Leases that may want a change in the next version. */
   final Set<Hash> waiting = new LinkedHashSet<>();
 
+  final RefusedBatch refused = new RefusedBatch();
+
   /** A proposal that came while the version before it did not count yet. */
   @Nullable Proposal<ChannelVersion, Change> parked;
 

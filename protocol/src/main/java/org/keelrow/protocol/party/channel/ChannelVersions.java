@@ -73,6 +73,9 @@ final class ChannelVersions {
       }
       changes.add(new Change(change.slot(), change.proxy(), change.pays(), removal));
     }
+    if (!changes.isEmpty()) {
+      channel.inFlight.refused.end();
+    }
     channel.complete(mine.version(), mine.signature(), accept.signature(), changes, List.of());
     onComplete(c, channel);
   }
@@ -84,16 +87,19 @@ final class ChannelVersions {
     }
     channel.versions.onRefused();
     mine.changes().forEach(change -> channel.inFlight.waiting.add(change.lease()));
+    Set<Hash> objectedTo = new HashSet<>();
     for (Objection objection : refusal.objections()) {
       if (objection.index() < mine.changes().size()) {
         Change change = mine.changes().get(objection.index());
         channel.inFlight.waiting.remove(change.lease());
+        objectedTo.add(change.lease());
         // Any other objection may only mean that the lease's offer is late; the lease asks again.
         if (change.pays() == null && objection.code() == Refusal.NO_CAPACITY) {
           c.port.send(new ChannelToLease.NoCapacity(change.lease(), true));
         }
       }
     }
+    channel.inFlight.refused.onRefused(c, mine.changes(), objectedTo);
   }
 
   /** Proposes what the leases want or, to kill a refused version, no change at all. */
@@ -110,6 +116,9 @@ final class ChannelVersions {
         && changes.size() < Proposal.MAX_CHANGES
         && !versions.mustProposeNothing()) {
       Hash address = waiting.next();
+      if (!channel.inFlight.refused.admits(address)) {
+        continue;
+      }
       c.port.catchUpLease(address);
       ProxyFacts lease = c.port.proxiesOf(address);
       waiting.remove();
@@ -126,6 +135,13 @@ final class ChannelVersions {
       next = with;
       slot = change.slot() == free ? free : slot;
       changes.add(change);
+    }
+    if (changes.isEmpty()
+        && channel.inFlight.refused.isUnderWay()
+        && !versions.mustProposeNothing()) {
+      channel.inFlight.refused.end();
+      propose(c, channel);
+      return;
     }
     // A lease that caught up may have had the channel claimed.
     if (channel.isUsable() && (!changes.isEmpty() || !versions.pending().isEmpty())) {

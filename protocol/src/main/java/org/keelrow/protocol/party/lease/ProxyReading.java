@@ -14,6 +14,11 @@ record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
   }
 
   @Override
+  public int firstEnd() {
+    return lease.partyAt(0);
+  }
+
+  @Override
   public boolean awaitsSignatures() {
     return LeaseRounds.awaitsSignatures(c, lease);
   }

@@ -8,6 +8,9 @@ public interface ProxyFacts {
   /** The total of its stakes. */
   long total();
 
+  /** The account that began it. */
+  int firstEnd();
+
   /** Whether it can do nothing with a proxy until signatures come from the right. */
   boolean awaitsSignatures();
 
