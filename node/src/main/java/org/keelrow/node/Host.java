@@ -2,6 +2,7 @@ package org.keelrow.node;
 
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.LedgerClient;
@@ -74,6 +75,9 @@ public interface Host {
    * the saved records hold all that was confirmed before it. It waits a moment for them.
    */
   boolean isLatestCopy();
+
+  /** Pings a hub for a party. False comes at once if it is known to be silent, or in seconds. */
+  CompletableFuture<Boolean> answers(int account, int hub);
 
   /** All that keeps the node or a party of it from its job, its {@link Health#problem} too. */
   Problems problems();

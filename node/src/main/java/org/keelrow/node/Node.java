@@ -84,6 +84,7 @@ public final class Node implements Host, AutoCloseable {
   private final Archiver archiver;
   private final Store books;
   private final Saver saver;
+  private final Credits credits;
   private final LedgerClient ledger;
   private final Bookmarks bookmarks;
   private final LedgerFeed feed;
@@ -123,7 +124,7 @@ public final class Node implements Host, AutoCloseable {
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
-    Credits credits = new Credits(network.params(), directory, System::nanoTime);
+    credits = new Credits(network.params(), directory, System::nanoTime);
     Inbound inbound =
         new Inbound(network.id(), directory, hosted, credits, tally, saver::expectWrites);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
@@ -303,6 +304,13 @@ public final class Node implements Host, AutoCloseable {
       Thread.currentThread().interrupt();
       return false;
     }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> answers(int account, int hub) {
+    return credits
+        .answers(account, hub)
+        .completeOnTimeout(false, Credits.PING_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -24,12 +24,13 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Each end has one hub. Between those are an honest hub, and a stranger that asks no interest and
- * carries nothing.
+ * carries nothing, though it answers pings.
  */
 class BlackHoleTest {
   private static final int HUB = PATH.getFirst();
@@ -56,6 +57,10 @@ class BlackHoleTest {
           if (letter.message() instanceof LeaseMessage.Offer offer
               && offer.terms().parties().contains(stranger)) {
             triedThroughIt.add(offer.terms().address());
+          }
+          if (letter.to() == stranger && letter.message() instanceof CreditMessage.Ping) {
+            world.wires.deliver(
+                new Wires.Letter(stranger, letter.from(), new CreditMessage.Ping(false)));
           }
           return true;
         });

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
@@ -59,6 +60,7 @@ public final class ScriptedHost implements Host {
 
   public final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   public volatile Set<Integer> hosted = Set.of(ALICE, BOB);
+  public volatile Set<Integer> silent = Set.of();
   public volatile boolean viewsClosed;
   public volatile State state = State.SERVING;
   public volatile boolean latest = true;
@@ -255,6 +257,11 @@ public final class ScriptedHost implements Host {
   @Override
   public Health health() {
     return new Health(state, height, lag, lag.isZero(), 3);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> answers(int account, int hub) {
+    return CompletableFuture.completedFuture(!silent.contains(hub));
   }
 
   @Override

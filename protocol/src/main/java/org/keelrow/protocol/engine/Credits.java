@@ -2,15 +2,15 @@ package org.keelrow.protocol.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -21,6 +21,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.CreditMessage.Role;
 import org.keelrow.protocol.party.core.Credit;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * The credit that one node has with its peers. A round begins when every party on its path, this
@@ -30,6 +31,9 @@ import org.keelrow.protocol.party.core.Credit;
  * <p>The engines of a node share one, and any thread may use it.
  */
 public final class Credits {
+  /** A hub that has answered no ping for this long, and for over a block, is silent. */
+  public static final Duration PING_WAIT = Duration.ofSeconds(3);
+
   /** After so many blocks a round gives its place back, since its end may never be heard of. */
   static final int STUCK_BLOCKS = 8;
 
@@ -90,6 +94,7 @@ public final class Credits {
   private final Params params;
   private final Directory directory;
   private final LongSupplier nanos;
+  private final HubLiveness liveness;
 
   /** For each account, the node from which its mail last came. */
   private final Map<Integer, Hash> heardFrom = new ConcurrentHashMap<>();
@@ -97,7 +102,7 @@ public final class Credits {
   // Guarded by this.
   private final Map<CreditLine.Key, CreditLine> lines = new LinkedHashMap<>();
   private final SequencedSet<Round> underWay = new LinkedHashSet<>();
-  private final Set<Integer> own = new HashSet<>();
+  private final Map<Integer, Owner> own = new HashMap<>();
   private long height;
   private long rounds;
 
@@ -108,6 +113,7 @@ public final class Credits {
     this.params = params;
     this.directory = directory;
     this.nanos = nanos;
+    this.liveness = new HubLiveness(params);
   }
 
   /** One party's use of the node's credit. */
@@ -131,7 +137,18 @@ public final class Credits {
 
     @Override
     public void ended(Subject subject) {
+      liveness.ended(owner, subject);
       Credits.this.ended(this, subject);
+    }
+
+    @Override
+    public void watch(Subject subject, List<Integer> hubs) {
+      liveness.watch(owner, subject, hubs);
+    }
+
+    @Override
+    public boolean isSilent(int hub) {
+      return liveness.isSilent(hub);
     }
 
     void ended(long ticket) {
@@ -155,8 +172,24 @@ public final class Credits {
     }
   }
 
+  /**
+   * Pings a hub for one of the node's parties. It gives false if the hub is known to be silent, and
+   * otherwise waits for the answer.
+   */
+  public synchronized CompletableFuture<Boolean> answers(int account, int hub) {
+    Owner owner = own.get(account);
+    if (owner == null) {
+      throw Refusal.NOT_READY.because("the party is still being loaded");
+    }
+    return liveness.answers(owner, hub);
+  }
+
+  void onPingAnswered(int hub) {
+    liveness.onHeard(hub);
+  }
+
   synchronized Account open(int account, Owner owner) {
-    own.add(account);
+    own.put(account, owner);
     return new Account(owner);
   }
 
@@ -166,6 +199,7 @@ public final class Credits {
       return;
     }
     height = newHeight;
+    liveness.onBlock(height, nanos.getAsLong());
     while (!underWay.isEmpty() && height - underWay.getFirst().begunAt >= STUCK_BLOCKS) {
       end(underWay.getFirst());
     }
@@ -184,7 +218,7 @@ public final class Credits {
   }
 
   synchronized void onGrant(int from, CreditMessage.Grant grant) {
-    if (grant.role() == Role.FIRST_END && !own.contains(from)) {
+    if (grant.role() == Role.FIRST_END && !own.containsKey(from)) {
       return;
     }
     // An end may have been asked on a line of its own, before it was first heard.
@@ -323,7 +357,7 @@ public final class Credits {
   private CreditLine.Key keyOf(Role role, boolean bulk, int peer) {
     Status.Listing listing = role == Role.OTHER_END ? directory.listing(peer) : null;
     Hash node = listing == null ? null : listing.profile().node();
-    boolean shares = node != null && (own.contains(peer) || node.equals(heardFrom.get(peer)));
+    boolean shares = node != null && (own.containsKey(peer) || node.equals(heardFrom.get(peer)));
     Object id = shares ? requireNonNull(node) : role == Role.FIRST_END ? role : peer;
     return new CreditLine.Key(role, bulk, id);
   }

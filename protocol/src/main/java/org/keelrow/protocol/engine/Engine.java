@@ -137,6 +137,13 @@ public final class Engine {
       case CreditMessage.Ask ask ->
           hosted.grants.add(from, ask, arrivedNanos, hosted.read + hosted.unread);
       case CreditMessage.Grant grant -> credits.onGrant(from, grant);
+      case CreditMessage.Ping ping when !ping.wantsReply() -> credits.onPingAnswered(from);
+      case CreditMessage.Ping _ -> {
+        // A hub that cannot save or sign is as good as dead.
+        if (canSave && isFresh()) {
+          new Borrower(to).post(() -> barrier.send(to, from, new CreditMessage.Ping(false)));
+        }
+      }
       // An answer would have the other end sign a payment whose acceptance cannot be saved.
       case ContractMessage.Ping ping when ping.wantsReply() && !canSave -> {}
       default -> {

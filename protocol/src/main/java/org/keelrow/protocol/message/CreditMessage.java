@@ -22,6 +22,7 @@ public sealed interface CreditMessage extends Message {
     return switch (tag) {
       case 48 -> new Ask(in.choice(Role.values()), in.flag(), in.count(), (int) in.upTo(MOST));
       case 49 -> new Grant(in.choice(Role.values()), in.flag(), in.count(), (int) in.upTo(MOST));
+      case 50 -> new Ping(in.flag());
       default -> throw new Malformed("unknown credit message");
     };
   }
@@ -44,6 +45,14 @@ public sealed interface CreditMessage extends Message {
     @Override
     public void write(Out out) {
       out.u8(49).choice(role).flag(bulk).count(askedAt).count(rounds);
+    }
+  }
+
+  /** Whether a hub is there. It waits behind no party's mail, so a busy hub answers at once. */
+  record Ping(boolean wantsReply) implements CreditMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(50).flag(wantsReply);
     }
   }
 }

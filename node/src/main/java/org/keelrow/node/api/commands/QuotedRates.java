@@ -100,6 +100,16 @@ final class QuotedRates {
 
   /** Blocks. A token that cannot open has nothing to hold. */
   void put(Caller caller, int account, Command.Open open, long ratePpm) {
+    save(caller, account, open, ratePpm, true);
+  }
+
+  /** The same, in place of the quotes that stand for this open. */
+  void replace(Caller caller, int account, Command.Open open, long ratePpm) {
+    save(caller, account, open, ratePpm, false);
+  }
+
+  private void save(
+      Caller caller, int account, Command.Open open, long ratePpm, boolean earlierStand) {
     if (caller.token().getRole() == Role.READ_ONLY) {
       return;
     }
@@ -115,7 +125,8 @@ final class QuotedRates {
       Map<Blob, Blob> changes = makeRoom(quotes, id, height);
       Hold fresh = new Hold(ratePpm, until);
       Quoted strictest =
-          new Quoted(fresh, fresh, token).and(holding(quotes, token, id, height), height);
+          new Quoted(fresh, fresh, token)
+              .and(earlierStand ? holding(quotes, token, id, height) : null, height);
       changes.put(id, new Blob(strictest.encode()));
       new Notes(host, account).put(changes);
       // What is added comes first, so that no open finds neither a quote nor the floor that has it.

@@ -1,7 +1,6 @@
 package org.keelrow.node.api.commands;
 
-import static java.util.Objects.requireNonNullElse;
-
+import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Quote;
@@ -27,7 +26,7 @@ import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
-/** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
+/** What a contract would cost, through hubs that answer. Nothing is signed or reserved. */
 public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) {
   /** One transaction hands off, one shows the lease's signatures, and one pays the pot. */
   private static final int HAND_OFF_TRANSACTIONS = 3;
@@ -64,7 +63,8 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
         StripRules.isStripOrForward(open.rules()) ? StripTerms.of(open.params()) : null;
     long lentFor = forward == null ? life : averageLife(forward, summary.height());
     long maxRatePpm = summary.policy().trading().maxRatePpm();
-    for (int hub : path(account, open, stakes, maxRatePpm)) {
+    QuotedPath path = path(account, open, stakes, maxRatePpm);
+    for (int hub : path.hubs()) {
       long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
       Quote.Hub.Builder line =
           quote
@@ -77,21 +77,41 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
     long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
-    if (query.getKeepEarlier()) {
-      quote.setAcceptRatePpm(
-          Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow)));
-    } else {
+    Long earlier = quoted.get(caller, account, open);
+    // A quote that only a hub's silence keeps from being met would fail every open for an hour.
+    boolean outdated =
+        earlier != null
+            && earlier < priceNow
+            && earlier >= priceOf(path.best(), stakes, maxRatePpm);
+    if (outdated) {
+      quoted.replace(caller, account, open, priceNow);
+    } else if (!query.getKeepEarlier()) {
       quoted.put(caller, account, open, priceNow);
-      quote.setAcceptRatePpm(priceNow);
+    }
+    quote.setAcceptRatePpm(
+        query.getKeepEarlier() && earlier != null && !outdated
+            ? Math.min(priceNow, earlier)
+            : priceNow);
+    List<String> warnings = new ArrayList<>();
+    for (int hub : path.silent()) {
+      warnings.add(
+          names.nameOf(hub)
+              + " does not answer"
+              + (path.hubs().contains(hub) ? ", so the open may fail" : ", and is left out"));
     }
     if (forward != null) {
-      quote.setWarning(
+      warnings.add(
           new ForwardReport(forward, host.directory().fixings())
               .warning(account, open.peer(), BlockClock.of(host)));
       quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
       quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
     }
-    return quote.build();
+    warnings.remove("");
+    return quote.setWarning(String.join("; ", warnings)).build();
+  }
+
+  private long priceOf(List<Integer> hubs, Amounts stakes, long maxRatePpm) {
+    return hubs.stream().mapToLong(hub -> rateOf(hub, stakes.total(), maxRatePpm)).sum();
   }
 
   /** Each month's equal share of the collateral is freed when it matures. */
@@ -103,12 +123,24 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
             .orElseThrow();
   }
 
-  private List<Integer> path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
-    List<Integer> hubs =
-        open.route().via().isEmpty()
-            ? Paths.cheapest(host.directory(), account, open.peer(), stakes, maxRatePpm, _ -> false)
-            : open.route().via();
-    Refusal.NO_PATH.unless(!hubs.isEmpty(), "no path of hubs can carry this contract");
+  private QuotedPath path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
+    List<Integer> via = open.route().via();
+    if (!via.isEmpty()) {
+      requireChannels(account, open, via);
+      return QuotedPath.find(host, account, silent -> silent.isEmpty() ? via : List.of());
+    }
+    QuotedPath path =
+        QuotedPath.find(
+            host,
+            account,
+            silent ->
+                Paths.cheapest(
+                    host.directory(), account, open.peer(), stakes, maxRatePpm, silent::contains));
+    Refusal.NO_PATH.unless(!path.hubs().isEmpty(), "no path of hubs can carry this contract");
+    return path;
+  }
+
+  private void requireChannels(int account, Command.Open open, List<Integer> hubs) {
     for (int hop = 0; hop <= hubs.size(); hop++) {
       int left = hop == 0 ? account : hubs.get(hop - 1);
       int right = hop == hubs.size() ? open.peer() : hubs.get(hop);
@@ -116,7 +148,6 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
           host.directory().neighbours(left).containsKey(right),
           names.nameOf(left) + " has no open channel with " + names.nameOf(right));
     }
-    return hubs;
   }
 
   private long rateOf(int hub, long total, long maxRatePpm) {

@@ -101,11 +101,13 @@ final class ContractMoves {
       } else if (candidate == null || candidate.isSpent()) {
         attemptOrWait(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
-        c.pathFailures.armed(candidate);
+        c.pathFailures.clear(candidate);
         // The owner may have lowered its price since the lease was drafted.
         HubPrices.require(candidate.ratePpm(), HubPrices.limit(c, contract, move.step()));
         contract.inFlight.queue.put(StepId.of(move.step()), move.step().onto(candidate.address()));
         contract.wakeBy(candidate.terms().armBy() + c.margins.optionWait() - c.margins.window());
+      } else {
+        goRoundSilentHub(c, contract, move, candidate);
       }
     } catch (Refused refused) {
       c.credit.ended(Credit.Subject.contract(contract.address));
@@ -113,6 +115,20 @@ final class ContractMoves {
         HubPrices.onStuck(c, contract);
       }
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
+    }
+  }
+
+  /** Gives up a lease that waits for a silent hub, if the next try would have none. */
+  private static void goRoundSilentHub(
+      ContractContext c, ContractState contract, Ask move, LeaseFacts lease) {
+    for (int hub : lease.hubs()) {
+      if (c.credit.isSilent(hub)
+          && move.route().via().isEmpty()
+          && contract.routing.attempts() < MOST_ATTEMPTS
+          && MovePaths.answering(c, contract, move.step(), lease.terms().stakes()).isPresent()) {
+        c.port.send(new ContractToLease.HubSilent(lease.address(), hub));
+        return;
+      }
     }
   }
 
@@ -257,13 +273,19 @@ final class ContractMoves {
     if (!chosen) {
       if (failed != null) {
         c.pathFailures.failed(c.height(), c.margins.window(), failed);
+        if (failed.hubs().stream().anyMatch(c.credit::isSilent)) {
+          c.pathFailures.clear(failed);
+        }
       } else if (contract.routing.attempts() == 0) {
         c.pathFailures.forget(contract.address);
       }
       hubs =
-          MovePaths.find(c, contract, stakes, risen)
-              .filter(path -> c.publishedRate(path) <= limit)
-              .findFirst()
+          MovePaths.answering(c, contract, move.step(), stakes)
+              .or(
+                  () ->
+                      MovePaths.find(c, contract, stakes, risen)
+                          .filter(path -> c.publishedRate(path) <= limit)
+                          .findFirst())
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
               .orElseGet(() -> MovePaths.lastResort(c, contract, stakes));
     }
@@ -292,9 +314,10 @@ final class ContractMoves {
         hubs = failed.hubs();
       }
     }
+    String before = failed == null || failed.reason().isEmpty() ? "" : failed.reason() + "; ";
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),
-        (failed == null || failed.reason().isEmpty() ? "" : failed.reason() + "; ")
+        before
             + "no "
             + (failed == null && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
@@ -305,10 +328,13 @@ final class ContractMoves {
           "a hub has raised its rate since this was asked, and the path now costs %s a year"
               .formatted(HubPrices.percent(price)));
     }
-    HubPrices.require(price, limit);
+    HubPrices.require(price, limit, before);
     Refusal.OVERLOADED.unless(
         contract.funding.leases().size() < MOST_LEASES,
         "earlier leases of this contract have not ended yet");
+    if (!chosen) {
+      c.credit.watch(Credit.Subject.contract(contract.address), hubs);
+    }
     if (failed == null && !mayBegin(c, contract, move.step(), hubs)) {
       return;
     }

@@ -72,10 +72,16 @@ final class HubPrices {
 
   /** Refuses a path whose price is over the limit. */
   static void require(long price, long limit) {
+    require(price, limit, "");
+  }
+
+  /** The same, after some words on why a cheaper path failed. */
+  static void require(long price, long limit, String before) {
     if (price > limit) {
       throw Refusal.RATE_TOO_LOW.because(
-          "the hubs ask %s a year, and the first end has accepted %s"
-              .formatted(percent(price), percent(limit)));
+          before
+              + "the hubs ask %s a year, and the first end has accepted %s"
+                  .formatted(percent(price), percent(limit)));
     }
   }
 

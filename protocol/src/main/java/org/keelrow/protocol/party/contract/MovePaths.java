@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.seam.ChannelFacts;
@@ -52,6 +54,20 @@ final class MovePaths {
         shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
     return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
         .filter(hubs -> !hubs.isEmpty());
+  }
+
+  /** The best path within the move's price on which no hub is known to be silent. */
+  static Optional<List<Integer>> answering(
+      ContractContext c, ContractState contract, Step move, Amounts stakes) {
+    long limit = HubPrices.limit(c, contract, move);
+    return find(
+            c,
+            contract,
+            stakes,
+            hub -> c.credit.isSilent(hub) || HubPrices.hasRisen(c, contract, hub))
+        .filter(
+            hubs -> hubs.stream().noneMatch(c.credit::isSilent) && c.publishedRate(hubs) <= limit)
+        .findFirst();
   }
 
   /**

@@ -77,8 +77,8 @@ final class PathFailures {
     }
   }
 
-  /** A lease has armed, which clears its hubs. */
-  void armed(LeaseFacts lease) {
+  /** A lease has armed, or one of its hubs is known to be down, which clears the others. */
+  void clear(LeaseFacts lease) {
     lease.hubs().forEach(silentUntil::remove);
   }
 

@@ -51,4 +51,12 @@ public interface Credit {
 
   /** Whether to send again what has had no answer, and may only be waiting in a queue. */
   boolean mayRepeat(Subject subject, List<Integer> path);
+
+  /** Has the record woken if one of these hubs falls silent before its round has ended. */
+  default void watch(Subject subject, List<Integer> hubs) {}
+
+  /** Whether the hub has stopped answering this party's node. */
+  default boolean isSilent(int hub) {
+    return false;
+  }
 }

@@ -355,6 +355,8 @@ public final class LeaseMachine extends Machine<LeaseState> {
       case ContractToLease.Replaced _ -> lease.ending.startClosing(c.height());
       case ContractToLease.NeverNamed _ -> SpareLeases.onNeverNamed(c, lease);
       case ContractToLease.RateAccepted _ -> lease.markReady();
+      case ContractToLease.HubSilent e ->
+          LeaseRounds.decline(c, lease, 1, lease.terms.parties().indexOf(e.hub()), Refusal.EXPIRED);
       case ContractToLease.PayoutDue _ -> {
         lease.markReady();
         PotClaims.want(c, lease);

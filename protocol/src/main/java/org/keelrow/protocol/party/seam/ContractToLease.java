@@ -37,4 +37,7 @@ public sealed interface ContractToLease {
 
   /** The owner has accepted another price for the path. */
   record RateAccepted(Hash lease) implements ForLease {}
+
+  /** One of its hubs has stopped answering, so it is given up unless it has armed. */
+  record HubSilent(Hash lease, int hub) implements ForLease {}
 }

@@ -1,0 +1,78 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.STAKE;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.CreditMessage;
+
+/** Opens go round a hub that has died, without waiting for their leases to expire. */
+class DeadHubTest {
+  private static final int SOON = 4;
+
+  private final Scene scene =
+      new Scene(1, false, new Params(Plan.BLOCK_MS, 40, 30, 960, Params.AS_MANY_AS_FIT, 1, 500));
+  private final World world = scene.world;
+  private final int cheapest = hubsOf(scene.done(open(Route.ANY))).getFirst();
+
+  @Test
+  void theFirstOpensFindThatOutInBlocksAndLaterOnesDoNotWait() {
+    world.run(100);
+    world.host(cheapest).kill();
+    List<Clients.Request> first = Stream.generate(() -> open(Route.ANY)).limit(200).toList();
+    world.run(2 * SOON);
+    assertThat(first)
+        .allMatch(Clients.Request::isDone)
+        .noneMatch(open -> hubsOf(open).contains(cheapest));
+    Clients.Request later = open(Route.ANY);
+    world.run(1);
+    assertThat(later.isDone()).isTrue();
+  }
+
+  @Test
+  void aHubThatIsBackIsUsedAgain() {
+    world.host(cheapest).kill();
+    scene.done(open(Route.ANY));
+    world.host(cheapest).start();
+    world.run(SOON);
+    assertThat(hubsOf(scene.done(open(Route.ANY)))).contains(cheapest);
+    scene.audit();
+  }
+
+  @Test
+  void aHubThatOnlyTheFirstEndCannotReachIsStillUsedIfNoOtherAnswers() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof CreditMessage.Ping));
+    for (int tries = 0; tries < 5; tries++) {
+      world.run(SOON);
+      scene.done(open(Route.ANY));
+    }
+  }
+
+  @Test
+  void anOpenThatNamesTheHubWaitsForIt() {
+    world.host(cheapest).kill();
+    Clients.Request open = open(Route.via(List.of(cheapest)));
+    world.run(SOON);
+    world.host(cheapest).start();
+    scene.done(open);
+  }
+
+  private Clients.Request open(Route route) {
+    return scene.askToOpen(ALICE, route, new Amounts(STAKE / 100, STAKE / 100), 400);
+  }
+
+  private List<Integer> hubsOf(Clients.Request open) {
+    Hash lease = scene.view(ALICE, open.contract()).version().lease();
+    List<Integer> parties =
+        requireNonNull(world.host(ALICE).views().lease(lease)).terms().parties();
+    return parties.subList(1, parties.size() - 1);
+  }
+}
