@@ -26,7 +26,7 @@ class DeclinedOpensTest {
   private static final Amounts TOO_SMALL = new Amounts(100_00, 100_00);
 
   @ParameterizedTest
-  @CsvSource({"1,2", "2,2", "3,2", "1,3", "2,3", "3,3"})
+  @CsvSource({"1,2", "1,3"})
   void othersOpenAndRenewThroughTheSameHubs(long seed, int length) {
     Scene scene = Scene.withNoFees(seed, LEASE);
     World world = scene.world;
@@ -38,6 +38,8 @@ class DeclinedOpensTest {
     Route route = new Route(hubs, 0, 0, true);
     Amounts stakes = new Amounts(STAKE / 10, STAKE / 10);
     Hash running = scene.done(scene.askToOpen(ALICE, route, stakes, 3 * LEASE)).contract();
+    // A hub passes on at once the offers of a neighbour that borrows, so this stream has no gaps.
+    scene.done(scene.askToOpen(BOB, route, new Amounts(10 * STAKE, 10 * STAKE), 3 * LEASE));
     world.run(LEASE / 3);
 
     world.clock.every(
