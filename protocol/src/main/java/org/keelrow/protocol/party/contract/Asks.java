@@ -20,12 +20,13 @@ final class Asks extends Stored.Part {
   private Map<StepId, Long> prices;
 
   /** Not sent either. An open has none, nor has an ask that the node made by itself. */
-  private Map<StepId, Consent> consents = Map.of();
+  private Map<StepId, Consent> consents;
 
   /** The ledger's time after which this end signs no open, if its owner set an end; otherwise 0. */
   private long openUntilMs;
 
-  Asks(List<Ask> all, Map<StepId, Long> prices, long openUntilMs) {
+  Asks(List<Ask> all, Map<StepId, Long> prices, Map<StepId, Consent> consents, long openUntilMs) {
+    this.consents = Map.copyOf(consents);
     this.openUntilMs = openUntilMs;
     this.all = List.copyOf(all);
     this.prices = Map.copyOf(prices);
@@ -78,7 +79,7 @@ final class Asks extends Stored.Part {
     all.forEach(ask -> out.maybe(consentTo(StepId.of(ask.step()))));
   }
 
-  void readConsents(In in) {
+  static Map<StepId, Consent> readConsents(In in, List<Ask> all) {
     Map<StepId, Consent> read = new HashMap<>();
     for (Ask ask : all) {
       Consent given = in.maybe(Consent::read);
@@ -86,7 +87,7 @@ final class Asks extends Stored.Part {
         read.put(StepId.of(ask.step()), given);
       }
     }
-    consents = Map.copyOf(read);
+    return read;
   }
 
   /** No re-route that is open may take more than this, or make more the accepted price. */

@@ -184,6 +184,7 @@ public final class ContractRecord {
     long openUntilMs = in.isDone() ? 0 : in.count();
     List<UntoldSteps.Untold> untold =
         in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readUntold);
+    Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
 
     ContractState contract =
         new ContractState(
@@ -191,7 +192,7 @@ public final class ContractRecord {
             fixed,
             brief,
             versions,
-            new Asks(asks, prices, openUntilMs),
+            new Asks(asks, prices, consents, openUntilMs),
             new RecentSteps(recent, overflowed, agedSince),
             new Funding(stakes, leases, leasesMade, payout, trustStake),
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
@@ -208,9 +209,7 @@ public final class ContractRecord {
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));
     }
-    if (!in.isDone()) {
-      contract.asks.readConsents(in);
-    }
+
     contract.inFlight.counted = contract.shownPhase();
     return contract;
   }

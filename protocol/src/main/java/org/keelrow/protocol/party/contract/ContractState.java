@@ -105,7 +105,7 @@ final class ContractState extends Defended {
         new FixedFields(terms, reference),
         false,
         new Versions<>(side, ContractVersion.initial(address), null),
-        new Asks(List.of(), Map.of(), 0),
+        new Asks(List.of(), Map.of(), Map.of(), 0),
         new RecentSteps(new ArrayList<>(), false),
         new Funding(Amounts.NONE, List.of(), 0, 0, 0),
         new Routing(stays, null, List.of(), 0, null, never),
