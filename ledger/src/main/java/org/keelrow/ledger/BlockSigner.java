@@ -3,22 +3,19 @@ package org.keelrow.ledger;
 import java.util.List;
 import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.archive.Recording;
-import org.keelrow.ledger.history.Attestation;
-import org.keelrow.net.Identity;
+import org.keelrow.ledger.history.Attestor;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 
 /** Signs the blocks that a majority has made too, for this replica's next entry in the log. */
 final class BlockSigner {
-  private final Hash network;
-  private final Identity identity;
+  private final Attestor attestor;
   private final int seat;
   private final Archive archive;
   private long signed = -1;
 
-  BlockSigner(Hash network, Identity identity, int seat, Archive archive) {
-    this.network = network;
-    this.identity = identity;
+  BlockSigner(Attestor attestor, int seat, Archive archive) {
+    this.attestor = attestor;
     this.seat = seat;
     this.archive = archive;
   }
@@ -30,7 +27,6 @@ final class BlockSigner {
       return new Entry.Batch(submissions, seat, null);
     }
     signed = tip.block().height();
-    var claim = new Attestation.Claim(network, signed, tip.hash(), Hash.ZERO);
-    return new Entry.Batch(submissions, seat, Attestation.sign(identity, claim));
+    return new Entry.Batch(submissions, seat, attestor.sign(signed, tip.hash(), Hash.ZERO));
   }
 }

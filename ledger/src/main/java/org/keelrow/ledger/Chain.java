@@ -176,12 +176,13 @@ final class Chain implements Machine<Chain.Applied> {
     outcome.put(results);
     if (history != null) {
       long from = history.lastBlockEnd();
-      history.endBlock(
-          tick.ration(),
-          tick.packsHandOffs(),
-          tick.epochMs(),
-          results,
-          Postings.in(block, ledger::inClosedChannels));
+      feed.chain(
+          history.endBlock(
+              tick.ration(),
+              tick.packsHandOffs(),
+              tick.epochMs(),
+              results,
+              Postings.in(block, ledger::inClosedChannels)));
       outcome.put(history.head().hash()).count(history.lastBlockEnd());
       if (archive.isStateDue(from, history.lastBlockEnd(), ledger.imageBytes())) {
         archive.keepState(history.head(), history.lastBlockEnd(), locked(Ledger::image));

@@ -25,6 +25,7 @@ import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.Client;
+import org.keelrow.ledger.wire.ArchiveQuery;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request;
@@ -95,6 +96,7 @@ final class Desk implements AutoCloseable {
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
       case Request.AskPostings asked -> postings(asked);
+      case Request.AskArchive(ArchiveQuery query) -> archive.answer(query);
       case Request.AskSizes _ ->
           read(ledger -> new BlockSizes(ledger.height(), ledger.recentBytes()));
       case Request.LookUp(Subject subject) ->
@@ -138,7 +140,9 @@ final class Desk implements AutoCloseable {
         feed,
         snapshots,
         connection,
-        part -> Frames.reply(requestId, out -> out.put(part).put(log.bookmark())),
+        part ->
+            Frames.reply(
+                requestId, out -> out.put(part).put(log.bookmark()).maybe(feed.headerAfter(part))),
         request.follow());
   }
 

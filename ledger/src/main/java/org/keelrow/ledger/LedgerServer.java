@@ -11,6 +11,7 @@ import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.feed.Feed;
+import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.raft.Loops;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.net.Endpoint;
@@ -72,11 +73,12 @@ public final class LedgerServer implements AutoCloseable {
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
+    var attestor = new Attestor(network, transport.identity());
     var ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     try {
       Path archived = config.data().resolve("archive");
       FileAccess.require(config.data(), archived);
-      this.archive = new Archive(archived, archiving, links);
+      this.archive = new Archive(archived, archiving, links, attestor);
       this.chain = new Chain(genesis, book, feed, ticker, archive);
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
@@ -84,7 +86,7 @@ public final class LedgerServer implements AutoCloseable {
       transport.close();
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
-    var signer = new BlockSigner(network, transport.identity(), links.self(), archive);
+    var signer = new BlockSigner(attestor, links.self(), archive);
     var batcher = new Batcher(log, signer);
     var intake = new Intake(chain, batcher, config.threads());
     this.desk =

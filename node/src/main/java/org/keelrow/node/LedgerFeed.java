@@ -19,7 +19,9 @@ import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Sighting;
 import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
@@ -47,6 +49,7 @@ final class LedgerFeed implements Follower {
   private final List<Shard> shards;
   private final Sentry sentry;
   private final Bookmarks bookmarks;
+  private final SeenBlocks seenBlocks;
   private final MissedPostings postings;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted;
@@ -78,6 +81,7 @@ final class LedgerFeed implements Follower {
       Store store,
       Sentry sentry,
       Bookmarks bookmarks,
+      SeenBlocks seenBlocks,
       MissedPostings postings,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
@@ -90,6 +94,7 @@ final class LedgerFeed implements Follower {
     this.first = new StartingSnapshot(store, directory, followed::contains);
     this.sentry = sentry;
     this.bookmarks = bookmarks;
+    this.seenBlocks = seenBlocks;
     this.postings = postings;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
@@ -127,6 +132,11 @@ final class LedgerFeed implements Follower {
   @Override
   public void onBookmark(Bookmark bookmark) {
     bookmarks.keep(bookmark);
+  }
+
+  @Override
+  public void onSighting(Sighting seen) {
+    seenBlocks.note(seen);
   }
 
   @Override

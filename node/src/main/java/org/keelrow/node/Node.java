@@ -18,6 +18,7 @@ import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Succession;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;
@@ -147,6 +148,7 @@ public final class Node implements Host, AutoCloseable {
             store,
             new Sentry(store, this::toLedger),
             bookmarks,
+            new SeenBlocks(SeenBlocks.folderOf(config)),
             new MissedPostings(ledger),
             signers,
             (account, signer) ->

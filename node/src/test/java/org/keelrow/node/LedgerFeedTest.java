@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -86,6 +87,7 @@ class LedgerFeedTest {
         EMPTY,
         new Sentry(EMPTY, _ -> {}),
         new Bookmarks(data, _ -> {}),
+        new SeenBlocks(data),
         new MissedPostings(ledger),
         Map.of(),
         (_, _) -> {

@@ -149,6 +149,14 @@ class KeptMachineTest extends OnAMachineTestBase {
     keelrow(settle + " --wait 1s").failed(3);
     approveTheAskAt("charterer", "LIVE");
     assertThat(keelrow(settle).done()).contains("-$60,000.00");
+    theLedgerVerifiesFromItsUpgradeOn();
+  }
+
+  private void theLedgerVerifiesFromItsUpgradeOn() {
+    Path export = folder.resolve("ledger.export");
+    keelrow("ledger export " + export).done();
+    assertThat(keelrow("ledger verify " + export).done())
+        .contains("a state that its signers kept", "history that the node west-desks saw");
   }
 
   private void newForwardsWaitForTheNewRules() throws Exception {

@@ -29,7 +29,7 @@ record ExitFeed(Hash network, int handOffs) implements FrameHandler {
       var bookmark = new Bookmark(HEIGHT, Hash.ZERO, false);
       for (int first = 0; first < handOffs; first += A_PART) {
         BlockPart part = part(first, Math.min(first + A_PART, handOffs));
-        from.send(Frames.reply(id, out -> out.put(part).put(bookmark)));
+        from.send(Frames.reply(id, out -> out.put(part).put(bookmark).maybe(null)));
       }
     } else {
       from.send(Frames.reply(id, new ReplicaState(ReplicaState.Role.FOLLOWER, HEIGHT)));

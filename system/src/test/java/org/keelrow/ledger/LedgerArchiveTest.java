@@ -123,6 +123,10 @@ class LedgerArchiveTest {
       assertThat(ledger.net.client.postings(List.of(new After(2, 0))).get())
           .as("an account that nothing happened to has no gap")
           .containsExactly(List.of());
+      Await.until(
+          "every replica has deleted them", () -> Disks.files(folder, "0000000000\\..*").isEmpty());
+      assertThat(ledger.net.prove(null, null).first())
+          .isBetween(ledger.paid.getFirst() + 1, ledger.paid.getLast());
       assertThat(ledger.problems(0)).noneMatch(cause -> cause.startsWith("archive"));
     }
   }

@@ -1,19 +1,28 @@
 package org.keelrow.ledger;
 
+import java.io.BufferedOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.proof.Exporter;
+import org.keelrow.ledger.proof.Verification;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
@@ -22,12 +31,14 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.StandardRules;
 
 /** Prints the figures in docs/ledger.md. It runs only when named: {@code -Dtest=LedgerBench}. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -40,6 +51,7 @@ class LedgerBench {
   private static final int HUBS = TestNetwork.MAX_CHANNELS;
   private static final int TRADERS = 3000;
   private static final int SENDERS = 20;
+  private static final int EMPTY_BLOCKS = Integer.getInteger("blocks", 10_000);
 
   @TempDir Path folder;
 
@@ -131,6 +143,70 @@ class LedgerBench {
     }
   }
 
+  /** Fast hand-offs fill blocks with the most items, and complete ones with the most signatures. */
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "fast", "complete"})
+  void history(String blocks) throws Exception {
+    boolean empty = blocks.equals("empty");
+    Params params = empty ? TestNetwork.params(10, 3000) : Params.DEFAULT;
+    try (var net = new TestNetwork(folder, 3, 1 + HUBS + TRADERS, params);
+        var processes = new ReplicaProcesses(folder, net, System.getProperty("flags", "-Xmx3g"))) {
+      List<LeaseTerms> leases =
+          IntStream.range(0, empty ? 0 : LEASES).mapToObj(LedgerBench::lease).toList();
+      List<Tx> handOffs =
+          blocks.equals("fast")
+              ? packed(net, leases, lease -> new Item.FastHandOff(lease, 1))
+              : handOffs(net, leases);
+      processes.start(0, 1, 2);
+      net.settle();
+      var pots = new AtomicLong();
+      net.client.follow(
+          List.of(0),
+          block -> {
+            long made = block.statuses().stream().filter(Status.Lease.class::isInstance).count();
+            pots.addAndGet(made);
+            if (block.transactions() > 0) {
+              System.out.printf("block %d: %d places%n", block.height(), block.transactions());
+            }
+          });
+      while (net.client.height().get() < (empty ? EMPTY_BLOCKS : params.window() / 2)) {
+        Thread.sleep(1000);
+      }
+      while (pots.get() < leases.size()) {
+        submitAll("hand-off transactions", Collections.nCopies(SENDERS, net.client), handOffs);
+        Thread.sleep(10_000);
+      }
+      long archived = 0;
+      for (Path file : Disks.files(net.data(0), ".*\\.blocks")) {
+        archived += Files.size(file);
+      }
+
+      Path export = folder.resolve("export");
+      long started = System.nanoTime();
+      try (var out = new BufferedOutputStream(Files.newOutputStream(export))) {
+        new Exporter(net.client, net.seats, GenesisFile.read(net.config(0).genesis()))
+            .write(null, null, out);
+      }
+      report(
+          blocks + ": exported " + Files.size(export) + " of " + archived + " archived bytes",
+          started);
+      processes.kill(0, 1, 2);
+      long checked = Ed25519.SCHEME.checked();
+      started = System.nanoTime();
+      try (var in = Files.newInputStream(export)) {
+        long last = Verification.of(in, null, StandardRules.BOOK, List.of()).last();
+        report(
+            blocks
+                + ": verified "
+                + last
+                + " blocks and "
+                + (Ed25519.SCHEME.checked() - checked)
+                + " members' signatures",
+            started);
+      }
+    }
+  }
+
   private static LeaseTerms lease(int index) {
     int neighbour = 1 + index % HUBS;
     int trader = 1 + HUBS + index % (TRADERS - 1);
@@ -152,12 +228,17 @@ class LedgerBench {
   }
 
   private static List<Tx> handOffs(TestNetwork net, List<LeaseTerms> leases) {
-    List<SignedLease> signed = leases.parallelStream().map(lease -> signed(net, lease)).toList();
+    return packed(net, leases, lease -> new Item.HandOff(lease, 1, signed(net, lease), null));
+  }
+
+  private static List<Tx> packed(
+      TestNetwork net, List<LeaseTerms> leases, Function<LeaseTerms, Item> handOff) {
+    List<Item> handOffs = leases.parallelStream().map(handOff).toList();
     List<Tx> all = new ArrayList<>();
     for (int hub = 1; hub <= HUBS; hub++) {
       List<Item> items = new ArrayList<>();
       for (int i = hub - 1; i < leases.size(); i += HUBS) {
-        items.add(new Item.HandOff(leases.get(i), 1, signed.get(i), null));
+        items.add(handOffs.get(i));
       }
       all.addAll(Tx.pack(net.network, hub, net.keys.get(hub), 10_000, items));
     }

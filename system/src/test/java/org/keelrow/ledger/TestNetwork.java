@@ -2,6 +2,8 @@ package org.keelrow.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,9 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.Subject;
+import org.keelrow.ledger.proof.Exporter;
+import org.keelrow.ledger.proof.Verification;
+import org.keelrow.ledger.proof.Witness;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -34,6 +41,7 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.StandardRules;
 
 /** The files of a ledger on loopback, and a client of it. Channel n joins accounts 0 and n + 1. */
 final class TestNetwork implements AutoCloseable {
@@ -185,6 +193,24 @@ final class TestNetwork implements AutoCloseable {
     try (LedgerClient one = clientOf(seat)) {
       return one.describe(0).join().map(ReplicaState::role).orElse(ReplicaState.Role.STARTING);
     }
+  }
+
+  /** Exports those blocks, and verifies them. */
+  Verification.Report prove(
+      @Nullable Long from, @Nullable Long to, ByteArrayOutputStream file, Witness... witnesses)
+      throws Exception {
+    new Exporter(client, seats, GenesisFile.read(folder.resolve("genesis"))).write(from, to, file);
+    var trust =
+        new Verification.Trust(network.id(), seats.stream().map(Endpoint::fingerprint).toList());
+    return Verification.of(
+        new ByteArrayInputStream(file.toByteArray()),
+        trust,
+        StandardRules.BOOK,
+        List.of(witnesses));
+  }
+
+  Verification.Report prove(@Nullable Long from, @Nullable Long to) throws Exception {
+    return prove(from, to, new ByteArrayOutputStream());
   }
 
   static Status.Balance balance(LedgerClient at, int account) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.proof.Verification;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
@@ -100,6 +101,11 @@ class UpgradeTest {
             "the transfer",
             () -> TestNetwork.balance(mended, 1).free() == TestNetwork.BALANCE + 110);
       }
+      Verification.Report proved = net.prove(null, null);
+      assertThat(proved.first()).isBetween(35L, rules.from());
+      assertThat(proved.submissions()).isEqualTo(1);
+      assertThatThrownBy(() -> net.prove(34L, null))
+          .hasMessageContaining("begins at block " + proved.first());
     }
   }
 

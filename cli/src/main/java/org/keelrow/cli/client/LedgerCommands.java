@@ -12,6 +12,8 @@ import org.keelrow.api.v1.LedgerStatus;
 import org.keelrow.api.v1.PartyListing;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.SponsorParty;
+import org.keelrow.cli.network.ExportCommand;
+import org.keelrow.cli.network.VerifyCommand;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Table;
@@ -49,7 +51,10 @@ public final class LedgerCommands {
     session.print(page, screen -> screen.show(table, "No parties."));
   }
 
-  @Command(description = "Show the ledger's settings, how full it is, and open disputes")
+  @Command(
+      description =
+          "Show the ledger's settings, load and disputes, or export and verify its history",
+      subcommands = {ExportCommand.class, VerifyCommand.class})
   static void ledger(@Mixin Session session) {
     LedgerStatus ledger = session.ofAnyNode().calls().getLedger(LedgerQuery.getDefaultInstance());
     LedgerParams params = ledger.getParams();

@@ -32,6 +32,9 @@ public interface Follower {
    */
   default void onCurrent(long asOfNanos) {}
 
+  /** Comes just before each block that is no snapshot. */
+  default void onSighting(Sighting seen) {}
+
   /** The last bookmark that it was given in an earlier run, if it keeps them. */
   default @Nullable Bookmark earlierBookmark() {
     return null;

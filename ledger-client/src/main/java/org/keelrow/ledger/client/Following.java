@@ -1,6 +1,7 @@
 package org.keelrow.ledger.client;
 
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
@@ -147,6 +149,8 @@ public final class Following implements AutoCloseable {
     private final CompletableFuture<Void> covering;
     private final Request.Follow request;
     private List<Status> statuses = new ArrayList<>();
+    private final MessageDigest shown = Hash.sha256();
+    private @Nullable BlockHeader header;
     private boolean accepted;
     private boolean midBlock;
     private boolean streaming;
@@ -219,6 +223,8 @@ public final class Following implements AutoCloseable {
         Malformed.unless(
             part.snapshot() ? part.height() >= height : part.height() == height + 1,
             "a block is out of order");
+        Malformed.unless(
+            header == null || header.height() == part.height(), "another block's header");
       } catch (Refused | Malformed e) {
         if (!(e instanceof Refused why && why.code() == Refusal.OVERLOADED)
             && failures % 100 == 0) {
@@ -236,6 +242,10 @@ public final class Following implements AutoCloseable {
         var block = new Block(part.height(), part.snapshot(), part.byLane(), statuses);
         statuses = new ArrayList<>();
         height = block.height();
+        Hash all = In.decode(shown.digest(), Hash::read);
+        if (header != null) {
+          follower.onSighting(new Sighting(header, request.accounts(), all));
+        }
         follower.onBlock(block);
         covering.complete(null);
       }
@@ -244,6 +254,10 @@ public final class Following implements AutoCloseable {
     private BlockPart readBookmarked(In in) {
       BlockPart part = BlockPart.read(in);
       keep(Bookmark.read(in));
+      header = in.maybe(BlockHeader::read);
+      if (!part.snapshot()) {
+        shown.update(part.statuses());
+      }
       return part;
     }
 

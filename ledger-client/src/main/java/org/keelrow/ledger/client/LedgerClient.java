@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.ArchiveQuery;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Endpoint;
@@ -113,6 +114,16 @@ public final class LedgerClient implements AutoCloseable {
     int count = Math.min(accounts.size(), Request.AskPostings.MAX_COUNT);
     return new PostingPages(replicas, List.copyOf(accounts.subList(0, count)), MAX_POSTINGS_BYTES)
         .gather();
+  }
+
+  public <T> CompletableFuture<T> askArchive(ArchiveQuery query, Function<In, T> reader) {
+    return replicas.call(new Request.AskArchive(query), reader);
+  }
+
+  /** One replica's reply, unless it refuses or is silent for a second. */
+  public <T> CompletableFuture<Optional<T>> askArchive(
+      int replica, ArchiveQuery query, Function<In, T> reader) {
+    return askOne(replica, new Request.AskArchive(query), reader, System.nanoTime());
   }
 
   /** What one replica says of itself, unless it is silent for a second. */

@@ -33,6 +33,7 @@ public sealed interface Request extends Writable {
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
       case 16 -> new CheckedFollow(Follow.read(in), in.maybe(Bookmark::read));
+      case 17 -> new AskArchive(ArchiveQuery.read(in));
       case 18 ->
           new AskPostings(
               in.list(AskPostings.MAX_COUNT, AskPostings.After::read), in.maybe(Cursor::read));
@@ -203,6 +204,14 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(18).list(accounts).maybe(rest);
+    }
+  }
+
+  /** What the query names. */
+  record AskArchive(ArchiveQuery query) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(17).put(query);
     }
   }
 

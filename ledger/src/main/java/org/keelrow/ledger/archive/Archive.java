@@ -14,17 +14,21 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.raft.Background;
 import org.keelrow.ledger.raft.Loops;
 import org.keelrow.ledger.raft.Peers;
+import org.keelrow.ledger.wire.ArchiveQuery;
 import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.ledger.Image;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * One replica's archive: builds its parts, runs their threads, and is the only way to them. It
@@ -48,6 +52,7 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   private record DueState(ChainHead head, long offset, long epochMs, Image image) {}
 
   private final Settings settings;
+  private final Attestor attestor;
   private final StreamFiles stream;
   private final StreamWriter writer;
   private final StateFiles states;
@@ -60,6 +65,7 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   // Clients' reads may wait for other replicas, so those must never wait behind them.
   private final ExecutorService forReplicas = threads("archive-replicas", 2);
   private final ExecutorService forPostings = threads("archive-postings", 4);
+  private final ExecutorService forExports = threads("archive-exports", 2);
 
   /** Guarded by this. */
   private final Queue<DueState> unagreedStates = new ArrayDeque<>();
@@ -67,13 +73,15 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   private volatile Recording.@Nullable Tip agreed;
 
   /** It reads nothing that grows with the archive's age. */
-  public Archive(Path folder, Settings settings, Peers peers) throws IOException {
+  public Archive(Path folder, Settings settings, Peers peers, Attestor attestor)
+      throws IOException {
     var mark = new Mark(folder.resolve("agreed-to"));
     if (!Files.exists(folder)) {
       PlainFiles.createFolder(folder);
       mark.write(0, false);
     }
     this.settings = settings;
+    this.attestor = attestor;
     this.stream = new StreamFiles(folder, settings.segmentBytes);
     this.writer = new StreamWriter(stream, mark);
     this.states = new StateFiles(folder);
@@ -175,6 +183,19 @@ public final class Archive implements Recording.Sink, AutoCloseable {
         });
   }
 
+  public CompletableFuture<Writable> answer(ArchiveQuery query) {
+    return Background.call(
+        forExports,
+        () -> {
+          Recording.Tip tip = agreed;
+          if (tip == null) {
+            throw Refusal.OVERLOADED.because("this replica has yet to catch up");
+          }
+          writer.flush();
+          return new ExportReader(tip, stream, states, copies, retention).answer(query, attestor);
+        });
+  }
+
   /** Answers the body of another replica's {@link Call#ARCHIVE}. */
   public CompletableFuture<byte[]> serve(byte[] call) {
     return Background.call(forReplicas, () -> copies.serve(call));
@@ -197,6 +218,7 @@ public final class Archive implements Recording.Sink, AutoCloseable {
     loops.close();
     forReplicas.shutdownNow();
     forPostings.shutdownNow();
+    forExports.shutdownNow();
     stateWriter.close();
     writer.close();
   }

@@ -3,6 +3,7 @@ package org.keelrow.ledger.archive;
 import java.util.List;
 import org.keelrow.ledger.history.Step;
 import org.keelrow.ledger.wire.Cursor;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -13,14 +14,14 @@ import org.keelrow.protocol.codec.Writable;
 sealed interface Archived extends Writable {
   static Archived read(In in) {
     return switch (in.u8()) {
-      case 1 -> new Input(Blob.read(in, Records.MAX_BYTES));
+      case 1 -> new Input(Blob.read(in, RecordFrames.MAX_BYTES));
       case 2 -> {
         if (!(Step.read(in) instanceof Step.BlockEnd end)) {
           throw new Malformed("not the end of a block");
         }
         yield new BlockEnd(end, in.list(Long.SIZE, In::count));
       }
-      case 3 -> new Posted(Cursor.read(in), Blob.read(in, Records.MAX_BYTES));
+      case 3 -> new Posted(Cursor.read(in), Blob.read(in, RecordFrames.MAX_BYTES));
       default -> throw new Malformed("this kind of archived record needs a newer release");
     };
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Cursor;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -132,7 +133,7 @@ final class Copies {
         throw new Missing(false);
       }
       records.forEach(record -> out.accept(record.bytes()));
-      at += Records.size(records);
+      at += RecordFrames.size(records);
     }
   }
 
@@ -141,7 +142,7 @@ final class Copies {
     try {
       return In.decode(
           peers.call(peer, Call.ARCHIVE.with(call)).get(),
-          in -> in.list(Integer.MAX_VALUE, each -> Blob.read(each, Records.MAX_BYTES)));
+          in -> in.list(Integer.MAX_VALUE, each -> Blob.read(each, RecordFrames.MAX_BYTES)));
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       throw new Missing(false);

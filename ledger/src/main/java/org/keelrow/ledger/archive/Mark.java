@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 
@@ -13,7 +14,7 @@ record Mark(Path file) {
 
   /** Gives the fallback if the file is missing or damaged. */
   long read(long fallback) {
-    return Records.readWhole(() -> Files.newInputStream(file), 0, 1).stream()
+    return RecordFrames.readWhole(() -> Files.newInputStream(file), 0, 1).stream()
         .map(saved -> new In(saved.bytes()).format(FORMAT).i64())
         .findFirst()
         .orElse(fallback);
@@ -21,7 +22,7 @@ record Mark(Path file) {
 
   void write(long offset, boolean synced) throws IOException {
     try (var opened = new RandomAccessFile(file.toFile(), synced ? "rwd" : "rw")) {
-      opened.write(Records.frame(0, new Out().u8(FORMAT).i64(offset).toBytes()));
+      opened.write(RecordFrames.frame(0, new Out().u8(FORMAT).i64(offset).toBytes()));
     }
   }
 }

@@ -9,6 +9,7 @@ import org.keelrow.ledger.history.Attestation;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.history.Step;
 import org.keelrow.ledger.wire.Cursor;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -21,7 +22,7 @@ import org.keelrow.protocol.crypto.Hash;
  */
 public final class Recording {
   private static final int FORMAT = 1;
-  private static final int MAX_POSTING_BYTES = Records.MAX_BYTES - 64;
+  private static final int MAX_POSTING_BYTES = RecordFrames.MAX_BYTES - 64;
   private static final Cursor NO_POSTING = new Cursor(0, 0);
 
   /** Takes bytes of the stream, in order. */
@@ -148,7 +149,7 @@ public final class Recording {
   }
 
   private void put(Archived record) {
-    byte[] framed = Records.frame(length, record.encode());
+    byte[] framed = RecordFrames.frame(length, record.encode());
     unsent.raw(framed);
     length += framed.length;
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Reads;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Warnings;
 import org.keelrow.protocol.codec.Blob;
@@ -108,7 +109,7 @@ final class Repairs {
   private void fill(long from, long end) throws IOException {
     long at = from;
     while (at < end && !Thread.currentThread().isInterrupted()) {
-      long whole = Records.size(copies.readOwn(at, Copies.PAGE_BYTES));
+      long whole = RecordFrames.size(copies.readOwn(at, Copies.PAGE_BYTES));
       if (whole == 0) {
         filling = true;
         at = mend(at, end);
@@ -132,7 +133,7 @@ final class Repairs {
     Out bytes = new Out();
     try {
       for (Blob record : copies.read(offset, Copies.PAGE_BYTES)) {
-        bytes.raw(Records.frame(offset + bytes.size(), record.bytes()));
+        bytes.raw(RecordFrames.frame(offset + bytes.size(), record.bytes()));
       }
     } catch (Copies.Missing missing) {
       if (!missing.everywhere) {
@@ -201,7 +202,7 @@ final class Repairs {
     long at = from;
     try (InputStream in = stream.open(from, Reads.FROM_DISK)) {
       while (at < end && stream.segmentOf(at) == stream.segmentOf(from)) {
-        at += paced(Records.read(in, at));
+        at += paced(RecordFrames.read(in, at));
       }
       return at;
     } catch (IOException damage) {
@@ -219,7 +220,7 @@ final class Repairs {
     }
     try (InputStream in = states.open(segment, Reads.FROM_DISK)) {
       for (long at = 0; at < state.bytes(); ) {
-        at += paced(Records.read(in, at));
+        at += paced(RecordFrames.read(in, at));
       }
     } catch (IOException damage) {
       Thread.sleep(0);
@@ -233,11 +234,11 @@ final class Repairs {
 
   /** Returns the record's size. */
   private int paced(byte[] record) throws InterruptedException {
-    unpacedBytes += Records.size(record);
+    unpacedBytes += RecordFrames.size(record);
     if (unpacedBytes >= Copies.PAGE_BYTES) {
       Thread.sleep(1000 * unpacedBytes / SCRUBBED_BYTES_A_SECOND);
       unpacedBytes = 0;
     }
-    return Records.size(record);
+    return RecordFrames.size(record);
   }
 }

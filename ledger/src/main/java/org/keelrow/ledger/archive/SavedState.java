@@ -1,5 +1,6 @@
 package org.keelrow.ledger.archive;
 
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -20,7 +21,8 @@ public record SavedState(
   private static final int FORMAT = 1;
 
   /** Where the file's other records start. */
-  public static final int BODY = Records.size(new SavedState(0, 0, 0, 0, 0, Hash.ZERO).encode());
+  public static final int BODY =
+      RecordFrames.size(new SavedState(0, 0, 0, 0, 0, Hash.ZERO).encode());
 
   public static SavedState read(In in) {
     return new SavedState(

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Reads;
 import org.keelrow.ledger.wire.Cursor;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.Blob;
@@ -48,7 +49,7 @@ final class StateFiles {
   }
 
   List<Blob> read(long segment, long from, long before) {
-    return Records.readWhole(
+    return RecordFrames.readWhole(
         () -> StreamFiles.skip(open(segment, Reads.CACHED), from), from, before);
   }
 
@@ -86,7 +87,7 @@ final class StateFiles {
 
   private static void append(RandomAccessFile file, byte[] record) {
     try {
-      file.write(Records.frame(file.getFilePointer(), record));
+      file.write(RecordFrames.frame(file.getFilePointer(), record));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

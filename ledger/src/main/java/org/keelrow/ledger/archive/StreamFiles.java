@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.ledger.raft.Reads;
+import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.Blob;
@@ -34,7 +35,7 @@ final class StreamFiles {
 
   /** The whole records from one offset that start before another. */
   List<Blob> read(long from, long before) {
-    return Records.readWhole(() -> open(from, Reads.CACHED), from, before);
+    return RecordFrames.readWhole(() -> open(from, Reads.CACHED), from, before);
   }
 
   /** It runs on through the files, so after a short one it gives bytes that match no checksum. */

@@ -15,7 +15,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /** A block encoded and indexed once, from which each follower's share is only copied. */
-final class EncodedBlock {
+public final class EncodedBlock {
   /** About what the arrays and the index add to each status. */
   private static final int OVERHEAD_BYTES = 64;
 
@@ -25,7 +25,7 @@ final class EncodedBlock {
   private final Int2ObjectMap<IntList> byAccount = new Int2ObjectOpenHashMap<>();
   private final long heapBytes;
 
-  EncodedBlock(Block block) {
+  public EncodedBlock(Block block) {
     this.header = new Block(block.height(), false, block.byLane(), List.of());
     this.statuses = new byte[block.statuses().size()][];
     long bytes = 0;
@@ -50,11 +50,18 @@ final class EncodedBlock {
   }
 
   /** Stored digests depend on these bytes, so they are as fixed as the rules that made them. */
-  Hash digest() {
+  public Hash digest() {
     Out out = new Out().count(header.height()).counts(header.byLane());
     for (byte[] status : statuses) {
       out.raw(status);
     }
+    return Hash.of(out.toBytes());
+  }
+
+  /** The hash of the statuses that a follower of these accounts, or of all, is sent. */
+  public Hash shareOf(@Nullable IntSet accounts) {
+    Out out = new Out();
+    partsFor(accounts).statuses().forEachRemaining(out::raw);
     return Hash.of(out.toBytes());
   }
 

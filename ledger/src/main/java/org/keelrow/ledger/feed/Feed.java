@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.BlockHeader;
+import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -18,6 +20,7 @@ public final class Feed {
 
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
+  private final NavigableMap<Long, BlockHeader> chained = new TreeMap<>();
   private long bytes;
   private volatile long height;
   private volatile long releasedNanos = System.nanoTime();
@@ -38,6 +41,17 @@ public final class Feed {
     return encoded.digest();
   }
 
+  /** Gives the last block that was added its link in the hash chain. */
+  public synchronized void chain(BlockHeader header) {
+    chained.put(header.height(), header);
+    chained.headMap(recent.firstKey()).clear();
+  }
+
+  /** The header that goes with this part, if it ends a block that is in the hash chain. */
+  public synchronized @Nullable BlockHeader headerAfter(BlockPart part) {
+    return part.last() && !part.snapshot() ? chained.get(part.height()) : null;
+  }
+
   /** A majority of the replicas has made the same blocks up to this one. */
   public void release(long agreed) {
     synchronized (this) {
@@ -53,6 +67,7 @@ public final class Feed {
   /** The ledger has jumped to this height, over blocks that this replica will never see. */
   public synchronized void skipTo(long restored) {
     recent.clear();
+    chained.clear();
     bytes = 0;
     height = restored;
   }

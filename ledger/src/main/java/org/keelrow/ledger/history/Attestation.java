@@ -4,7 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -19,7 +18,7 @@ import org.keelrow.protocol.doc.Domain;
  */
 public record Attestation(long height, Blob certificate, Blob signature) implements Writable {
   static final int MAX_FIELD_BYTES = 16 << 10;
-  private static final String ALGORITHM = "SHA256withECDSA";
+  static final String ALGORITHM = "SHA256withECDSA";
 
   /**
    * What is signed.
@@ -27,22 +26,10 @@ public record Attestation(long height, Blob certificate, Blob signature) impleme
    * @param state the hash of the state that an export starts from, and otherwise zero
    */
   public record Claim(Hash network, long height, Hash block, Hash state) {
-    private byte[] digest() {
+    byte[] digest() {
       return Domain.ATTESTATION
           .digest(network, out -> out.count(height).put(block).put(state))
           .encode();
-    }
-  }
-
-  public static Attestation sign(Identity replica, Claim claim) {
-    try {
-      var signer = java.security.Signature.getInstance(ALGORITHM, Ed25519.PROVIDER);
-      signer.initSign(replica.privateKey());
-      signer.update(claim.digest());
-      return new Attestation(
-          claim.height, new Blob(replica.certificate().getEncoded()), new Blob(signer.sign()));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot sign with this replica's identity", e);
     }
   }
 

@@ -22,7 +22,7 @@ import org.keelrow.protocol.crypto.Hash;
 public record ChainHead(long height, List<Hash> recent, Hash steps, List<Blob> certificates)
     implements Writable {
   private static final int RECENT_BLOCKS = 8;
-  private static final int MAX_SEATS = 64;
+  public static final int MAX_SEATS = 64;
 
   public ChainHead {
     Malformed.unless(!recent.isEmpty(), "a chain has a last block");

@@ -67,7 +67,8 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
     return HexFormat.of().formatHex(encode());
   }
 
-  private static MessageDigest sha256() {
+  /** For content that comes in pieces. */
+  public static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

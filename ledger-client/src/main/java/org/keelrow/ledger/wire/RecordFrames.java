@@ -1,4 +1,4 @@
-package org.keelrow.ledger.archive;
+package org.keelrow.ledger.wire;
 
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -12,13 +12,13 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 
 /** Each record has its length, a CRC-32C of its offset and content, and then its content. */
-public final class Records {
+public final class RecordFrames {
   /** One of these fits a frame between replicas, even after a megabyte of others. */
-  static final int MAX_BYTES = 6 << 20;
+  public static final int MAX_BYTES = 6 << 20;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private Records() {}
+  private RecordFrames() {}
 
   /** The bytes of a record at that offset. */
   public static byte[] frame(long offset, byte[] content) {
@@ -33,7 +33,7 @@ public final class Records {
     return HEADER_BYTES + content.length;
   }
 
-  static long size(List<Blob> contents) {
+  public static long size(List<Blob> contents) {
     return contents.stream().mapToLong(content -> size(content.bytes())).sum();
   }
 
@@ -51,14 +51,14 @@ public final class Records {
   }
 
   /** Opens a stream at some offset. */
-  interface Source {
+  public interface Source {
     InputStream open() throws IOException;
   }
 
   /**
    * The records that start from one offset and before another, up to the first that is not whole.
    */
-  static List<Blob> readWhole(Source source, long from, long before) {
+  public static List<Blob> readWhole(Source source, long from, long before) {
     List<Blob> found = new ArrayList<>();
     try (var in = new BufferedInputStream(source.open(), Math.clamp(before - from, 512, 1 << 16))) {
       for (long at = from; at < before; at += size(found.getLast().bytes())) {

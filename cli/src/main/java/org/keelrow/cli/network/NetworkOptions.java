@@ -1,0 +1,40 @@
+package org.keelrow.cli.network;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Invitation;
+import org.keelrow.net.ProcessConfig;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Names a network and its replicas, by this machine's folder or else by an invitation. */
+final class NetworkOptions {
+  @Option(
+      names = "--invitation",
+      paramLabel = "DIR",
+      description = "The folder from 'keelrow invite', to go by in place of this machine's configs")
+  private @Nullable Path invitation;
+
+  @Mixin private SiteOption folder;
+
+  /** False if no option is given, and the usual folder is not there. */
+  boolean areGiven() {
+    return invitation != null || !folder.isUsual() || folder.any().exists();
+  }
+
+  Invitation network() {
+    return invitation == null ? Invitation.of(folder.existing()) : Invitation.read(invitation);
+  }
+
+  /** Those of this machine, unless an invitation stands in for its folder. */
+  List<ProcessConfig> nodes() {
+    return invitation != null || !areGiven()
+        ? List.of()
+        : folder.existing().homes().stream()
+            .map(Home::config)
+            .filter(config -> config.role() == ProcessConfig.Role.NODE)
+            .toList();
+  }
+}

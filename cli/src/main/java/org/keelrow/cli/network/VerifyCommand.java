@@ -1,0 +1,128 @@
+package org.keelrow.cli.network;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.Invitation;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.proof.Verification;
+import org.keelrow.ledger.proof.Witness;
+import org.keelrow.ledger.proof.WrongExport;
+import org.keelrow.ledger.seen.SeenBlocks;
+import org.keelrow.ledger.seen.SeenRun;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.rules.StandardRules;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keelrow ledger verify}. */
+@Command(
+    name = "verify",
+    description = "Replay an export with no network, and check every signature and rule in it")
+public final class VerifyCommand implements Runnable {
+  @Parameters(paramLabel = "FILE", description = "What 'keelrow ledger export' wrote")
+  private Path file;
+
+  @Option(
+      names = "--seen",
+      paramLabel = "DIR",
+      description =
+          "A node's folder blocks-seen, to compare it with. Default: those of this machine's nodes")
+  private List<Path> seen = new ArrayList<>();
+
+  @Mixin private NetworkOptions options;
+  @Mixin private Screen screen;
+
+  @Override
+  public void run() {
+    List<Witness> witnesses = new ArrayList<>();
+    try (var export = new FileInputStream(file.toFile())) {
+      addWitnesses(witnesses);
+      Verification.Report report = Verification.of(export, trust(), StandardRules.BOOK, witnesses);
+      show(report);
+      witnesses.forEach(this::show);
+    } catch (IOException e) {
+      throw Failure.refused("Cannot read " + e.getMessage() + ".");
+    } catch (WrongExport wrong) {
+      throw Failure.refused(file + " does not verify. " + wrong.getMessage());
+    } finally {
+      witnesses.forEach(Witness::close);
+    }
+    if (!seen.isEmpty() && witnesses.stream().anyMatch(each -> each.confirmedThrough() == 0)) {
+      throw Failure.refused(
+          "It could not be compared. Export more blocks, from a time when that node ran.");
+    }
+  }
+
+  private Verification.@Nullable Trust trust() {
+    if (!options.areGiven()) {
+      return null;
+    }
+    Invitation network = options.network();
+    return new Verification.Trust(
+        GenesisFile.read(network.genesis()).network().id(),
+        network.ledger().stream().map(Endpoint::fingerprint).toList());
+  }
+
+  private void addWitnesses(List<Witness> witnesses) throws IOException {
+    for (Path folder : seen) {
+      if (!Files.isDirectory(folder) || SeenRun.filesIn(folder).isEmpty()) {
+        throw Failure.refused(folder + " is not a node's folder blocks-seen, or is empty.");
+      }
+      witnesses.add(new Witness("the node of " + folder, folder));
+    }
+    for (ProcessConfig node : seen.isEmpty() ? options.nodes() : List.<ProcessConfig>of()) {
+      if (Files.isDirectory(SeenBlocks.folderOf(node))) {
+        witnesses.add(new Witness("the node " + node.name(), SeenBlocks.folderOf(node)));
+      }
+    }
+  }
+
+  private void show(Verification.Report report) {
+    screen.say(
+        "Blocks %d to %d follow the rules, and all their signatures are good. They have %s."
+            .formatted(
+                report.first(), report.last(), Words.count(report.submissions(), "submission")));
+    Table facts =
+        Table.facts()
+            .row("Network", report.trust().network())
+            .row(
+                "Starts from",
+                report.first() == 1 ? "the genesis" : "a state that its signers kept")
+            .row("Last block's hash", report.hash())
+            .row(
+                "Signed by",
+                report.signers().size()
+                    + " of "
+                    + Words.count(report.trust().replicas().size(), "replica"));
+    report.signers().forEach(signer -> facts.row("  Replica", signer));
+    screen.show(facts);
+    if (!options.areGiven()) {
+      screen.say(
+          "Only the file says that these are the network and its replicas. To check that, give"
+              + " --dir or --invitation.");
+    }
+  }
+
+  private void show(Witness witness) {
+    witness
+        .damaged()
+        .forEach(each -> screen.note(each + " is damaged, so not all of it was compared."));
+    screen.say(
+        witness.confirmedThrough() == 0
+            ? "It has no block that %s noted.".formatted(witness.name())
+            : "It is the history that %s saw, up to block %d."
+                .formatted(witness.name(), witness.confirmedThrough()));
+  }
+}

@@ -1,0 +1,198 @@
+package org.keelrow.ledger.proof;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.history.Attestation;
+import org.keelrow.ledger.history.ChainHead;
+import org.keelrow.ledger.proof.ExportFile.Part;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.ledger.UnsupportedEdition;
+import org.keelrow.protocol.rules.RuleBook;
+
+/** Checks one export from its start to its end, with no network. */
+public final class Verification {
+  /** What its user knows from elsewhere than the file. */
+  public record Trust(Hash network, List<Fingerprint> replicas) {}
+
+  /**
+   * What a sound export holds.
+   *
+   * @param first 1 if it starts from the genesis, and otherwise from a state that the signers kept
+   * @param signers those of the trusted replicas that signed its last block
+   */
+  public record Report(
+      Trust trust, long first, long last, Hash hash, long submissions, List<Fingerprint> signers) {}
+
+  private final ExportFile.Reader file;
+  private final RuleBook rules;
+  private final SignatureChecks signatures;
+
+  private Verification(ExportFile.Reader file, RuleBook rules, SignatureChecks signatures) {
+    this.file = file;
+    this.rules = rules;
+    this.signatures = signatures;
+  }
+
+  /**
+   * @param trust absent to go by the network and the replicas that the file itself names
+   * @throws WrongExport for the earliest fault
+   */
+  public static Report of(
+      InputStream export, @Nullable Trust trust, RuleBook rules, List<Witness> witnesses)
+      throws WrongExport {
+    var signatures = new SignatureChecks(Ed25519.SCHEME);
+    Report report = null;
+    try (signatures) {
+      report =
+          new Verification(new ExportFile.Reader(export), rules, signatures).run(trust, witnesses);
+    } catch (IOException | Malformed e) {
+      signatures.fail(
+          new WrongExport("The file is damaged, or is no export: " + e.getMessage() + "."));
+    } catch (UnsupportedEdition e) {
+      signatures.fail(
+          new WrongExport(Long.MAX_VALUE, "It cannot be replayed, since " + e.getMessage() + "."));
+    } catch (WrongExport e) {
+      signatures.fail(e);
+    }
+    WrongExport first = signatures.fault();
+    if (first != null) {
+      throw first;
+    }
+    return requireNonNull(report);
+  }
+
+  private Report run(@Nullable Trust given, List<Witness> witnesses)
+      throws IOException, WrongExport {
+    Manifest manifest = In.decode(required(Part.MANIFEST), Manifest::read);
+    Attestation.Claim claim = manifest.claim();
+    Trust trust = given == null ? ownTrust(manifest) : given;
+    List<Fingerprint> signers = signers(manifest, trust);
+    Replay replay = start(genesis(claim.network()), claim.state(), witnesses);
+    long first = replay.head().height() + 1;
+    replayTo(claim.height(), replay);
+    if (!replay.head().hash().equals(claim.block())) {
+      throw WrongExport.between(
+          Math.min(claim.height(), Math.max(first, replay.lastSignedBy(trust.replicas) + 1)),
+          claim.height(),
+          "the replicas signed another block " + claim.height());
+    }
+    if (!file.isAtEnd()) {
+      throw new WrongExport(
+          claim.height() + 1,
+          "The file has other data after its last block, " + claim.height() + ".");
+    }
+    return new Report(trust, first, claim.height(), claim.block(), replay.submissions(), signers);
+  }
+
+  private static Trust ownTrust(Manifest manifest) {
+    return new Trust(
+        manifest.claim().network(),
+        manifest.replicas().stream().map(each -> Fingerprint.of(each.encode())).toList());
+  }
+
+  private static List<Fingerprint> signers(Manifest manifest, Trust trust) throws WrongExport {
+    if (!manifest.claim().network().equals(trust.network)) {
+      throw new WrongExport(
+          "It is of the network %s, and not of %s."
+              .formatted(manifest.claim().network(), trust.network));
+    }
+    List<Fingerprint> signers =
+        manifest.signatures().stream()
+            .filter(each -> trust.replicas.contains(each.signer()) && each.isOf(manifest.claim()))
+            .map(Attestation::signer)
+            .distinct()
+            .toList();
+    if (signers.size() <= trust.replicas.size() / 2) {
+      throw new WrongExport(
+          "It has good signatures of %d of the %d replicas, which is no majority."
+              .formatted(signers.size(), trust.replicas.size()));
+    }
+    return signers;
+  }
+
+  private Genesis genesis(Hash network) throws IOException, WrongExport {
+    Out whole = new Out();
+    for (byte[] piece = file.next(Part.GENESIS); piece != null; piece = file.next(Part.GENESIS)) {
+      whole.raw(piece);
+    }
+    Genesis genesis = In.decode(whole.toBytes(), Genesis::read);
+    if (!genesis.network().id().equals(network)) {
+      throw new WrongExport("Its genesis is not that of its network.");
+    }
+    return genesis;
+  }
+
+  private Replay start(Genesis genesis, Hash signed, List<Witness> witnesses)
+      throws IOException, WrongExport {
+    // Nothing is parsed until it is known to be what the replicas signed.
+    Queue<byte[]> records = new ArrayDeque<>();
+    for (Hash hash = Hash.ZERO; records.isEmpty() || !hash.equals(signed); ) {
+      byte[] record = file.isAtEnd() ? required(Part.STATE) : file.next(Part.STATE);
+      if (record == null) {
+        throw new WrongExport(
+            "The state that it starts from is not the one that the replicas signed.");
+      }
+      records.add(record);
+      hash = hash.extend(record);
+    }
+    ChainHead head = In.decode(records.remove(), ChainHead::read);
+    Ledger ledger =
+        Ledger.read(
+            genesis,
+            signatures,
+            rules,
+            Stream.generate(records::poll).takeWhile(Objects::nonNull).iterator());
+    var fresh = new Ledger(genesis, signatures, rules);
+    if (ledger.height() != head.height()
+        || ledger.totals().sum() != fresh.totals().sum()
+        || (head.height() == 0 && !signed.equals(hashAtGenesis(fresh)))) {
+      throw new WrongExport("The state that it starts from cannot have come from its genesis.");
+    }
+    return new Replay(head, ledger, signatures, witnesses);
+  }
+
+  private static Hash hashAtGenesis(Ledger fresh) {
+    Hash[] hash = {Hash.ZERO.extend(ChainHead.first(fresh.network().id(), 0).encode())};
+    fresh.image().write(chunk -> hash[0] = hash[0].extend(chunk));
+    return hash[0];
+  }
+
+  private void replayTo(long last, Replay replay) throws WrongExport {
+    try {
+      while (replay.head().height() < last) {
+        WrongExport found = signatures.fault();
+        if (found != null) {
+          throw found;
+        }
+        replay.take(required(Part.STEP));
+      }
+    } catch (IOException e) {
+      long block = replay.head().height() + 1;
+      throw new WrongExport(
+          block, "The file is damaged in block %d: %s.".formatted(block, e.getMessage()));
+    }
+  }
+
+  private byte[] required(Part part) throws IOException {
+    byte[] content = file.next(part);
+    if (content == null) {
+      throw new IOException(file.isAtEnd() ? "it is cut short" : "its records are out of order");
+    }
+    return content;
+  }
+}
