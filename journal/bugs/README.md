@@ -8,6 +8,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).
 - [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).
+- [files](files.md): One cell changed what others meant, or contradicted its row unread (field-2, field-3, field-6).
+- [notices](notices.md): A notice was sent once, and not stored (proof-2, front-4).
+- [console-2](console-2.md): A repeated trade opened twice, and other faults of the console.
 - [strain-1](strain-1.md): A long drill's audit called deleted contracts lost.
 - [clients-on-real-links](clients-on-real-links.md): Slow links, certificates, gateways, restarts and IPv6.
 
@@ -129,7 +132,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [front-1](front-1.md): A withdrawn open cost interest that its token did not count (open).
 - [front-2](front-2.md): A row still differed after the other side's had been amended and then cancelled.
 - [front-3](front-3.md): A done mark of 0.5.0 was failed if `accept_rate` had taken its id.
-- [front-4](front-4.md): A file that cancelled many differing rows was never saved (partly open).
+- [front-4](front-4.md): A file that cancelled many differing rows was never saved.
 - [hold-1](hold-1.md): A change of collateral tried only the old path, if its own node refused that.
 - [hold-2](hold-2.md): A node whose keepers were away blamed the other end for its own unsent mail.
 - [hold-3](hold-3.md): A hub closed an absent end's channel for cents of interest.

@@ -1,4 +1,4 @@
-# front-4: a file that cancelled many differing rows was never saved (partly open)
+# front-4: a file that cancelled many differing rows was never saved
 
 **Found by** a model that tried to break the fix of [row-5](row-5.md) on real processes.
 
@@ -8,13 +8,10 @@
 
 **Fix.** Each 2,000 rows' notices are sent just before those rows are saved, so the save paces them.
 
-**Still open.** The tester's script still shows a fault. All 75,000 rows were cancelled in the end, but on a busy machine two of the calls were cut off
+**Left open in 0.6.0,** and [fixed since](notices.md). The tester's script still showed a fault. All 75,000 rows were cancelled in the end, but on a busy machine two of the calls were cut off
 at 30 s, and had to be repeated.
 
 A node takes 20,000 waiting invitations from one party, and notices are withdrawn only after the import. One that is refused is not sent
 again, so the other side's row goes on saying `differs`. A fix needs the ended row to remember the notice that it owes, with its old terms. It was not tried.
-
-**Tests.** `BlotterPassTest.anImportSendsNoMoreNoticesThanItIsAboutToSaveRows` failed without the fix. `aLastNoticeThatCameToNothingIsSentAgain` is expected
-to fail.
 
 **Cost.** None.
