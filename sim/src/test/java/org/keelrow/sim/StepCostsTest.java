@@ -34,6 +34,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.contract.StepCost;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardOperation;
@@ -112,6 +113,17 @@ class StepCostsTest {
     trust(PLENTY);
     scene.done(scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)));
     assertThat(interestToCome()).isBetween(1L, scene.summary(ALICE).trustUsed());
+  }
+
+  @Test
+  void evenThenItTiesUpOnlyOneMoreStake() {
+    trust(PLENTY);
+    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Releasing));
+    handOff();
+    scene.done(scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)));
+    handOff();
+    Clients.Request again = scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY));
+    assertThat(scene.ended(again).outcome).isInstanceOf(Reply.Failed.class);
   }
 
   @Test

@@ -43,9 +43,14 @@ final class ContractAsks {
    * start their interest again.
    */
   static boolean needsApproval(ContractState contract, Ask ask) {
+    return isMoreThanAnyPath(contract, ask)
+        || (ask.step().by() == Side.SECOND && Consents.coverARestart(contract, ask.step()));
+  }
+
+  /** Whether it changes the contract's state, or is the second end's choice of hubs or term. */
+  static boolean isMoreThanAnyPath(ContractState contract, Ask ask) {
     return !ContractSteps.isPlainMove(contract, ask.step())
-        || (ask.step().by() == Side.SECOND
-            && (!ask.route().equals(Route.ANY) || Consents.coverARestart(contract, ask.step())));
+        || (ask.step().by() == Side.SECOND && !ask.route().equals(Route.ANY));
   }
 
   static void ask(ContractContext c, ContractState contract, Step step, Route route) {

@@ -262,7 +262,7 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(
         move.step().by() == Side.FIRST
             || contract.routing.attempts() > 0
-            || ContractAsks.needsApproval(contract, move)
+            || ContractAsks.isMoreThanAnyPath(contract, move)
             || SpareStakes.count(c, contract) == 0,
         "an earlier lease of this contract has not ended yet");
     Consents.require(c, contract, move.step());
