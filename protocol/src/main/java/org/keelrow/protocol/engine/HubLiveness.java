@@ -99,6 +99,7 @@ final class HubLiveness {
       if (!hub.answer.isDone() && !isSilent(hub)) {
         hub.unansweredNanos += passed;
         if (isSilent(hub)) {
+          hub.answer.complete(false);
           wakeMovesThrough(hub.account);
         }
       }

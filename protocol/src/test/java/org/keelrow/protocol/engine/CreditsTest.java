@@ -66,7 +66,7 @@ class CreditsTest {
     return new Status.Listing(account, key, 0, new Profile("p" + account, "", node, null));
   }
 
-  private static final class Idle implements Credits.Owner {
+  static final class Idle implements Credits.Owner {
     @Override
     public void post(Runnable task) {}
 
