@@ -53,6 +53,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ledger-old-disks](ledger-old-disks.md): Starting a replica on an old or empty disk.
 - [ratis-faults](ratis-faults.md): Ratis under slow disks and damaged files.
 - [replica-digests](replica-digests.md): How replicas check each other.
+- [ledger-archive](ledger-archive.md): Keeping all history as one stream, in which a gap and damage are the same thing.
+- [ledger-proof](ledger-proof.md): What a block's hash covers, how replicas sign it, and what a node keeps as evidence.
 
 ## Keepers
 

@@ -31,8 +31,7 @@ of leases in closed channels, which date the ends of their proxies. Nothing is d
 proxy while the node is off, that block books it, where a running node might have written it off first. The test is
 `StaleCloseTest.aStaleCloseIsBookedInBlocksThatTheLedgerDecides`.
 
-**Still open.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known.
-`ReportsTest.moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting` is marked as expected to fail.
+**What 0.6.0 left open.** Postings that a replica had no room for, or from before 0.6.0, were merged into the next block that was known.
 
 No fix with bounded storage can date them. An account can be paid in every block of an absence of any length, and each set of such blocks needs a
 different answer, so what must be kept grows without end. Nobody else has the dates:
@@ -45,8 +44,12 @@ different answer, so what must be kept grows without end. Nobody else has the da
 | The node's keepers | They would need a bound too, and may be off with the node. |
 | The payer | It can be anyone, and need not answer or tell the truth. |
 
-More room, in the heap or on disk, only moves the limit. An archive of every block would remove it for blocks from then on. It was not built, because it
+More room, in the heap or on disk, only moves the limit. An archive of every block would remove it for blocks from then on. It was not built then, because it
 grows for good, and whoever pays the fees could fill its disk.
 
 Such a row no longer claims its block as exact. A replica now says where its postings have a gap, and the events that may sum up earlier blocks have
 `or_earlier`. After a gap, the wait for a write-off starts again. The test is `ReportsTest.onlyMoneyWhoseBlockIsNotKnownSaysThatItMayBeEarlier`.
+
+**The fix in 0.7.0** is [that archive](../ledger-archive.md). `LongAbsenceTest` makes more postings than small replicas had room for, kills them, and
+demands every one. It failed without the archive. It replaces a simulated case that erased the only copy of the dates, which nothing could have passed.
+Money that is older than the archive and 0.6.0's postings still says `or_earlier`.
