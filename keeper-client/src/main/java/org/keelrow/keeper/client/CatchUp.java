@@ -177,7 +177,10 @@ public final class CatchUp {
             if (ofTail.isForked()) {
               replica.keepTail();
             }
-            return replica.install(at, members, after, () -> copy.install(at, members));
+            Position saved = disk.saved();
+boolean installed = replica.install(at, members, after, () -> copy.install(at, members));
+replica.replayCommit(saved); // An earlier copy must not make it forget what is saved.
+return installed;
           });
     }
   }
