@@ -24,6 +24,7 @@ import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
+import org.keelrow.keeper.wire.Patience;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -125,7 +126,7 @@ final class Peers implements AutoCloseable {
     }
 
     private void catchUp(Endpoint source) {
-      try (Download peer = new Download(transport, source, id)) {
+      try (Download peer = new Download(transport, source, id, patience)) {
         new StoredLog(vault, loop, id, node()).catchUpFrom(peer).run();
       } catch (IOException e) {
         WARNINGS.warn(
@@ -144,6 +145,7 @@ final class Peers implements AutoCloseable {
   }
 
   private final Transport transport;
+  private final Patience patience = new Patience();
   private final Vault vault;
   private final SyncLoop loop;
   private final DamagedFiles damaged;

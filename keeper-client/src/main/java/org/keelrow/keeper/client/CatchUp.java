@@ -178,9 +178,10 @@ public final class CatchUp {
               replica.keepTail();
             }
             Position saved = disk.saved();
-boolean installed = replica.install(at, members, after, () -> copy.install(at, members));
-replica.replayCommit(saved); // An earlier copy must not make it forget what is saved.
-return installed;
+            boolean installed =
+                replica.install(at, members, after, () -> copy.install(at, members));
+            replica.replayCommit(saved); // An earlier copy must not make it forget what is saved.
+            return installed;
           });
     }
   }
