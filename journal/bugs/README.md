@@ -6,6 +6,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 - [The quorum rested on one keeper](one-shared-keeper.md): read-4, vault-3, known-9, disk-1 and disk-2.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
+- [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
+- [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2).
+- [proof-1](proof-1.md): One trader's declined opens stopped a channel between hubs.
 - [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).
 - [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).
 - [files](files.md): One cell changed what others meant, or contradicted its row unread (field-2, field-3, field-6).
@@ -132,7 +135,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [file-6](file-6.md): The audit trail gave the whole of an import that was cut short.
 - [file-7](file-7.md): A blotter overrode a withdrawal or rejection that came before its next pass.
 - [file-8](file-8.md): A test of a token's share waited for a state that could pass.
-- [front-1](front-1.md): A withdrawn open cost interest that its token did not count (open).
+- [front-1](front-1.md): A withdrawn open cost interest that its token did not count.
 - [front-2](front-2.md): A row still differed after the other side's had been amended and then cancelled.
 - [front-3](front-3.md): A done mark of 0.5.0 was failed if `accept_rate` had taken its id.
 - [front-4](front-4.md): A file that cancelled many differing rows was never saved.
@@ -258,7 +261,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [review-4](review-4.md): A request that the node turned away was called pending.
 - [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
 - [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
-- [roll-2](roll-2.md): A deal that fails after the upgrade goes on counting against its token (open).
+- [roll-2](roll-2.md): A deal that fails after the upgrade goes on counting against its token.
 - [row-1](row-1.md): A row still differed after the other side had changed its counterparty.
 - [row-2](row-2.md): A title was taken for a file's header.
 - [row-3](row-3.md): A new keeper had none of the quotas of the one that it replaced.

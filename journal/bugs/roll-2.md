@@ -1,4 +1,4 @@
-# roll-2: a deal that fails after the upgrade goes on counting against its token (open)
+# roll-2: a deal that fails after the upgrade goes on counting against its token
 
 **Found by** a model that tested the upgrade from 0.5.0 on real processes, before 0.6.0 was released.
 
@@ -7,7 +7,7 @@
 
 **Cause.** `EarlierUse` ends a count only at an entry with a negative `at_risk`, and 0.6.0 writes none.
 
-**No fix was tried.** `EarlierUse` could drop a key at a `FAILED` entry, both when the trail is read and when the entry is written. It must not do so
+**Fix.** `EarlierUse` drops a key at a `FAILED` entry, both when the trail is read and when the entry is written. It does not do so
 for the refusal of a reused request id, which would let a token shed the count of a deal that stands.
 
-**Test.** `TokensTest.aDealThatAnOlderTrailCountedStopsCountingOnceItHasFailed` is expected to fail. It shows only the reading of the trail.
+**Test.** `TokensTest.aDealThatAnOlderTrailCountedStopsCountingOnceItHasFailed`. It shows only the reading of the trail.
