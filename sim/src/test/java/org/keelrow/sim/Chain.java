@@ -24,12 +24,15 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.ledger.Postings;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
 /** The production ledger, with a block on every beat of the clock unless it has lost its quorum. */
 final class Chain {
   /** More in one block's time means that something feeds on its own submissions. */
   private static final int MOST_SUBMISSIONS_A_BLOCK = 20_000;
+
+  static final RuleBook BOOK = StandardRules.BOOK.withUnfinishedEdition();
 
   final Ledger ledger;
   final Postings postings = new Postings(Long.MAX_VALUE);
@@ -71,7 +74,7 @@ final class Chain {
   Chain(World world) {
     this.world = world;
     dice = world.dice.fork();
-    ledger = new Ledger(world.genesis, Stamps.SCHEME, StandardRules.BOOK);
+    ledger = new Ledger(world.genesis, Stamps.SCHEME, BOOK);
     directory.apply(ledger.snapshot(List.of()));
     checks = new LedgerChecks(world, ledger);
     world.clock.every(Clock.BLOCK, this::beat);

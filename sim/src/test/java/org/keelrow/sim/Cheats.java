@@ -39,6 +39,7 @@ final class Cheats {
   private final EarlySettlements earlySettlements;
   private final SwitchedAsks switchedAsks;
   private final Informers informers;
+  private final TailCheats tail;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ final class Cheats {
     switchedAsks = new SwitchedAsks(world, loot, forgeries, dice.fork());
     earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
     informers = new Informers(world, loot, claims, forgeries);
+    tail = new TailCheats(world, loot, claims, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -128,6 +130,7 @@ final class Cheats {
     }
     for (Status status : block.statuses()) {
       plots.onStatus(status);
+      tail.onStatus(status);
       Subject.Dispute dispute = Subject.dispute(status);
       if (dispute != null
           && dispute.window() != null
@@ -183,6 +186,7 @@ final class Cheats {
         || !underpayments.passes(letter)
         || !plots.passes(letter)
         || !informers.passes(letter)
+        || !tail.passes(letter)
         || !claims.fast.passes(letter)) {
       return false;
     }

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
@@ -213,6 +214,11 @@ final class Forgeries {
 
   /** Removes a proxy by a verdict that there may not be, or sets it with some other interest. */
   private void changeProxy(LeaseTerms terms, int hop) {
+    changeProxy(terms, hop, null);
+  }
+
+  /** Given a party to repay, it swaps the proxy for a stub, or a stub for the proxy that it was. */
+  void changeProxy(LeaseTerms terms, int hop, @Nullable Side repaid) {
     int channel = terms.channels().get(hop);
     List<Integer> parties = loot.seen.partiesOf(channel);
     Side side = world.plan.isHonest(parties.getFirst()) ? Side.SECOND : Side.FIRST;
@@ -234,7 +240,13 @@ final class Forgeries {
     Amounts locked = Amounts.NONE;
     long leftGain;
     Change change;
-    if (old != null && dice.percent(80)) {
+    if (old != null && repaid != null) {
+      Proxy proxy =
+          old.isStub() ? new Proxy(old.lease(), old.funded(), old.paid()) : old.repaying(repaid);
+      locked = proxy.locks(terms);
+      leftGain = old.isStub() ? 0 : repaid.pick(terms.stakes().second(), -terms.stakes().first());
+      change = new Change(slot, proxy, null, null);
+    } else if (old != null && dice.percent(80)) {
       Verdict verdict = inventedVerdict(terms);
       Amounts pays = old.pays(terms, hop, verdict);
       if (pays.total() < unlocked.total()) {

@@ -21,6 +21,20 @@ final class Schedule {
     clients = new Clients(world);
   }
 
+  /** One in three begins under the released edition, and is upgraded while it trades. */
+  static Schedule underUnfinishedEdition(Plan plan, @Nullable Consumer<String> lines) {
+    Dice dice = new Dice(plan.seed() + 2);
+    if (dice.below(3) > 0) {
+      return new Schedule(plan, Chain.BOOK.latest(), lines);
+    }
+    Schedule schedule = new Schedule(plan, lines);
+    World world = schedule.world;
+    world.clock.at(
+        dice.between(0, plan.blocks() * Clock.BLOCK),
+        () -> world.chain.ledger.adopt(Chain.BOOK.latest()));
+    return schedule;
+  }
+
   /** Throws if a check fails, and otherwise returns the run's fingerprint. */
   long run() {
     Faults faults = new Faults(world);

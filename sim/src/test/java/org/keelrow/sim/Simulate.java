@@ -41,6 +41,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--situations", description = "Count the schedules that reach each situation.")
   private boolean countsSituations;
 
+  @Option(names = "--unfinished", description = "Under the ledger's unfinished edition.")
+  private boolean unfinished;
+
   private final Map<Situation, Integer> situations = new ConcurrentSkipListMap<>();
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong run = new AtomicLong();
@@ -68,7 +71,12 @@ final class Simulate implements Callable<Integer> {
       return 0;
     }
     if (traced != null) {
-      System.out.println("fingerprint " + new Schedule(Plan.of(traced), System.out::println).run());
+      Plan plan = Plan.of(traced);
+      Schedule schedule =
+          unfinished
+              ? Schedule.underUnfinishedEdition(plan, System.out::println)
+              : new Schedule(plan, System.out::println);
+      System.out.println("fingerprint " + schedule.run());
       return 0;
     }
     long started = System.nanoTime();
@@ -92,7 +100,10 @@ final class Simulate implements Callable<Integer> {
       if (kinds.contains(Long.toString(seed % 10))) {
         run.incrementAndGet();
         try {
-          Schedule schedule = schedules.apply(seed);
+          Schedule schedule =
+              unfinished
+                  ? Schedule.underUnfinishedEdition(Plan.of(seed), null)
+                  : schedules.apply(seed);
           schedule.run();
           if (countsSituations) {
             Stream.of(Situation.values())

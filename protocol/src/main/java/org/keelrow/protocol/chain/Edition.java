@@ -20,6 +20,9 @@ public record Edition(int number, List<String> contracts) implements Writable {
   /** The highest number that this program can follow. */
   public static final int LATEST = 2;
 
+  /** Only the simulator and tests follow it; see {@code RuleBook.withUnfinishedEdition}. */
+  public static final int UNFINISHED = 3;
+
   private static final int MAX_CONTRACTS = 256;
   private static final int MAX_NAME = 64;
 
@@ -39,6 +42,14 @@ public record Edition(int number, List<String> contracts) implements Writable {
 
   public boolean isFirst() {
     return number == 1;
+  }
+
+  /**
+   * Whether it shortens the tail of an exit: a claim on a channel ends the joining of its leases,
+   * and a proxy can be repaid down to a stub.
+   */
+  public boolean hasTail() {
+    return number >= UNFINISHED;
   }
 
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */

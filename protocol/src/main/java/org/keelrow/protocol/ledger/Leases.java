@@ -88,7 +88,7 @@ final class Leases {
     if (signed == null) {
       Refusal.ALREADY_DONE.unless(
           lease.shown() == null && lease.window() == null, "the lease has been claimed");
-      Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+      Refusal.NOT_READY.unless(height > terms.armBy() || isCut(terms), "arm-by has not passed");
     } else if (lease.window() != null || signed.version() instanceof LeaseVersion.Closed) {
       return answering(held, signed);
     } else {
@@ -127,7 +127,8 @@ final class Leases {
     Status.Channel channel = channelFor(sender, terms, item.hop()).status();
     Held held = withNoPot(terms);
     // Otherwise a party could join the lease later, knowing nothing of its pot.
-    Refusal.NOT_READY.unless(height > params.lastJoin(terms.armBy()), "parties may still join it");
+    Refusal.NOT_READY.unless(
+        height > params.lastJoin(terms.armBy()) || isCut(terms), "parties may still join it");
     Refusal.WRONG_STATE.unless(!held.status.potReturned(), "its pot has gone back once");
     Refusal.WRONG_STATE.unless(!channel.bars(sender), "the sender has lost a pot's bond here");
     requireFunds(channel, terms);
@@ -260,6 +261,7 @@ final class Leases {
     if (proven != null) {
       channel.requireProxy(proven);
       Refusal.INVALID.unless(proven.proxy().lease().equals(lease), "another lease's proxy");
+      Refusal.INVALID.unless(!proven.proxy().isStub(), "a stub holds no stakes");
 
       return;
     }
@@ -267,6 +269,14 @@ final class Leases {
         item.isBrief() || !channel.status().closed() || !accounts.directory().edition().isFirst(),
         "the channel is closed: show the proxy");
     Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
+  }
+
+  /** Whether a channel of its path has been claimed, after which nobody joins it. */
+  private boolean isCut(LeaseTerms terms) {
+    return accounts.directory().edition().hasTail()
+        && terms.channels().stream()
+            .map(channels::find)
+            .anyMatch(channel -> channel != null && !channel.status().isUsable());
   }
 
   /** Shows a version with no new window, as an answer does. */

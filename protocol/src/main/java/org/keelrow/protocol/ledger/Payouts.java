@@ -39,6 +39,9 @@ final class Payouts {
   Plan payProxy(int sender, Item.PayProxy item) {
     Channels.Held channel = channels.own(sender, item.channel());
     Proxy proxy = item.proxy().proxy();
+    Refusal.INVALID.unless(
+        !proxy.isStub() || accounts.directory().edition().hasTail(),
+        "the ledger's edition has no stubs");
     Leases.Held lease = leases.get(proxy.lease());
     LeaseTerms terms = lease.terms();
     int hop =

@@ -22,6 +22,11 @@ public record Change(int slot, Proxy proxy, @Nullable Amounts pays, @Nullable Si
     return new Change(in.id(), Proxy.read(in), in.maybe(Amounts::read), in.maybe(Signature::read));
   }
 
+  /** Whether it adds a proxy, or tops one up. */
+  public boolean locks() {
+    return pays == null && !proxy.isStub();
+  }
+
   public Hash lease() {
     return proxy.lease();
   }

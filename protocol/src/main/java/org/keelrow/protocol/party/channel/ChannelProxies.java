@@ -51,7 +51,7 @@ final class ChannelProxies {
     for (Proposal<ChannelVersion, Change> own : channel.counted.overtaken()) {
       long number = own.version().number();
       for (Change change : own.changes()) {
-        if (number < held.number() && change.pays() == null) {
+        if (number < held.number() && change.locks()) {
           c.port.send(new ChannelToLease.ProxyOvertaken(change.lease(), number));
           c.batches.count(1);
         }
@@ -90,7 +90,7 @@ final class ChannelProxies {
     }
     int others = channel.inFlight.waiting.size();
     for (Change change : changes) {
-      if (change.pays() != null || !leaseOf(c, change).awaitsSignatures()) {
+      if (!change.locks() || !leaseOf(c, change).awaitsSignatures()) {
         return false;
       }
       others -= channel.inFlight.waiting.contains(change.lease()) ? 1 : 0;

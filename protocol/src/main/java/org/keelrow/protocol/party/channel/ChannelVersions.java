@@ -94,7 +94,7 @@ final class ChannelVersions {
         channel.inFlight.waiting.remove(change.lease());
         objectedTo.add(change.lease());
         // Any other objection may only mean that the lease's offer is late; the lease asks again.
-        if (change.pays() == null && objection.code() == Refusal.NO_CAPACITY) {
+        if (change.locks() && objection.code() == Refusal.NO_CAPACITY) {
           c.port.send(new ChannelToLease.NoCapacity(change.lease(), true));
         }
       }
@@ -213,7 +213,7 @@ final class ChannelVersions {
     for (Change change : proposal.changes()) {
       if (change.pays() != null) {
         c.port.send(new ChannelToLease.RemovalSigned(change.lease()));
-      } else {
+      } else if (change.locks()) {
         c.port.send(new ChannelToLease.ProxySigned(change.lease()));
       }
       if (change.removal() != null) {

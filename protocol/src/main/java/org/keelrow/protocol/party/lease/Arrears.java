@@ -42,7 +42,7 @@ final class Arrears {
   static boolean isOwedOnlyInterest(LeaseState lease, int hop, @Nullable Verdict grounds) {
     return lease.isHub()
         && grounds instanceof Verdict.HandedOff
-        && grounds.principalOn(lease.terms, hop).of(lease.sideOn(hop)) == 0;
+        && lease.principalDue(hop, grounds) == 0;
   }
 
   /**

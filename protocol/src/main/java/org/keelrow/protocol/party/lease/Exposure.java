@@ -106,7 +106,7 @@ record Exposure(
       if (proxy != null) {
         hops |= 1 << hop;
         withInterest += proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop));
-        owed += verdict.principalOn(lease.terms, hop).of(lease.sideOn(hop));
+        owed += lease.principalDue(hop, verdict);
       }
     }
     boolean unpaidEnd = !lease.isHub() && !lease.isCollected();

@@ -49,7 +49,8 @@ final class FastHandOffs {
   /** The ledger will take it, and the pot will stand. */
   private static boolean isSafe(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, ChannelFacts channel) {
-    return c.height() > c.params.lastJoin(lease.terms.armBy())
+    boolean cut = c.directory.edition().hasTail() && !channel.status().isUsable();
+    return (cut || c.height() > c.params.lastJoin(lease.terms.armBy()))
         && c.height() + c.margins.window() <= term.deadline()
         && Grounds.counts(lease)
         && !channel.status().bars(c.account)

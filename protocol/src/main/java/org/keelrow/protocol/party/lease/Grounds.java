@@ -48,6 +48,18 @@ final class Grounds {
     return byPendingHandOff(c, lease);
   }
 
+  /**
+   * Rule 4 for the stakes alone: the hop of a hand-off that nothing can overturn, or -1. A renewal
+   * that this party has signed could still change the interest, but it ends no earlier.
+   */
+  static int toRepay(LeaseState lease) {
+    if (lease.verdict() != null) {
+      return lease.verdict() instanceof Verdict.HandedOff verdict ? verdict.from() : -1;
+    }
+    Status.Pot pot = lease.pot();
+    return pot != null && isUpheld(lease, pot) && !lease.hasSignedClose() ? pot.hop() : -1;
+  }
+
   /** Whether this party has signed nothing that outranks the term. */
   static boolean isHighestSigned(LeaseState lease, LeaseVersion.Active term) {
     return term.number() == lease.round.signedNumber() && !lease.hasSignedClose();
@@ -70,17 +82,23 @@ final class Grounds {
   }
 
   private static @Nullable Verdict byPendingHandOff(LeaseContext c, LeaseState lease) {
-    Status.Lease status = lease.status();
     Status.Pot pot = lease.pot();
     LeaseVersion.Active term = lease.active();
-    if (status == null || pot == null || term == null) {
-      return null;
+    return pot != null && term != null && isHighestSigned(lease, term) && isUpheld(lease, pot)
+        ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
+        : null;
+  }
+
+  /** Whether the held term covers the hand-off, and is sure to reach the ledger. */
+  private static boolean isUpheld(LeaseState lease, Status.Pot pot) {
+    Status.Lease status = lease.status();
+    LeaseVersion.Active term = lease.active();
+    if (status == null || term == null) {
+      return false;
     }
     // In an open window, the interest would depend on an answer still getting there in time.
     boolean proven =
         status.shownRank() == term.number() || (status.unjudged() != null && counts(lease));
-    return isHighestSigned(lease, term) && proven && pot.height() <= term.deadline()
-        ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
-        : null;
+    return proven && pot.height() <= term.deadline();
   }
 }

@@ -56,6 +56,13 @@ final class LeaseChecks {
               .covers(Amounts.seenBy(lease.sideOn(hop), locks.first(), locks.second())),
           "a channel has too little free");
     }
+    // After such a claim the ledger may have dealt with the lease, unseen by this party.
+    Refusal.DISPUTED.unless(
+        !c.directory.edition().hasTail()
+            || terms.channels().stream()
+                .map(c.directory::channel)
+                .allMatch(channel -> channel != null && channel.isUsable()),
+        "a channel of the path is closing");
     Refusal.INSUFFICIENT_FUNDS.unless(
         c.totals.reserve.hasRoomFor(c, lease, 0),
         "the ledger account could not pay for leaving another lease alone");

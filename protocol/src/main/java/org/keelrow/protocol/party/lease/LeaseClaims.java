@@ -103,7 +103,7 @@ final class LeaseClaims {
           c,
           lease,
           null,
-          lease.terms.armBy() + (lease.isHub() ? 1 : c.margins.window() / 3),
+          voidableAfter(c, lease) + (lease.isHub() ? 1 : c.margins.window() / 3),
           repeat);
     }
   }
@@ -140,6 +140,26 @@ final class LeaseClaims {
   static Item.Proven prove(ChannelFacts channel, LeaseState lease, int hop) {
     Placed placed = requireNonNull(lease.proxies.on(hop));
     return channel.prove(placed.slot(), placed.proxy());
+  }
+
+  /**
+   * The height after which the ledger takes a claim that shows nothing. That is the arm-by, unless
+   * a claim on one of this party's channels has ended the wait.
+   */
+  private static long voidableAfter(LeaseContext c, LeaseState lease) {
+    long after = lease.terms.armBy();
+    for (int hop : lease.hops()) {
+      ChannelFacts channel = c.channelOf(lease, hop);
+      if (channel.isUsable() || !c.directory.edition().hasTail()) {
+        continue;
+      }
+      if (!channel.status().isUsable()) {
+        after = Math.min(after, channel.claimedAt());
+      } else if (c.height() < after) {
+        lease.wakeBy(c.height() + 1);
+      }
+    }
+    return after;
   }
 
   private static void claim(

@@ -5,6 +5,7 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.Change;
@@ -34,8 +35,7 @@ final class LeaseProxies {
           && channel.mayChange(lease.address)) {
         c.claim(channel, "the neighbour left a proxy half signed: " + lease.address);
       }
-      boolean due =
-          verdict != null ? proxy != null : hop == lease.position && wanted(c, lease) != null;
+      boolean due = verdict != null ? proxy != null : wanted(c, lease, hop) != null;
       if (!due || !channel.isUsable()) {
         continue;
       }
@@ -62,7 +62,7 @@ final class LeaseProxies {
     Placed placed = lease.proxies.on(hop);
     Verdict verdict = Grounds.toRemove(c, lease);
     if (verdict == null) {
-      Proxy wanted = hop == lease.position ? wanted(c, lease) : null;
+      Proxy wanted = wanted(c, lease, hop);
       return wanted == null
           ? null
           : new Change(placed == null ? freeSlot : placed.slot(), wanted, null, null);
@@ -90,10 +90,17 @@ final class LeaseProxies {
       checkRemoval(c, lease, hop, change);
       return;
     }
+    if (change.proxy().isStub()) {
+      Refusal.NOT_READY.unless(
+          change.proxy().equals(stubFor(c, lease, hop)) && change.removal() == null,
+          "nothing says yet that the stakes go that way");
+      return;
+    }
     Refusal.INVALID.unless(hop < lease.position && change.removal() == null, "not the left party");
     if (placed == null) {
       Refusal.EXPIRED.unless(mayAdd(c, lease), "the lease takes no more proxies");
     } else {
+      Refusal.INVALID.unless(!placed.proxy().isStub(), "its stakes have been repaid");
       Refusal.INVALID.unless(
           change.proxy().funded() >= placed.proxy().funded()
               && change.proxy().paid() >= placed.proxy().paid(),
@@ -113,8 +120,24 @@ final class LeaseProxies {
         "not what the lease's end pays");
   }
 
-  /** The proxy that this party wants on its right, if that differs from the one in place. */
-  private static @Nullable Proxy wanted(LeaseContext c, LeaseState lease) {
+  /** What this party wants on a hop until the verdict, if that differs from what is in place. */
+  private static @Nullable Proxy wanted(LeaseContext c, LeaseState lease, int hop) {
+    Proxy stub = stubFor(c, lease, hop);
+    return stub == null && hop == lease.position ? wantedOnTheRight(c, lease) : stub;
+  }
+
+  /**
+   * What is left of a hop's proxy if its stakes can be paid out now. The pot's own hop pays none.
+   */
+  private static @Nullable Proxy stubFor(LeaseContext c, LeaseState lease, int hop) {
+    Proxy proxy = lease.proxy(hop);
+    int from = c.directory.edition().hasTail() ? Grounds.toRepay(lease) : -1;
+    return proxy == null || proxy.isStub() || from < 0 || from == hop
+        ? null
+        : proxy.repaying(hop > from ? Side.FIRST : Side.SECOND);
+  }
+
+  private static @Nullable Proxy wantedOnTheRight(LeaseContext c, LeaseState lease) {
     int hop = lease.position;
     Proxy proxy = lease.proxy(hop);
     if (lease.ending.hasSeenAPot()

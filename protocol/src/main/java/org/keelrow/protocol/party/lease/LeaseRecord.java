@@ -198,7 +198,7 @@ final class LeaseRecord {
   }
 
   private static Placed readPlaced(In in, Hash lease) {
-    return new Placed(in.id(), new Proxy(lease, in.cents(), in.cents()), in.flag(), Placed.UNKNOWN);
+    return new Placed(in.id(), Proxy.readWithoutLease(in, lease), in.flag(), Placed.UNKNOWN);
   }
 
   private static @Nullable Placed dated(@Nullable Placed placed, In in) {
@@ -214,7 +214,7 @@ final class LeaseRecord {
   private static void writePlaced(Out out, @Nullable Placed placed) {
     out.flag(placed != null);
     if (placed != null) {
-      out.count(placed.slot()).count(placed.proxy().funded()).count(placed.proxy().paid());
+      placed.proxy().writeWithoutLease(out.count(placed.slot()));
       out.flag(placed.paid());
     }
   }

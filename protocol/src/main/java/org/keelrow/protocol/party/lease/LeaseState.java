@@ -150,6 +150,12 @@ final class LeaseState extends Defended {
     return placed == null || placed.paid() ? null : placed.proxy();
   }
 
+  /** What a hop's proxy has yet to pay this party of the stakes, by that verdict. */
+  long principalDue(int hop, Verdict verdict) {
+    Proxy proxy = proxy(hop);
+    return proxy == null ? 0 : proxy.principal(terms, hop, verdict).of(sideOn(hop));
+  }
+
   // What is agreed.
 
   Agreement agreement() {

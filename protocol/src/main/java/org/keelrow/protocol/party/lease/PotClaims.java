@@ -196,7 +196,7 @@ final class PotClaims {
     for (int hop : lease.hops()) {
       if (lease.proxy(hop) != null
           && !c.channelOf(lease, hop).isUsable()
-          && (!stands || grounds.principalOn(lease.terms, hop).of(lease.sideOn(hop)) > 0)) {
+          && (!stands || lease.principalDue(hop, grounds) > 0)) {
         return true;
       }
     }

@@ -17,6 +17,8 @@ import org.keelrow.protocol.party.seam.Movement;
 
 /** The money that a lease's proxies lock and pay, and the events that tell the owner of it. */
 final class ProxyMoney {
+  private static final String HANDED_OFF = "handed off";
+
   private ProxyMoney() {}
 
   static Movement movement(LeaseState lease, ChannelFacts channel, Change change) {
@@ -29,6 +31,10 @@ final class ProxyMoney {
     if (pays == null) {
       after = change.proxy().locks(lease.terms);
       toLeft = (placed == null ? 0 : placed.proxy().paid()) - change.proxy().paid();
+      Side repaid = change.proxy().repaid();
+      if (repaid != null) {
+        toLeft += repaid.pick(lease.terms.stakes().second(), -lease.terms.stakes().first());
+      }
     } else {
       // A hand-off took the stakes out of the channel but out of neither side's deposits.
       after = pays.total() < before.total() ? lease.terms.stakes() : Amounts.NONE;
@@ -60,10 +66,12 @@ final class ProxyMoney {
 
   /** Notes that the ledger has paid a closed channel's proxy, but for so much of its principal. */
   static void paid(LeaseContext c, LeaseState lease, int hop, Verdict verdict, long missed) {
-    Amounts pays = requireNonNull(lease.proxy(hop)).pays(lease.terms, hop, verdict);
-    long principal = verdict.principalOn(lease.terms, hop).of(lease.sideOn(hop)) - missed;
+    Proxy proxy = requireNonNull(lease.proxy(hop));
+    Side side = lease.sideOn(hop);
+    Amounts principal = proxy.principal(lease.terms, hop, verdict);
+    long interest = interestIn(proxy.pays(lease.terms, hop, verdict), principal, side);
     String how = missed > 0 ? Event.UNPAID : describe(verdict);
-    end(c, lease, hop, principal, interestIn(pays, lease, hop, verdict), missed, how);
+    end(c, lease, hop, principal.of(side) - missed, interest, missed, how);
   }
 
   /** Stops waiting for a proxy that the ledger will never pay. */
@@ -93,11 +101,18 @@ final class ProxyMoney {
     long freed = movement(lease, channel, change).freed(channel.side());
     Placed before = lease.proxies.on(hop);
     Side side = lease.sideOn(hop);
-    if (change.pays() != null) {
+    if (change.proxy().isStub() && change.pays() == null) {
+      long principal = change.proxy().repaid() == side ? lease.terms.total() : 0;
+      Bookings.money(c, Event.Kind.UNLOCKED, lease, channel.id(), freed, 0, principal, HANDED_OFF);
+    } else if (change.pays() != null && change.proxy().isStub()) {
+      long interest = interestIn(change.pays(), Amounts.NONE, side);
+      Bookings.money(c, Event.Kind.INTEREST, lease, channel.id(), freed, interest, 0, "");
+    } else if (change.pays() != null) {
       Verdict verdict = Grounds.likelyVerdict(lease, c.params);
       Verdict by = verdict == null ? new Verdict.Voided() : verdict;
-      long interest = interestIn(change.pays(), lease, hop, by);
-      long principal = by.principalOn(lease.terms, hop).of(side);
+      Amounts stakes = by.principalOn(lease.terms, hop);
+      long interest = interestIn(change.pays(), stakes, side);
+      long principal = stakes.of(side);
       Bookings.money(
           c, Event.Kind.UNLOCKED, lease, channel.id(), freed, interest, principal, describe(by));
     } else if (before == null) {
@@ -112,16 +127,16 @@ final class ProxyMoney {
   }
 
   /** The interest that a proxy's end brings this party, or if negative costs it. */
-  private static long interestIn(Amounts pays, LeaseState lease, int hop, Verdict verdict) {
-    long interest = pays.second() - verdict.principalOn(lease.terms, hop).second();
-    return lease.sideOn(hop).pick(-interest, interest);
+  private static long interestIn(Amounts pays, Amounts principal, Side side) {
+    long interest = pays.second() - principal.second();
+    return side.pick(-interest, interest);
   }
 
   private static String describe(Verdict verdict) {
     return switch (verdict) {
       case Verdict.Voided _ -> "void";
       case Verdict.Closed _ -> "closed";
-      case Verdict.HandedOff _ -> "handed off";
+      case Verdict.HandedOff _ -> HANDED_OFF;
     };
   }
 }

@@ -44,7 +44,7 @@ final class StaleProxies {
       if (WriteOffs.hasComeBack(channel, lease, hop)) {
         Verdict verdict = Grounds.likelyVerdict(lease, c.params);
         principal +=
-            (verdict == null ? lease.terms.stakes() : verdict.principalOn(lease.terms, hop))
+            (verdict == null ? lease.terms.stakes() : proxy.principal(lease.terms, hop, verdict))
                 .of(lease.sideOn(hop));
         locked += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
       }

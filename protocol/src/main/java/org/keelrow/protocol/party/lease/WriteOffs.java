@@ -27,7 +27,7 @@ final class WriteOffs {
     boolean over = channel.isSpent(c.journal.height(), c.margins.window());
     if (ledgerPaid) {
       if (over || channel.owed() == 0) {
-        long missed = Math.min(channel.owed(), verdict.principalOn(lease.terms, hop).of(side));
+        long missed = Math.min(channel.owed(), lease.principalDue(hop, verdict));
 
         ProxyMoney.paid(c, lease, hop, verdict, missed);
       }
@@ -35,7 +35,7 @@ final class WriteOffs {
       if (over || !mayHaveStood(channel, lease, hop)) {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
-        long stake = lease.terms.stakes().of(side);
+        long stake = placed.proxy().isStub() ? 0 : lease.terms.stakes().of(side);
         ProxyMoney.writeOff(c, lease, hop, stake, side.pick(moved, -moved), Event.STALE);
       }
     } else if (pays.total() == 0) {
