@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads all of a process's files again and again, past the page cache, so that damage is found
- * before the read that matters. It works in short slices for a fiftieth of the time, however slow
- * the disk is. On damage its thread ends with an exception, which stops the process.
+ * before the read that matters. It works in short slices for a fiftieth of the time. On damage its
+ * thread ends with an exception, which stops the process.
  */
 public final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -31,11 +31,13 @@ public final class Scrubber implements AutoCloseable {
   private static final int REST_PER_WORK = 49;
   private static final int READ_BYTES = 256 << 10;
 
-  /** Saves need the same disk, so a long pass comes seldom. */
-  private static final int REST_PER_PASS = 9;
+  /**
+   * Saves need the same disk, so a long pass comes seldom. It is measured in slices, since one
+   * stall of the process would make it seem long by the clock.
+   */
+  private static final long PASS_REST_PER_SLICE_NANOS = 9 * (REST_PER_WORK + 1) * SLICE_NANOS;
 
-  /** With its rests, even a first pass over a few files takes seconds. */
-  private static final long SHORT_PASS_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int SLICES_OF_A_SHORT_PASS = 20;
 
   private static final long LEAST_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -48,6 +50,7 @@ public final class Scrubber implements AutoCloseable {
   private final Damage damage;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private long slices;
   private long sliceBegan = System.nanoTime();
 
   public Scrubber(Damage damage, Pass pass) {
@@ -77,7 +80,8 @@ public final class Scrubber implements AutoCloseable {
   public boolean restIfDue() {
     long worked = System.nanoTime() - sliceBegan;
     if (worked >= SLICE_NANOS) {
-      rest(REST_PER_WORK * Math.min(worked, 100 * SLICE_NANOS));
+      slices++;
+      rest(REST_PER_WORK * Math.min(worked, 10 * SLICE_NANOS));
     }
     return worked >= SLICE_NANOS;
   }
@@ -91,9 +95,11 @@ public final class Scrubber implements AutoCloseable {
 
   private void run(Pass pass) {
     try {
-      for (long took = 0; ; ) {
-        rest(Math.max(LEAST_REST_NANOS, REST_PER_PASS * (took - SHORT_PASS_NANOS)));
-        long began = System.nanoTime();
+      while (true) {
+        rest(
+            Math.max(
+                LEAST_REST_NANOS, PASS_REST_PER_SLICE_NANOS * (slices - SLICES_OF_A_SHORT_PASS)));
+        slices = 0;
         try {
           pass.run(this);
         } catch (IOException | RocksDBException e) {
@@ -101,7 +107,6 @@ public final class Scrubber implements AutoCloseable {
             LOG.warn("Could not check the files in {}: {}", damage.data(), e.toString());
           }
         }
-        took = System.nanoTime() - began;
       }
     } catch (CancellationException | InterruptedException closed) {
       LOG.debug("Stopped checking {}", damage.data());

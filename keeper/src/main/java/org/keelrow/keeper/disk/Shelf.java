@@ -26,6 +26,7 @@ final class Shelf implements Replica.Storage {
   private boolean changed;
   private boolean asCopied;
   private Position headAtLastTick = Position.START;
+  private Position announced = Position.START; // On the intake's thread.
   private List<Entry> published = List.of();
   private volatile Map<Blob, List<byte[]>> tailValues = Map.of();
   private volatile int space;
@@ -62,13 +63,12 @@ final class Shelf implements Replica.Storage {
         replica.tail().stream().filter(entry -> !entry.position().isAfter(headAtLastTick)).toList();
     headAtLastTick = replica.head();
     if (!lingering.equals(published)) {
-      Position known = published.isEmpty() ? Position.START : published.getLast().position();
       published = lingering;
-      vault.afterCommits(() -> publish(lingering, known));
+      vault.afterCommits(() -> publish(lingering));
     }
   }
 
-  private void publish(List<Entry> tail, Position known) {
+  private void publish(List<Entry> tail) {
     Map<Blob, List<byte[]>> values = new HashMap<>();
     for (Entry entry : tail) {
       for (Writes each = new Writes(entry.writes()); each.next(); ) {
@@ -79,9 +79,15 @@ final class Shelf implements Replica.Storage {
       }
     }
     tailValues = values;
-    tail.stream()
-        .filter(entry -> entry.position().isAfter(known))
-        .forEach(entry -> vault.announce(this, entry));
+    tail.forEach(this::announce);
+  }
+
+  /** Only once, though it is both published and committed, or it would be answered from twice. */
+  void announce(Entry entry) {
+    if (entry.position().isAfter(announced)) {
+      announced = entry.position();
+      vault.announce(this, entry);
+    }
   }
 
   @Override
@@ -127,6 +133,7 @@ final class Shelf implements Replica.Storage {
       vault.drop(space);
     }
     space = newSpace;
+    vault.afterCommits(() -> announced = position);
   }
 
   /** It has voted on nothing since it held this, so with this it is no longer blank. */

@@ -226,7 +226,6 @@ public final class Vault implements AutoCloseable {
   public List<byte[]> values(byte[] key) {
     List<byte[]> values = new ArrayList<>(1);
     for (Shelf shelf : accounts.holdersOf(Records.account(key))) {
-
       values.addAll(shelf.tailValues(key));
       byte[] committed = writeBehind.get(shelf.space(), key);
       if (committed != null) {
@@ -348,7 +347,7 @@ public final class Vault implements AutoCloseable {
     intake.add(
         () -> {
           writeBehind.add(space, entry.writes());
-          announce(shelf, entry);
+          shelf.announce(entry);
         },
         entry.writes().length);
   }
