@@ -154,12 +154,12 @@ public final class UpgradeCheck {
     return stale;
   }
 
-  /** From the trader whose node is upgraded first, through the hub whose node is last. */
+  /** On channels that stay open, and on nodes that are back as soon as the ledger is. */
   private List<Deal> openAtOnce() {
     Queue<Deal> opened = new ConcurrentLinkedQueue<>();
     inParallel(
         IntStream.range(0, BURST).boxed().toList(),
-        _ -> opened.add(trading.open(traders.get(1), traders.get(0), false, quoted(HUB))));
+        _ -> opened.add(trading.open(traders.get(2), traders.get(4), false, quoted(HUB))));
     return List.copyOf(opened);
   }
 

@@ -342,9 +342,8 @@ public final class ContractCommands {
     String id = Lookup.contract(order, name).getId();
     var move = RerouteContract.newBuilder().setContract(id).setRoute(route.choice());
     rate.ifPresent(most -> move.setAcceptRatePpm(most.ppm()));
-    // A node of release 0.5.0 takes any price unless it is told to keep one.
     order.send(
-        ask.request().setReroute(move.setKeepPrice(true)),
+        ask.request().setReroute(move),
         _ -> {
           String lease = Lookup.contract(session, id).getState().getLease();
           return "It now runs " + Words.path(Lookup.lease(session, lease).getPathList()) + ".";

@@ -47,7 +47,7 @@ public record Access(Host host, Names names) {
     if (!host.isLatestCopy()) {
       throw new ApiError(
           ErrorCode.NOT_READY,
-          "the node waits for two of its keepers, to be sure that no newer copy of it has started");
+          "the node waits for a quorum of its keepers, to be sure that no newer copy of it has started");
     }
     return account;
   }
