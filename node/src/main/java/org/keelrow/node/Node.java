@@ -318,9 +318,9 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> answers(int account, int hub) {
-    return credits
-        .answers(account, hub)
-        .completeOnTimeout(false, Credits.PING_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    var answer = new CompletableFuture<Boolean>();
+    credits.probe(account, hub, answer::complete);
+    return answer.completeOnTimeout(false, Credits.PING_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -10,8 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Directory;
@@ -173,15 +173,15 @@ public final class Credits {
   }
 
   /**
-   * Pings a hub for one of the node's parties. It gives false if the hub is known to be silent, and
-   * otherwise waits for the answer.
+   * Pings a hub for one of the node's parties. The callback hears whether it has answered or is
+   * silent, and must only hand that on.
    */
-  public synchronized CompletableFuture<Boolean> answers(int account, int hub) {
+  public synchronized void probe(int account, int hub, Consumer<Boolean> answers) {
     Owner owner = own.get(account);
     if (owner == null) {
       throw Refusal.NOT_READY.because("the party is still being loaded");
     }
-    return liveness.answers(owner, hub);
+    liveness.probe(owner, hub, answers);
   }
 
   void onPingAnswered(int hub) {

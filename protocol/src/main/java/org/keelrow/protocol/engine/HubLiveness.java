@@ -1,10 +1,11 @@
 package org.keelrow.protocol.engine;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.message.CreditMessage;
 
@@ -23,12 +24,17 @@ final class HubLiveness {
     long wantedAt;
     long unansweredNanos;
 
-    /** Incomplete while a ping is out. */
-    CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
+    boolean pingIsOut;
+    final List<Consumer<Boolean>> waiting = new ArrayList<>();
 
     Hub(int account, Credits.Owner asker) {
       this.account = account;
       this.asker = asker;
+    }
+
+    void tell(boolean answers) {
+      waiting.forEach(callback -> callback.accept(answers));
+      waiting.clear();
     }
   }
 
@@ -69,19 +75,22 @@ final class HubLiveness {
     return hub != null && isSilent(hub);
   }
 
-  synchronized CompletableFuture<Boolean> answers(Credits.Owner owner, int account) {
+  synchronized void probe(Credits.Owner owner, int account, Consumer<Boolean> answers) {
     Hub hub = wanted(owner, account);
-    if (hub.answer.isDone()) {
+    hub.waiting.add(answers);
+    if (isSilent(hub)) {
+      hub.tell(false);
+    } else if (!hub.pingIsOut) {
       ping(hub);
     }
-    return isSilent(hub) ? CompletableFuture.completedFuture(false) : hub.answer.copy();
   }
 
   synchronized void onHeard(int account) {
     Hub hub = watched.get(account);
     if (hub != null) {
       hub.unansweredNanos = 0;
-      hub.answer.complete(true);
+      hub.pingIsOut = false;
+      hub.tell(true);
     }
   }
 
@@ -96,10 +105,10 @@ final class HubLiveness {
             hub ->
                 height - hub.wantedAt > (long) window * (isSilent(hub) ? WINDOWS_WHILE_SILENT : 1));
     for (Hub hub : watched.values()) {
-      if (!hub.answer.isDone() && !isSilent(hub)) {
+      if (hub.pingIsOut && !isSilent(hub)) {
         hub.unansweredNanos += passed;
         if (isSilent(hub)) {
-          hub.answer.complete(false);
+          hub.tell(false);
           wakeMovesThrough(hub.account);
         }
       }
@@ -128,9 +137,7 @@ final class HubLiveness {
   }
 
   private static void ping(Hub hub) {
-    if (hub.answer.isDone()) {
-      hub.answer = new CompletableFuture<>();
-    }
+    hub.pingIsOut = true;
     Credits.Owner asker = hub.asker;
     asker.post(() -> asker.send(hub.account, new CreditMessage.Ping(true)));
   }

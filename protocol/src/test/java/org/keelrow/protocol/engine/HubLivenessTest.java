@@ -12,7 +12,11 @@ class HubLivenessTest {
   private static final long SECOND = 1_000_000_000L;
 
   private final HubLiveness liveness = new HubLiveness(Params.DEFAULT);
-  private final CompletableFuture<Boolean> answer = liveness.answers(new CreditsTest.Idle(), HUB);
+  private final CompletableFuture<Boolean> answer = new CompletableFuture<>();
+
+  HubLivenessTest() {
+    liveness.probe(new CreditsTest.Idle(), HUB, answer::complete);
+  }
 
   @Test
   void aHubIsSilentAfterTwoBlocksUntilItAnswers() {
