@@ -17,19 +17,14 @@ import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Asks the ledger's archive in which blocks the money moved that a snapshot shows.
- *
- * @param patience how long to wait for a replica that alone may have some of those blocks
- */
-record MissedPostings(LedgerClient ledger, Duration patience) {
+/** Asks the ledger's archive in which blocks the money moved that a snapshot shows. */
+record MissedPostings(LedgerClient ledger) {
   private static final Logger LOG = LoggerFactory.getLogger(MissedPostings.class);
   private static final long RETRY_MS = 50;
   private static final List<Posting> UNKNOWN = List.of(Posting.gap(0));
 
-  MissedPostings(LedgerClient ledger) {
-    this(ledger, Duration.ofSeconds(20));
-  }
+  /** For a replica that is away, and may alone have some of those blocks. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /**
    * Waits for as long as the ledger is out of reach. While it makes blocks the parties have
@@ -62,7 +57,7 @@ record MissedPostings(LedgerClient ledger, Duration patience) {
         }
         if (why.code() != Refusal.OVERLOADED) {
           missingSince = missingSince == null ? System.nanoTime() : missingSince;
-          if (System.nanoTime() - missingSince > patience.toNanos()) {
+          if (System.nanoTime() - missingSince > PATIENCE.toNanos()) {
             LOG.warn("Cannot date the money of {} parties: {}", wanted.size() - next, why.detail());
             break;
           }

@@ -40,7 +40,7 @@ import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.StandardRules;
 
-/** Prints the figures in docs/ledger.md. It runs only when named: {@code -Dtest=LedgerBench}. */
+/** Prints the ledger's figures. It runs only when named: {@code -Dtest=LedgerBench}. */
 @Execution(ExecutionMode.SAME_THREAD)
 class LedgerBench {
   private static final int LEASES = Integer.getInteger("leases", 400_000);

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.keelrow.formats.Kept;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Posting;
@@ -17,6 +21,32 @@ import org.keelrow.protocol.chain.Posting;
 @Execution(CONCURRENT)
 @Timeout(180)
 class PostingsAtReplicasTest {
+  @Test
+  void thoseOfRelease06JoinTheArchivesWithNoGap(@TempDir Path folder) throws Exception {
+    Path kept = folder.resolve("kept");
+    Kept.unpack("/machine-0.6.0.zip", kept);
+    try (var net = new TestNetwork(folder, 3, GenesisFile.read(kept.resolve("genesis.bin")))) {
+      for (int seat = 0; seat < 3; seat++) {
+        Files.move(kept.resolve("ledger-" + seat + "/data"), net.data(seat));
+      }
+      for (int start = 0; start < 2; start++) {
+        try (var _ = new LedgerServer(net.config(0), 5);
+            var _ = new LedgerServer(net.config(1), 5);
+            var _ = new LedgerServer(net.config(2), 5)) {
+          net.settle();
+          long height = net.client.height().get();
+          Await.until("later snapshots", () -> net.client.height().get() > height + 2);
+          long upgraded = net.prove(null, null).first();
+          List<After> everyone =
+              IntStream.range(0, net.keys.size()).mapToObj(id -> new After(id, 0)).toList();
+          assertThat(net.client.postings(everyone).get().stream().flatMap(List::stream))
+              .noneMatch(Posting::isGap)
+              .anyMatch(posting -> posting.height() < upgraded);
+        }
+      }
+    }
+  }
+
   @Test
   void theyOutliveTheLogInASnapshot(@TempDir Path folder) throws Exception {
     try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {

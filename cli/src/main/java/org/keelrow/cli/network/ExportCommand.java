@@ -51,7 +51,7 @@ public final class ExportCommand implements Runnable {
     }
     Invitation network = options.network();
     Genesis genesis = GenesisFile.read(network.genesis());
-    try (var transport = new Transport(Identity.generate(), null, 1);
+    try (var transport = new Transport(Identity.generate(), options.proxy(), 1);
         var ledger = new LedgerClient(transport, network.ledger(), genesis.network())) {
       Exporter.Range range = write(new Exporter(ledger, network.ledger(), genesis));
       screen.say(

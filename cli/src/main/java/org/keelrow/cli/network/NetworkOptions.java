@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
+import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,13 +29,20 @@ final class NetworkOptions {
     return invitation == null ? Invitation.of(folder.existing()) : Invitation.read(invitation);
   }
 
-  /** Those of this machine, unless an invitation stands in for its folder. */
   List<ProcessConfig> nodes() {
+    return configs().stream().filter(config -> config.role() == ProcessConfig.Role.NODE).toList();
+  }
+
+  /** The one through which this machine reaches the replicas, if any. */
+  @Nullable Address proxy() {
+    List<ProcessConfig> configs = configs();
+    return configs.isEmpty() ? null : configs.getFirst().proxy();
+  }
+
+  /** Those of this machine, unless an invitation stands in for its folder. */
+  private List<ProcessConfig> configs() {
     return invitation != null || !areGiven()
         ? List.of()
-        : folder.existing().homes().stream()
-            .map(Home::config)
-            .filter(config -> config.role() == ProcessConfig.Role.NODE)
-            .toList();
+        : folder.existing().homes().stream().map(Home::config).toList();
   }
 }

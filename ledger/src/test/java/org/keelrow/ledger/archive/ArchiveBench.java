@@ -6,14 +6,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.history.Attestation;
 import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.history.Step;
-import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
@@ -25,7 +23,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 
 /** Times the archive alone. It runs only when named: {@code -Dtest=ArchiveBench}. */
-class ArchiveBench implements Peers {
+class ArchiveBench {
   private static final int BLOCKS = Integer.getInteger("blocks", 1_000_000);
   private static final int FULL_BLOCKS = 50;
 
@@ -58,7 +56,8 @@ class ArchiveBench implements Peers {
   }
 
   private Archive open(Path folder) throws IOException {
-    return new Archive(folder.resolve("archive"), Archive.Settings.keeping(null), this, attestor);
+    return new Archive(
+        folder.resolve("archive"), Archive.Settings.keeping(null), new NoPeers(), attestor);
   }
 
   private void block(Recording history, int places, int accounts) {
@@ -104,20 +103,5 @@ class ArchiveBench implements Peers {
 
   private static long microsSince(long nanos) {
     return (System.nanoTime() - nanos) / 1000;
-  }
-
-  @Override
-  public int self() {
-    return 0;
-  }
-
-  @Override
-  public int count() {
-    return 1;
-  }
-
-  @Override
-  public CompletableFuture<byte[]> call(int peer, byte[] request) {
-    throw new AssertionError("it has no peer");
   }
 }
