@@ -87,11 +87,11 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
           state,
           agreed ? view.progressedAt() : fixings.height());
     }
+    addMarket(shown, state);
     if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
       addOutcome(shown, view, state);
       return;
     }
-    addMarket(shown.getMarketBuilder(), state);
     for (ContractAsk.Builder ask : shown.getAsksBuilderList()) {
       if (ask.getKind() == ContractAsk.Kind.SETTLE) {
         long buyers = strip.first().buyer().pick(ask.getGain(), -ask.getGain());
@@ -113,7 +113,11 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
     }
   }
 
-  private void addMarket(Contract.Market.Builder market, StripState state) {
+  private void addMarket(Contract.Builder shown, StripState state) {
+    if (state.months().stream().allMatch(month -> month.lots() == 0)) {
+      return;
+    }
+    Contract.Market.Builder market = shown.getMarketBuilder();
     OptionalLong index = strip.first().newestFixing(fixings);
     index.ifPresent(market::setIndex);
     LongStream marks =
