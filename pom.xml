@@ -35,7 +35,9 @@
     <native.rocksdb>linux64</native.rocksdb>
     <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
     <forkCount>0.25C</forkCount>
-    <test.flags>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true</test.flags>
+    <test.flags/>
+    <!-- For tests that mostly start things and wait, so that optimising their code wastes cores. -->
+    <test.light>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.light>
     <armeria.version>1.35.0</armeria.version>
     <bouncycastle.version>1.83</bouncycastle.version>
     <grpc.version>1.85.1</grpc.version>
@@ -316,7 +318,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${test.flags}</argLine>
+          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true ${test.flags}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
@@ -349,6 +351,13 @@
           <name>quick</name>
         </property>
       </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
+    <!-- Only the tests of whole machines, which system/machine-tests lists. -->
+    <profile>
+      <id>machines</id>
       <properties>
         <maven.test.skip>true</maven.test.skip>
       </properties>

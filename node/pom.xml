@@ -11,6 +11,10 @@
   <artifactId>keelrow-node</artifactId>
   <description>Hosts parties and serves the client API</description>
 
+  <properties>
+    <test.flags>${test.light}</test.flags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>

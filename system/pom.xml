@@ -12,6 +12,7 @@
   <description>The tests on real networks, which run side by side (tests only)</description>
 
   <properties>
+    <test.flags>${test.light}</test.flags>
     <system.forks>0.375C</system.forks>
   </properties>
 
@@ -42,8 +43,6 @@
           </execution>
         </executions>
         <configuration>
-          <!-- These tests mostly start things and wait, so optimising their code wastes cores. -->
-          <argLine>${test.flags} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <forkCount>${system.forks}</forkCount>
           <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
@@ -54,4 +53,23 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>all-but-machines</id>
+      <activation>
+        <activeByDefault>true</activeByDefault>
+      </activation>
+      <properties>
+        <surefire.excludesFile>${project.basedir}/machine-tests</surefire.excludesFile>
+      </properties>
+    </profile>
+    <profile>
+      <id>machines</id>
+      <properties>
+        <maven.test.skip>false</maven.test.skip>
+        <surefire.includesFile>${project.basedir}/machine-tests</surefire.includesFile>
+      </properties>
+    </profile>
+  </profiles>
 </project>
