@@ -146,6 +146,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Testing and reviews
 
+- [quick-suite](quick-suite.md): Where the suite spent its 24 minutes, and how its tests now run side by side.
 - [simulator](simulator.md): Simulating the real state machines against cheats.
 - [known-failures](known-failures.md): Faults of other systems, with the test for each, and what is fuzzed.
 - [promise-check](promise-check.md): The promise check, and what it found.

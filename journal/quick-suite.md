@@ -1,0 +1,42 @@
+# A quick suite
+
+`.ci/run` took 1,446 s on 32 cores at 0.6.0, and left most of them idle. Maven begins a module only when those that it needs have passed their tests.
+The slow tests were in `ledger`, `keeper`, `deploy`, `drill` and `cli`, which form a chain.
+
+All runs below are single ones, on a 32-core machine that other work kept about a third busy, so trust the processor time more than the wall time.
+
+## Where the time went
+
+- **Compiling took about 200 s before the last module began.** Error Prone needs a compiler with its internals opened, so each module forked a cold
+  one twice. Without it, Maven's own compiler builds all code and tests in 25 s on seven cores.
+- **The test classes took 3,170 s one after another, and 64 minutes of processor time.** So 32 cores could never take under two minutes.
+- **A network of nine processes costs 48 s of processor time to start,** and about one core just afterwards. A profile of a start was flat: loading
+  classes was about 30% of the samples in Java, and checking signed jars 12 to 20%.
+
+## What was tried
+
+| | wall | processor | result |
+|---|---|---|---|
+| One last module, 8 forks, no linters | 10:53 | 64 min | It passed. One class alone took 312 s. |
+| 20 forks, and 8 tests of a class at once, at idle priority | 8:32 | 90 min | Up to 400 threads waited for a core, and 7 tests failed. |
+| 9 forks, 3 tests at once, no optimising compiler; now with four keepers | 9:11 | 80 min | Seven tests of the unfinished quorum failed. |
+| 12 forks, 4 tests at once; with more new tests | 8:48 | 107 min | Two tests failed, both for real faults. |
+
+My wrong guess was that these tests mostly wait, so that more forks would be free. Those that start processes are bound by the processor.
+
+The overloaded run was still useful. Five of its failures were one bug: `up` waited for each process in turn, looked at all of them once more, and
+exited with 4 if one had meanwhile lost sight of the ledger. It now looks until none waits (`UpTest`). In another, a scrubber found no damage for two
+minutes. By reading, its rest went by a pass's wall time, so that a stall of a second could put off the next pass by minutes. The last was a
+transfer that its test gives only a second.
+
+## What was chosen
+
+- Tests on real networks are in the last module, `system`, in their old packages. It forks three JVMs for every eight cores, and one on two cores.
+- The linters have a run of their own, inside Maven's JVM, where they stay warm. It takes 112 s on seven cores, and runs beside tests.
+- The classes that start and restart whole machines run second, under `-Pmachines`. With them, `mvn verify` cannot stay under five minutes.
+
+## What was not built
+
+- A class-data archive for the tests' processes might save a third of each start. It needs a training run and a class path with no folders.
+- The chain of unit tests before `system` still takes about two minutes with most cores idle. A Maven builder that begins a module before the tests
+  of its dependencies end would remove that.
