@@ -49,7 +49,32 @@ again and locked the stakes twice.
 Random cheats did not catch the first two, and nor did our first script. Both had the victim join during the window, and it then hears of the verdict.
 The attack that works has the lease voided a whole window before it is offered, which a cheat can do since it chooses the terms.
 
+## A contract that thaws
+
+An end that was away for four minutes just as a step was signed found its contract frozen for good. Now each end that sees a freeze offers the other a
+signed *thaw*, which names the claim's height, a new number and an expiry four windows off. The other adds its signature and sends it. The frozen version
+takes that number as the contract's *floor*, nothing lower can be claimed, and a claim that shows nothing means the floor.
+
+An end offers none after its owner has settled alone, after a lost bond, after maturity, or within a day of its last thaw. The pause between offers that
+nobody takes doubles, up to six hours.
+
+| choice | why |
+|---|---|
+| The new number is 64 above the last that the end holds or has refused. | It must pass every proposal that the freeze made the end drop. Those are at most 16, so nothing need be stored, and a contract that froze under an earlier release can thaw too. |
+| An end that is offered too low a number answers with its own. | The ends cannot know each other's. Two messages always suffice. |
+| An end thaws only when the backing lease is its last. | The design lets it thaw, and bars it from naming a lease that was refunded meanwhile. But a freeze is also how an end frees a spare pot, and a quick thaw would undo that. |
+| An end that has ever released the pot never thaws. | The design waits only for the release to expire, which the lease's record does not say. |
+| A settlement that is agreed while a thaw is out waits for its expiry. | Refusing it would fail the usual request just after a freeze. |
+| An owner who settles alone while a thaw is out is told `DONE`, and the node claims again if the thaw lands. | The signature cannot be taken back. |
+
+The design missed one thing. An end knew that a step had failed because its version was above the frozen one. A floor is above both, so a repeat of that
+request would have been `DONE`. The record now keeps the range of numbers that each such freeze left out.
+
+Twelve mutations break these rules, and `ThawTest` catches each. None has been found by a seed: we tried only `thaw-sign-unlanded`, on 1,500. Thawing
+after CLOSED and a keeper that answers only once have no mutation of their own.
+
 ## What is missing
 
-- Thaws, ends that sleep, and bundles.
+- Ends that sleep, and bundles.
+- No event tells an owner of a thaw. The API, the drill and the promise check take a claimed contract with no window to be frozen.
 - The node's books and the drill's audit have never seen a stub, and the API does not show one as such.

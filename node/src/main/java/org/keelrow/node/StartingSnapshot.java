@@ -37,7 +37,7 @@ final class StartingSnapshot {
     }
     for (Status status : statuses) {
       if (status instanceof Status.Contract contract) {
-        directory.noteClaim(contract.address());
+        directory.noteClaim(contract);
       }
       if (!isOver(status) || status.accounts().stream().anyMatch(id -> hasRecord(id, status))) {
         kept.add(status);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Step;
@@ -28,6 +29,7 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
@@ -40,6 +42,7 @@ final class Archive {
   final Map<Hash, LeaseTerms> leases = new LinkedHashMap<>();
   final Map<Hash, ContractTerms> contracts = new LinkedHashMap<>();
   final Set<Release> releases = new LinkedHashSet<>();
+  final Set<Thaw> thaws = new LinkedHashSet<>();
   final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
 
   /**
@@ -119,6 +122,7 @@ final class Archive {
         steps.computeIfAbsent(p.version(), _ -> new LinkedHashSet<>()).add(p.changes());
       }
       case ContractMessage.Accept m -> note(m.version(), m.signature());
+      case ContractMessage.Thawing m -> note(m.thaw(), m.signature());
       case ContractMessage.Request m -> {
         note(m.terms());
         asked(m.terms().address()).add(m.ask().step());
@@ -140,6 +144,12 @@ final class Archive {
     }
   }
 
+  /** By signing its thaw, both ends have agreed to a floor as if it were a version. */
+  void noteFloor(Status.Contract thawed) {
+    Hash digest = thawed.shown().digest(network);
+    thawed.accounts().forEach(end -> note(thawed.shown(), Stamps.keyOf(end).sign(digest)));
+  }
+
   void note(ContractTerms terms) {
     contracts.put(terms.address(), terms);
   }
@@ -156,6 +166,7 @@ final class Archive {
       case Item.FastHandOff handOff -> note(handOff.terms());
       case Item.ClaimPot claim -> note(claim.lease(), claim.version());
       case Item.Withdraw withdraw -> note(withdraw.withdrawal());
+      case Item.ThawContract thaw -> note(thaw.thaw());
       case Item.ReleasePot release -> note(release.release());
       default -> {}
     }
@@ -186,6 +197,7 @@ final class Archive {
     switch (document) {
       case ChannelVersion version -> versionsOfChannel(version.channel()).add(version);
       case ContractVersion version -> versionsOfContract(version.contract()).add(version);
+      case Thaw thaw -> thaws.add(thaw);
       case Release release -> releases.add(release);
       case Withdrawal withdrawal -> withdrawals.add(withdrawal);
       default -> throw new IllegalArgumentException("unknown document " + document);

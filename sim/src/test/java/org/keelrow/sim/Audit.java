@@ -193,7 +193,7 @@ final class Audit {
     Hash contract = terms.address();
     long floor =
         Math.max(clients.confirmed(account, contract), world.defences.highest(account, contract));
-    Status.Contract frozen = ledger.contract(contract);
+    Status.Contract frozen = world.chain.claimOn(contract);
     List<Long> gains = new ArrayList<>(floor == 0 ? List.of(0L) : List.of());
     for (ContractVersion version : archive.versionsOfContract(contract)) {
       LeaseTerms lease = archive.leases.get(version.lease());

@@ -65,6 +65,9 @@ final class Chain {
   /** Whether the last block opened as many claims as its ration. */
   boolean rationSpent;
 
+  /** How many contracts have thawed. */
+  int thaws;
+
   private final World world;
   private final Dice dice;
   private final LedgerChecks checks;
@@ -82,6 +85,12 @@ final class Chain {
 
   Status.Channel channel(int id) {
     return requireNonNull(ledger.channel(id));
+  }
+
+  /** A contract's status, unless it is unclaimed. */
+  Status.@Nullable Contract claimOn(Hash contract) {
+    Status.Contract status = ledger.contract(contract);
+    return status == null || status.thawed() ? null : status;
   }
 
   Status.Balance balance(int account) {
@@ -151,6 +160,9 @@ final class Chain {
         world.trace.log("ledger", "status", status);
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
+        } else if (status instanceof Status.Contract contract && contract.thawed()) {
+          thaws++;
+          world.archive.noteFloor(contract);
         } else if (status instanceof Status.Lease lease && lease.unjudged() != null) {
           fastPots.put(lease.address(), lease);
         }

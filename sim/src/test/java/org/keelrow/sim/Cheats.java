@@ -40,6 +40,7 @@ final class Cheats {
   private final SwitchedAsks switchedAsks;
   private final Informers informers;
   private final TailCheats tail;
+  private final ThawCheats thaws;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -77,6 +78,7 @@ final class Cheats {
     earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
     informers = new Informers(world, loot, claims, forgeries);
     tail = new TailCheats(world, loot, claims, forgeries);
+    thaws = new ThawCheats(world, loot, claims, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -120,6 +122,7 @@ final class Cheats {
       soon(forgeries::any);
     }
     informers.onBlock();
+    thaws.onBlock(block);
     soon(switchedAsks::step);
     soon(claims.fast::handOffLate);
     if (forgePercent > 0) {

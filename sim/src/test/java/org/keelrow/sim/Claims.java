@@ -247,7 +247,7 @@ final class Claims {
     return accounts.stream().filter(world.plan.cheats()::contains).toList();
   }
 
-  private void submit(List<Integer> entitled, Item item) {
+  void submit(List<Integer> entitled, Item item) {
     dice.any(cheatsAmong(entitled)).ifPresent(sender -> world.chain.submitNow(sender, item));
   }
 }

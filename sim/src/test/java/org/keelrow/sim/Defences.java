@@ -103,6 +103,11 @@ final class Defences {
   }
 
   private void noteClaim(Status status) {
+    if (status instanceof Status.Contract contract && contract.thawed()) {
+      contract
+          .accounts()
+          .forEach(end -> paidWhenClaimed.remove(new Holding(end, contract.address())));
+    }
     if (status instanceof Status.Contract contract && contract.window() != null) {
       for (int end : contract.accounts()) {
         paidWhenClaimed.computeIfAbsent(

@@ -16,6 +16,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -136,7 +137,21 @@ final class Faults {
     }
   }
 
+  /** The ends lose each other just as a step is signed, for long enough to freeze its contract. */
+  private void partEnds(Wires.Letter letter) {
+    if (stormy
+        && letter.message() instanceof ContractMessage.Propose(_, var proposal)
+        && proposal.version().base() > 0
+        && world.chain.ledger.rules().edition().hasThaws()
+        && dice.percent(30)) {
+      cutUntil.putIfAbsent(
+          dice.shuffled(List.of(letter.from(), letter.to())),
+          world.clock.now() + 5L * world.window() * Clock.BLOCK);
+    }
+  }
+
   private boolean passes(Wires.Letter letter) {
+    partEnds(letter);
     return healed
         || cutUntil.getOrDefault(List.of(letter.from(), letter.to()), 0L) <= world.clock.now();
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
@@ -143,14 +144,15 @@ final class OptionAudit {
     // The party has claimed in time. Its claim may wait only while blocks spend their whole ration.
     if (contract != null
         && contract.phase() == ContractView.Phase.DISPUTED
-        && world.chain.ledger.contract(step.contract) == null
+        && world.chain.claimOn(step.contract) == null
         && world.chain.rationSpent) {
       checkAt(world.height() + 1, () -> checkDecided(step));
       return;
     }
     Check.OPTIONS_END.that(
         contract == null
-            || world.chain.ledger.contract(step.contract) != null
+            || (world.chain.ledger.contract(step.contract) instanceof Status.Contract status
+                && (!status.thawed() || status.shown().number() > version.number()))
             || contract.version().number() > version.base(),
         "%s has signed %s, and the other end can still choose",
         world.host(step.account),

@@ -145,7 +145,7 @@ final class PayoutAudit {
   }
 
   private void checkPot(StripModel model, Hash contract) {
-    Status.Contract frozen = world.chain.ledger.contract(contract);
+    Status.Contract frozen = world.chain.claimOn(contract);
     if (frozen == null || frozen.shown().settled()) {
       return;
     }

@@ -230,9 +230,7 @@ final class Plots {
 
   /** Asks to settle a frozen contract, to get a release that it can keep. */
   void onStatus(Status status) {
-    if (status instanceof Status.Contract frozen
-        && frozen.window() == null
-        && dice.percent(percent)) {
+    if (status instanceof Status.Contract frozen && frozen.isFrozen() && dice.percent(percent)) {
       Optional.ofNullable(loot.seen.leases.get(frozen.shown().lease()))
           .ifPresent(lease -> after(1, () -> forgeries.proposeContract(lease, true)));
     }

@@ -87,7 +87,7 @@ final class ReplyAudit {
             .filter(step -> step.by() == side && step.id() == id)
             .count();
     boolean byRelease =
-        request.command instanceof Command.Settle && world.chain.ledger.contract(address) != null;
+        request.command instanceof Command.Settle && world.chain.claimOn(address) != null;
     Check.REPLIES_TRUE.that(
         times == 1
             ? request.isDone() || Clients.isTooOld(request.outcome)
@@ -123,7 +123,7 @@ final class ReplyAudit {
     if (paid > 0) {
       return paid;
     }
-    Status.Contract frozen = world.chain.ledger.contract(contract);
+    Status.Contract frozen = world.chain.claimOn(contract);
     if (frozen != null && frozen.window() == null) {
       return frozen.shown().number();
     }

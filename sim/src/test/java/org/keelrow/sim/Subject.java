@@ -41,7 +41,7 @@ final class Subject {
       case Status.Lease l ->
           new Dispute(l.address(), l.shownRank(), l.window(), l.verdict() != null);
       case Status.Contract c ->
-          new Dispute(c.address(), c.shown().number(), c.window(), c.window() == null);
+          new Dispute(c.address(), c.shown().number(), c.window(), c.isFrozen());
       case null, default -> null;
     };
   }

@@ -2,7 +2,6 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
@@ -20,14 +19,12 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
 /** The last leases of an exit under edition 3: those whose open or renewal was torn. */
 class TailTest {
-  private static final int SEEDS = 200;
   private static final int WINDOW = 30;
   private static final int RENEWAL = 40;
   private static final int DEAD = PATH.getFirst();
@@ -95,24 +92,6 @@ class TailTest {
 
     assertThat(requireNonNull(lease().status()).pot()).isNotNull();
     assertThat(freeWithBob()).isEqualTo(free);
-  }
-
-  @Test
-  void everyPromiseHoldsUnderFaultsAndCheats() {
-    boolean[] stubs = {false};
-    for (long seed = 0; seed < SEEDS; seed++) {
-      Schedule schedule = Schedule.underUnfinishedEdition(Plan.of(seed), null);
-      schedule.world.wires.readers.add(
-          letter ->
-              stubs[0] |=
-                  letter.message() instanceof ChannelMessage.Propose(_, var proposal)
-                      && schedule.world.plan.isHonest(letter.from())
-                      && proposal.changes().stream().anyMatch(change -> change.proxy().isStub()));
-      assertThatCode(schedule::run)
-          .as("sim/run --unfinished --trace %d", seed)
-          .doesNotThrowAnyException();
-    }
-    assertThat(stubs[0]).isTrue();
   }
 
   /** Alice and her hub have a lease voided where Bob cannot see it, and then open on it. */

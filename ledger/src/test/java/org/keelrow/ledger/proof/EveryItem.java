@@ -1,5 +1,6 @@
 package org.keelrow.ledger.proof;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,13 +31,17 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
 /** A short history in which every kind of item and answer gets into a block of its own. */
 final class EveryItem {
+  static final RuleBook BOOK = StandardRules.BOOK.withUnfinishedEdition();
+
   private static final int A = 0;
   private static final int HUB = 1;
   private static final int B = 2;
@@ -51,7 +56,8 @@ final class EveryItem {
               .toList(),
           List.of(
               new Genesis.Channel(A, HUB, new Amounts(50_000, 50_000)),
-              new Genesis.Channel(HUB, B, new Amounts(50_000, 50_000))));
+              new Genesis.Channel(HUB, B, new Amounts(50_000, 50_000))),
+          BOOK.latest());
   final Hash network = genesis.network().id();
 
   /** By the block that each is in. */
@@ -60,7 +66,7 @@ final class EveryItem {
   /** All that are inside items and answers. */
   final List<Signature> signatures = new ArrayList<>();
 
-  private final Ledger ledger = new Ledger(genesis, Ed25519.SCHEME, StandardRules.BOOK);
+  private final Ledger ledger = new Ledger(genesis, Ed25519.SCHEME, BOOK);
 
   EveryItem() {
     accountsAndChannels();
@@ -100,6 +106,8 @@ final class EveryItem {
     run(A, new Item.PayProxy(0, new Item.Proven(proxy, List.of())));
     run(A, new Item.ReleasePot(cosigned(new Release(released.address(), TOTAL / 4, 1000), B)));
     run(B, new Item.CollectPot(collected.address()));
+    long claimedAt = requireNonNull(ledger.contract(contract.address())).claimedAt();
+    run(A, new Item.ThawContract(cosigned(new Thaw(contract.address(), claimedAt, 9, 1000), B)));
   }
 
   private void accountsAndChannels() {

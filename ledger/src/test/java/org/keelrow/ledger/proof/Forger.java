@@ -26,7 +26,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.ledger.Capacity;
 import org.keelrow.protocol.ledger.Ledger;
-import org.keelrow.rules.StandardRules;
 
 /** Makes the history that replicas would sign if they let in whatever they were given. */
 final class Forger {
@@ -54,7 +53,7 @@ final class Forger {
       UnaryOperator<Block> results) {
     this.genesis = genesis;
     this.replicas = replicas;
-    var ledger = new Ledger(genesis, Ed25519.SCHEME, StandardRules.BOOK);
+    var ledger = new Ledger(genesis, Ed25519.SCHEME, EveryItem.BOOK);
     head = ChainHead.first(ledger.network().id(), 0);
     if (submissions.containsKey(0L)) {
       ledger.offer(submissions.get(0L).checked());

@@ -40,7 +40,6 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.ledger.Checked;
-import org.keelrow.rules.StandardRules;
 
 class VerificationTest {
   private static final EveryItem STORY = new EveryItem();
@@ -257,7 +256,7 @@ class VerificationTest {
         new Verification.Trust(
             STORY.network, REPLICAS.stream().map(Identity::fingerprint).toList());
     return Verification.of(
-        new ByteArrayInputStream(export), trust, StandardRules.BOOK, List.of(witnesses));
+        new ByteArrayInputStream(export), trust, EveryItem.BOOK, List.of(witnesses));
   }
 
   private static WrongExport faultOf(byte[] export, Witness... witnesses) {

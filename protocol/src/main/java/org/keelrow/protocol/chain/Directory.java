@@ -93,7 +93,7 @@ public final class Directory implements Keyring {
       if (status instanceof Status.Channel channel) {
         note(channel, block.height());
       } else if (status instanceof Status.Contract contract) {
-        noteClaim(contract.address());
+        noteClaim(contract);
       } else if (status instanceof Status.Fixing fixing) {
         fixings.add(fixing);
       } else if (status instanceof Status.Rules adopted) {
@@ -166,13 +166,17 @@ public final class Directory implements Keyring {
     return hubLinks.getOrDefault(account, Collections.emptyNavigableMap());
   }
 
-  public void noteClaim(Hash contract) {
+  public void noteClaim(Status.Contract contract) {
     synchronized (claimed) {
-      claimed.add(contract.w0());
+      if (contract.thawed()) {
+        claimed.remove(contract.address().w0());
+      } else {
+        claimed.add(contract.address().w0());
+      }
     }
   }
 
-  /** Whether a contract of one of the process's parties has ever been claimed. */
+  /** Whether a contract of one of the process's parties has been claimed, and not thawed. */
   public boolean isClaimed(Hash contract) {
     synchronized (claimed) {
       return claimed.contains(contract.w0());

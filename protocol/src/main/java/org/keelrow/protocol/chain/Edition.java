@@ -52,6 +52,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
     return number >= UNFINISHED;
   }
 
+  /** Whether both ends can have a frozen contract go on. */
+  public boolean hasThaws() {
+    return number >= UNFINISHED;
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

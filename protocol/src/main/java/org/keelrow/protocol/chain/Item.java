@@ -21,6 +21,7 @@ import org.keelrow.protocol.doc.MerkleTree;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.doc.Withdrawal;
 
 /** One step in a transaction. Repeating an item that has taken effect changes nothing. */
@@ -56,6 +57,7 @@ public sealed interface Item extends Writable {
       case HandOff.MERGED_TAG -> HandOff.readMerged(in);
       case 17 -> new FastHandOff(LeaseTerms.read(in), in.id());
       case 18 -> new ClaimPot(Hash.read(in), in.maybe(SignedLease::read));
+      case ThawContract.TAG -> new ThawContract(Cosigned.read(in, Thaw::read));
       default -> throw new Malformed("unknown item");
     };
   }
@@ -338,6 +340,16 @@ public sealed interface Item extends Writable {
     @Override
     public void write(Out out) {
       out.u8(13).put(release);
+    }
+  }
+
+  /** Lets a frozen contract go on. */
+  record ThawContract(Cosigned<Thaw> thaw) implements Item {
+    static final int TAG = 21;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).put(thaw);
     }
   }
 

@@ -32,7 +32,8 @@ public sealed interface Status extends Writable {
       case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
       case 3 -> Channel.read(in, false);
       case 4 -> Lease.read(in, false);
-      case 5 -> Contract.read(in);
+      case 5 -> Contract.read(in, false);
+      case Contract.THAWABLE -> Contract.read(in, true);
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
@@ -375,13 +376,44 @@ public sealed interface Status extends Writable {
     }
   }
 
-  /** A contract that has been claimed. With no window it is frozen at {@code shown}. */
+  /**
+   * A contract that has been claimed. It is frozen once its window has ended, until a thaw.
+   *
+   * @param claimedAt once it has frozen under an edition with thaws, its claim's height; else 0
+   * @param bondLost whether that claim was of a version that its sender had revoked
+   * @param thawed whether it is unclaimed again. What is shown is then its floor.
+   */
   record Contract(
-      Hash address, int first, int second, ContractVersion shown, @Nullable Window window)
+      Hash address,
+      int first,
+      int second,
+      ContractVersion shown,
+      @Nullable Window window,
+      long claimedAt,
+      boolean bondLost,
+      boolean thawed)
       implements Status {
-    static Contract read(In in) {
+    static final int THAWABLE = 22;
+
+    public Contract(
+        Hash address, int first, int second, ContractVersion shown, @Nullable Window window) {
+      this(address, first, second, shown, window, 0, false, false);
+    }
+
+    public boolean isFrozen() {
+      return window == null && !thawed;
+    }
+
+    static Contract read(In in, boolean more) {
       return new Contract(
-          Hash.read(in), in.id(), in.id(), ContractVersion.read(in), in.maybe(Window::read));
+          Hash.read(in),
+          in.id(),
+          in.id(),
+          ContractVersion.read(in),
+          in.maybe(Window::read),
+          more ? in.count() : 0,
+          more && in.flag(),
+          more && in.flag());
     }
 
     @Override
@@ -391,7 +423,11 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(5).put(address).count(first).count(second).put(shown).maybe(window);
+      boolean more = claimedAt > 0 || bondLost || thawed;
+      out.u8(more ? THAWABLE : 5).put(address).count(first).count(second).put(shown).maybe(window);
+      if (more) {
+        out.count(claimedAt).flag(bondLost).flag(thawed);
+      }
     }
   }
 

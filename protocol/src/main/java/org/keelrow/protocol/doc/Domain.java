@@ -20,7 +20,8 @@ public enum Domain {
   REQUEST,
   REGISTRATION,
   BLOCK,
-  ATTESTATION;
+  ATTESTATION,
+  THAW;
 
   /** The version of every signed layout. */
   public static final int FORMAT = 1;

@@ -182,6 +182,8 @@ final class Admission {
         List<Integer> path = state.leases.get(release.body().lease()).terms().parties();
         yield release.isValid(network.id(), keys, path.getFirst(), path.getLast());
       }
+      case Item.ThawContract(var thaw) ->
+          isByEnds(thaw, state.contracts.get(thaw.body().contract()).terms());
       case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
       case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _, Item.FastHandOff _ -> true;
     };

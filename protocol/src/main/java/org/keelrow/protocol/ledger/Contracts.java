@@ -1,5 +1,7 @@
 package org.keelrow.protocol.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
@@ -13,11 +15,12 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.rules.Refusal;
 
-/** Contracts: a claim freezes one at the version that stands. */
+/** Contracts: a claim freezes one at the version that stands, until both ends thaw it. */
 final class Contracts {
-  /** A claimed contract, and the highest version shown unless that is version 0. */
+  /** A claimed contract, and the highest version shown unless that is version 0 or a floor. */
   record Held(
       ContractTerms terms, Status.Contract status, @Nullable Cosigned<ContractVersion> signed)
       implements Writable {
@@ -61,9 +64,7 @@ final class Contracts {
 
   Plan claim(int sender, Item.ClaimContract item, long height) {
     ContractTerms terms = item.terms();
-    Refusal.INVALID.unless(
-        terms.first() == sender || terms.second() == sender,
-        "the sender is not an end of the contract");
+    requireEnd(sender, terms);
     List.of(terms.first(), terms.second()).forEach(accounts::get);
     Hash address = terms.address();
     Cosigned<ContractVersion> version = item.version();
@@ -72,16 +73,25 @@ final class Contracts {
         version == null || (number > 0 && version.body().contract().equals(address)),
         "not a version of this contract");
     Held held = find(address);
-    if (held != null) {
+    if (held != null && !held.status.thawed()) {
       throw (number > held.status.shown().number() ? Refusal.DISPUTED : Refusal.ALREADY_DONE)
           .because("the contract has been claimed");
     }
+    ContractVersion floor = held == null ? ContractVersion.initial(address) : held.status.shown();
+    Refusal.EXPIRED.unless(
+        version == null || number > floor.number(), "a thaw has retired that version");
+    ContractVersion shown = version == null ? floor : version.body();
     return disputes
         .opening(
-            new Disputes.Claim(address, Dispute.Kind.CONTRACT, number, AnswerSizes.CONTRACT),
+            new Disputes.Claim(
+                address, Dispute.Kind.CONTRACT, shown.number(), AnswerSizes.CONTRACT),
             sender,
             height,
-            window -> save(address, terms, version, window))
+            window ->
+                save(
+                    terms,
+                    new Status.Contract(address, terms.first(), terms.second(), shown, window),
+                    version))
         .at(Prices.ofRecord(accounts.directory().edition(), params))
         // The last version but one costs its proposer no bond, and yet needs an answer.
         .rationedIf(!accounts.directory().edition().isFirst());
@@ -90,28 +100,64 @@ final class Contracts {
   void show(Cosigned<ContractVersion> version) {
     Hash address = version.body().contract();
     Held held = get(address);
-    save(address, held.terms, version, held.status.window());
+    Status.Contract was = held.status;
+    save(
+        held.terms,
+        new Status.Contract(address, was.first(), was.second(), version.body(), was.window()),
+        version);
   }
 
   void freeze(Hash address) {
     Held held = get(address);
+    Dispute claim = requireNonNull(disputes.find(address));
     disputes.end(address);
-    save(address, held.terms, held.signed, null);
+    Status.Contract was = held.status;
+    boolean thaws = accounts.directory().edition().hasThaws();
+    long claimedAt = thaws ? claim.window().opened() : 0;
+    boolean bondLost = thaws && claim.forfeit();
+    save(
+        held.terms,
+        new Status.Contract(
+            address, was.first(), was.second(), was.shown(), null, claimedAt, bondLost, false),
+        held.signed);
+  }
+
+  Plan thaw(int sender, Thaw thaw, Leases leases, long height) {
+    Refusal.INVALID.unless(
+        accounts.directory().edition().hasThaws(), "the ledger's edition has no thaws");
+    Held held = get(thaw.contract());
+    Status.Contract was = held.status;
+    requireEnd(sender, held.terms);
+    Refusal.ALREADY_DONE.unless(!was.thawed(), "the contract has thawed");
+    Refusal.WRONG_STATE.unless(
+        was.isFrozen() && was.claimedAt() == thaw.claimedAt(), "that claim has not frozen it");
+    Refusal.EXPIRED.unless(height <= thaw.expiry(), "the thaw has expired");
+    Refusal.INVALID.unless(thaw.number() > was.shown().number(), "the new number must be higher");
+    Leases.Held backing = leases.find(was.shown().lease());
+    Refusal.WRONG_STATE.unless(
+        backing == null
+            || (backing.status().potPaid() == null
+                && (backing.status().paidHops() == 0 || backing.status().pot() != null)),
+        "its lease has paid");
+    ContractVersion floor = thaw.floorFrom(was.shown());
+    var thawed =
+        new Status.Contract(was.address(), was.first(), was.second(), floor, null, 0, false, true);
+    return Plan.of(() -> save(held.terms, thawed, null));
   }
 
   void restore(Held held) {
     table.put(held.status.address(), held);
   }
 
+  private static void requireEnd(int sender, ContractTerms terms) {
+    Refusal.INVALID.unless(
+        terms.first() == sender || terms.second() == sender,
+        "the sender is not an end of the contract");
+  }
+
   private void save(
-      Hash address,
-      ContractTerms terms,
-      @Nullable Cosigned<ContractVersion> signed,
-      Status.@Nullable Window window) {
-    ContractVersion shown = signed == null ? ContractVersion.initial(address) : signed.body();
-    Status.Contract status =
-        new Status.Contract(address, terms.first(), terms.second(), shown, window);
+      ContractTerms terms, Status.Contract status, @Nullable Cosigned<ContractVersion> signed) {
     restore(new Held(terms, status, signed));
-    changes.note(address, status);
+    changes.note(status.address(), status);
   }
 }

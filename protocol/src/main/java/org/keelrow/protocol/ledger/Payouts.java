@@ -74,7 +74,7 @@ final class Payouts {
     Leases.Held lease = payable(sender, address);
     LeaseTerms terms = lease.terms();
     Contracts.Held contract = contracts.find(terms.contract());
-    if (contract == null || contract.status().window() != null) {
+    if (contract == null || !contract.status().isFrozen()) {
       throw Refusal.NOT_READY.because("the contract is not frozen");
     }
     boolean backs =

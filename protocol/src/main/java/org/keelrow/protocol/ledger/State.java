@@ -134,6 +134,7 @@ final class State {
       case Item.FastHandOff handOff -> leases.handOffFast(sender, handOff, height);
       case Item.ClaimPot claim -> leases.claimPot(sender, claim.lease(), claim.version(), height);
       case Item.ClaimContract claim -> contracts.claim(sender, claim, height);
+      case Item.ThawContract thaw -> contracts.thaw(sender, thaw.thaw().body(), leases, height);
       case Item.PayProxy pay -> payouts.payProxy(sender, pay);
       case Item.ReleasePot release -> payouts.release(sender, release.release().body(), height);
       case Item.CollectPot collect -> payouts.collect(sender, collect.lease(), height);

@@ -13,6 +13,7 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Between the two ends of a contract. */
@@ -28,6 +29,7 @@ public sealed interface ContractMessage extends Message {
           new Request(ContractTerms.read(in), in.text(Command.Open.MAX_REFERENCE), Ask.read(in));
       case 36 -> new Grant(Hash.read(in), in.i64());
       case 37 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in));
+      case 38 -> new Thawing(in.count(), Thaw.read(in), Signature.read(in));
       case 44 -> new Ping(Hash.read(in), in.flag());
       case 47 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in), readReason(in));
       default -> throw new Malformed("unknown contract message");
@@ -112,6 +114,19 @@ public sealed interface ContractMessage extends Message {
     @Override
     public void write(Out out) {
       out.u8(44).put(contract).flag(wantsReply);
+    }
+  }
+
+  /** One end's signature on a thaw, for the other to add its own and send it to the ledger. */
+  record Thawing(long height, Thaw thaw, Signature signature) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return thaw.contract();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(38).count(height).put(thaw).put(signature);
     }
   }
 

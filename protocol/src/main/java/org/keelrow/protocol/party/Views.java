@@ -110,7 +110,8 @@ public final class Views {
     if (view != null
         && done != null
         && done.version() != null
-        && done.number() > view.version().number()) {
+        && (done.number() > view.version().number()
+            || ContractRecord.wasUndone(store, account, contract, done.number()))) {
       return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
     }
     return done != null ? done : request.failed();

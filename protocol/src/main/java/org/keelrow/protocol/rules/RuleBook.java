@@ -35,8 +35,8 @@ public final class RuleBook {
    * death tore is refunded in one window and not two, and a torn renewal's principal at once.
    *
    * <p>It is off in every real process, since an edition can never change once a ledger has made a
-   * block under it, and this one still lacks its rules for thaws and for ends that sleep. When it
-   * has them, raise {@link Edition#LATEST} and delete this. See journal/edition-3.md.
+   * block under it, and this one still lacks its rules for ends that sleep. When it has them, raise
+   * {@link Edition#LATEST} and delete this. See journal/edition-3.md.
    */
   public RuleBook withUnfinishedEdition() {
     return new RuleBook(this, Edition.UNFINISHED);

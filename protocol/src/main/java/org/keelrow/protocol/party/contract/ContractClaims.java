@@ -17,6 +17,8 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** A contract on the ledger: settling without the other end, and answering a stale claim. */
 final class ContractClaims {
+  static final String ALONE = "this end chose to settle alone";
+
   private ContractClaims() {}
 
   static long waitId(Hash contract) {
@@ -26,6 +28,18 @@ final class ContractClaims {
   static void onStatus(ContractContext c, Status.Contract status) {
     ContractState contract = c.contracts.get(status.address());
     if (contract == null || status.equals(contract.dispute().status())) {
+      return;
+    }
+    // Only a thaw changes a frozen contract, and this end has signed nothing above its floor.
+    if (contract.dispute() instanceof Dispute.Frozen(Status.Contract was, _)
+        && c.directory.edition().hasThaws()
+        && status.shown().base() == was.shown().number()) {
+      ContractThaws.landed(c, contract, status.shown());
+    }
+    if (status.thawed()) {
+      if (contract.thaws.isBarred()) {
+        claim(c, contract, ALONE);
+      }
       return;
     }
     boolean news = !contract.isDisputed();

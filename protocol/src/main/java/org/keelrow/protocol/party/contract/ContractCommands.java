@@ -161,6 +161,9 @@ final class ContractCommands {
       return done;
     }
     ContractState contract = find(c, freeze.contract());
+    if (c.directory.edition().hasThaws() && !contract.funding.leases().isEmpty()) {
+      contract.thaws.bar();
+    }
     Status.Contract status = contract.dispute().status();
     if (status != null) {
       done = new Reply.Done(contract.address, status.shown().number(), null);
@@ -170,7 +173,7 @@ final class ContractCommands {
     Refusal.WRONG_STATE.unless(
         contract.isDisputed() || !contract.funding.leases().isEmpty(),
         "the contract holds no money");
-    ContractClaims.claim(c, contract, "this end chose to settle alone");
+    ContractClaims.claim(c, contract, ContractClaims.ALONE);
     c.requests.follow(ContractClaims.waitId(contract.address), id);
     return null;
   }

@@ -189,6 +189,7 @@ public final class ContractMachine extends Machine<ContractState> {
       case ContractMessage.Refuse m -> ContractVersions.onRefuse(c, contract, m);
       case ContractMessage.Grant m -> ContractAsks.onGrant(c, contract, m.id());
       case ContractMessage.Deny m -> ContractAsks.onDeny(c, contract, m);
+      case ContractMessage.Thawing m -> ContractThaws.onOffer(c, contract, m);
       case ContractMessage.Request _ -> throw new AssertionError();
     }
   }

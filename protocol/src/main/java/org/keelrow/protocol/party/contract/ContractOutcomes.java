@@ -143,7 +143,9 @@ final class ContractOutcomes {
   private static @Nullable Reply confirmed(ContractState contract, long number, Reply reply) {
     Status.Contract status = contract.dispute().status();
     long shown = status == null ? -1 : status.shown().number();
-    if (!contract.isDisputed() || shown >= number) {
+    if (contract.thaws.undid(number) && reply instanceof Reply.Done) {
+      return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
+    } else if (!contract.isDisputed() || shown >= number) {
       return reply;
     } else if (!contract.isFrozen()) {
       return null;

@@ -91,6 +91,13 @@ public final class ContractRecord {
     return contract == null ? null : contract.terms;
   }
 
+  /** Whether a freeze left out this version of a stored contract that has since thawed. */
+  public static boolean wasUndone(Store store, int account, Hash address, long version) {
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    ContractState contract = value == null ? null : join(store, account, address, value);
+    return contract != null && contract.thaws.undid(version);
+  }
+
   /** What a stored contract's own record shows of this end's mark with this id. */
   public static MarkTrace traceOf(Store store, int account, Hash address, long id) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
@@ -185,6 +192,7 @@ public final class ContractRecord {
     List<UntoldSteps.Untold> untold =
         in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readUntold);
     Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
+    Thaws thaws = in.isDone() ? Thaws.none() : Thaws.read(in);
 
     ContractState contract =
         new ContractState(
@@ -199,6 +207,7 @@ public final class ContractRecord {
             resize,
             new Waits(since, signedAt, settlingSince, partsPassed),
             new UntoldSteps(untold),
+            thaws,
             phase,
             Dispute.of(status, claimedHere),
             overtaken,
@@ -245,14 +254,18 @@ public final class ContractRecord {
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
     out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
-    if (!contract.untold.all().isEmpty() || contract.asks.hasConsents()) {
+    boolean hasMore = contract.asks.hasConsents() || !contract.thaws.isEmpty();
+    if (!contract.untold.all().isEmpty() || hasMore) {
       out.count(contract.untold.all().size());
       for (UntoldSteps.Untold one : contract.untold.all()) {
         out.count(one.version()).choice(one.kind()).signed(one.amount()).text(one.text());
       }
     }
-    if (contract.asks.hasConsents()) {
+    if (hasMore) {
       contract.asks.writeConsents(out);
+    }
+    if (!contract.thaws.isEmpty()) {
+      out.put(contract.thaws);
     }
     return out.toBytes();
   }

@@ -45,6 +45,7 @@ final class ContractState extends Defended {
   final Resize resize;
   final Waits waits;
   final UntoldSteps untold;
+  final Thaws thaws;
   final ContractInFlight inFlight = new ContractInFlight();
 
   private Phase phase;
@@ -71,6 +72,7 @@ final class ContractState extends Defended {
       Resize resize,
       Waits waits,
       UntoldSteps untold,
+      Thaws thaws,
       Phase phase,
       Dispute dispute,
       List<Proposal<ContractVersion, Step>> overtaken,
@@ -88,6 +90,7 @@ final class ContractState extends Defended {
     this.resize = own(resize);
     this.waits = own(waits);
     this.untold = own(untold);
+    this.thaws = own(thaws);
     this.phase = phase;
     this.dispute = dispute;
     this.overtaken = List.copyOf(overtaken);
@@ -112,6 +115,7 @@ final class ContractState extends Defended {
         new Resize(Resize.Need.NONE, 0, 0),
         new Waits(0, never, never, 0),
         new UntoldSteps(List.of()),
+        Thaws.none(),
         Phase.Opening.NOW,
         Dispute.None.NOW,
         List.of(),
@@ -287,6 +291,18 @@ final class ContractState extends Defended {
   /** Takes in what the ledger shows of a claim. */
   void onLedger(Status.Contract status, long height) {
     dispute = Dispute.of(status, dispute.claimedHere());
+    waits.progressed(height);
+    changed();
+  }
+
+  /** It goes on from this floor, and does not thaw again before that later height. */
+  void thaw(ContractVersion floor, long height, long next) {
+    long held = versions.held().number();
+    thaws.landed(floor, held, next);
+    changedIn = held == floor.base() ? changedIn : floor.number();
+    adopt(floor);
+    dispute = Dispute.None.NOW;
+    reason = "";
     waits.progressed(height);
     changed();
   }

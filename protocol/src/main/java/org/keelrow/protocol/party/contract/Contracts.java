@@ -41,6 +41,7 @@ final class Contracts {
     Unanswered.advance(c, contract);
     SpareStakes.watch(c, contract);
     ContractClaims.advance(c, contract, repeat);
+    ContractThaws.advance(c, contract, repeat);
     ContractOutcomes.confirm(c, contract);
     if (contract.inFlight.leasesBehind || repeat) {
       tellLeases(c, contract, maturity);

@@ -3,7 +3,9 @@ package org.keelrow.protocol.party.contract;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 
-/** Where a claim on a contract stands. It can come in any {@link Phase}, and never goes away. */
+/**
+ * Where a claim on a contract stands. It can come in any {@link Phase}, and only a thaw ends it.
+ */
 sealed interface Dispute {
 
   record None() implements Dispute {

@@ -49,7 +49,7 @@ final class Endings {
   static List<Long> releaseShares(
       ContractState contract, Hash lease, LeaseTerms terms, long height) {
     Long share = leftShare(contract, lease, terms);
-    if (share != null || !contract.isFrozen()) {
+    if (share != null || !contract.isFrozen() || ContractThaws.isOut(contract, height)) {
       return share == null ? List.of() : List.of(share);
     }
     return contract.asks.all().stream()

@@ -171,6 +171,11 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     return lostCrossing && pending.isEmpty();
   }
 
+  /** A number above all that this party has signed, even in proposals that it has since dropped. */
+  public long aboveAllSigned() {
+    return passed() + LONGEST_JUMP;
+  }
+
   public long nextNumber() {
     long next = passed() + (lostCrossing && pending.isEmpty() ? 3 : 1);
     return Side.proposerOf(next) == side ? next : next + 1;
