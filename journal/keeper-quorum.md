@@ -86,3 +86,26 @@ log. Nothing that it can reach knows of the first. The simulated operator now gi
 aimed faults: a partition at the moment of a change, votes that pass while fetches stall, an old copy that wakes among keepers that forgot its
 successor, and a liar that misleads one keeper. A stop in good order was also taken to be enough for a refill, but an old backup carries that note too.
 So if the keepers have only set their files aside, the note must be from after the node or its operator saw that.
+
+Seeds 0 to 99,999 pass, in ten minutes on three cores, and all 21 mutants are caught by seed 929. A small exhaustive model, in which a liar is a free
+vote, holds for four and six keepers. It was extended to lists of three and five, and to reinstating four keepers against one earlier save. Those eight
+cases hold, in up to 435,808 states. Reinstating on the word of just one keeper with files loses a save, as it should. Changes of list, final notes and
+`recover` are only simulated and argued.
+
+## What it costs
+
+`KeeperBench` was edited down to 2,000 updates a second, each three saves in a row, for 4 nodes with 20,000 records. The builds ran alternately, for 8 s
+after as long a warm-up, with the first JIT tier only. All processes shared three cores and one disk, on a machine with a load average of 43 to 83.
+
+| | p50 of an update, ms | p99, ms | cores of all keepers |
+|---|---|---|---|
+| 0.6.0, two of three | 31, 30, 23 | 64, 77, 68 | 0.89, 0.87, 0.83 |
+| This design, three of three | 31, 29, 26 | 82, 80, 73 | 0.89, 0.91, 0.86 |
+| This design, three of four | 48, 48, 37 | 147, 110, 86 | 1.08, 1.02, 1.06 |
+
+So the fourth keeper took a fifth more of the keepers' CPU, and the median rose by half. The cores were four fifths busy, so part of that is probably
+queueing for them. The benchmark's node has no disk, so it leaves out the sync of `last-save` that 0.6.0 waited for. At 20,000 updates a second all three
+builds overloaded those cores, with medians of 122 to 404, 120 to 427 and 74 to 1,155 ms. Neither a quiet machine nor a whole network was timed.
+
+The code was expected to shrink, and did not. The main code of `keeper-client` and `keeper` went from 10,927 lines to 11,647. Lists in the log,
+reinstating, `recover` and the simulator's ports take more than pledges did.
