@@ -13,10 +13,9 @@ import org.keelrow.protocol.engine.Credits;
  *
  * @param hubs the best path on which all answer or, if there is none, the best; empty if no path
  *     can carry the stakes
- * @param best the one that it would be if all hubs answered
  * @param silent the hubs that did not
  */
-record QuotedPath(List<Integer> hubs, List<Integer> best, Set<Integer> silent) {
+record QuotedPath(List<Integer> hubs, Set<Integer> silent) {
   /** Each path with a hub that is not yet known to be silent costs a wait. */
   private static final int MOST_WAITS = 3;
 
@@ -33,10 +32,10 @@ record QuotedPath(List<Integer> hubs, List<Integer> best, Set<Integer> silent) {
     while (!hubs.isEmpty() && System.nanoTime() - endNanos < 0) {
       var answers = Maps.toMap(hubs, hub -> host.answers(account, hub));
       if (!silent.addAll(Maps.filterValues(answers, answer -> !answer.join()).keySet())) {
-        return new QuotedPath(hubs, best, silent);
+        return new QuotedPath(hubs, silent);
       }
       hubs = search.apply(silent);
     }
-    return new QuotedPath(best, best, silent);
+    return new QuotedPath(best, silent);
   }
 }

@@ -100,16 +100,6 @@ final class QuotedRates {
 
   /** Blocks. A token that cannot open has nothing to hold. */
   void put(Caller caller, int account, Command.Open open, long ratePpm) {
-    save(caller, account, open, ratePpm, true);
-  }
-
-  /** The same, in place of the quotes that stand for this open. */
-  void replace(Caller caller, int account, Command.Open open, long ratePpm) {
-    save(caller, account, open, ratePpm, false);
-  }
-
-  private void save(
-      Caller caller, int account, Command.Open open, long ratePpm, boolean earlierStand) {
     if (caller.token().getRole() == Role.READ_ONLY) {
       return;
     }
@@ -126,7 +116,7 @@ final class QuotedRates {
       Hold fresh = new Hold(ratePpm, until);
       Quoted strictest =
           new Quoted(fresh, fresh, token)
-              .and(earlierStand ? holding(quotes, token, id, height) : null, height);
+              .and(holding(quotes, token, id, height), height);
       changes.put(id, new Blob(strictest.encode()));
       new Notes(host, account).put(changes);
       // What is added comes first, so that no open finds neither a quote nor the floor that has it.

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.commands;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.api.v1.OpenContract;
@@ -77,27 +79,23 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
     long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
-    Long earlier = quoted.get(caller, account, open);
-    // A quote that only a hub's silence keeps from being met would fail every open for an hour.
-    boolean outdated =
-        earlier != null
-            && earlier < priceNow
-            && earlier >= priceOf(path.best(), stakes, maxRatePpm);
-    if (outdated) {
-      quoted.replace(caller, account, open, priceNow);
-    } else if (!query.getKeepEarlier()) {
+    long heldTo =
+        Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow));
+    if (!query.getKeepEarlier()) {
       quoted.put(caller, account, open, priceNow);
     }
-    quote.setAcceptRatePpm(
-        query.getKeepEarlier() && earlier != null && !outdated
-            ? Math.min(priceNow, earlier)
-            : priceNow);
+    quote.setAcceptRatePpm(query.getKeepEarlier() ? heldTo : priceNow);
     List<String> warnings = new ArrayList<>();
     for (int hub : path.silent()) {
       warnings.add(
           names.nameOf(hub)
               + " does not answer"
               + (path.hubs().contains(hub) ? ", so the open may fail" : ", and is left out"));
+    }
+    if (heldTo < priceNow && !path.silent().isEmpty()) {
+      warnings.add(
+          "a cheaper quote still holds your open, so name this price with --accept-rate or"
+              + " accept_rate_ppm");
     }
     if (forward != null) {
       warnings.add(
@@ -108,10 +106,6 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     }
     warnings.remove("");
     return quote.setWarning(String.join("; ", warnings)).build();
-  }
-
-  private long priceOf(List<Integer> hubs, Amounts stakes, long maxRatePpm) {
-    return hubs.stream().mapToLong(hub -> rateOf(hub, stakes.total(), maxRatePpm)).sum();
   }
 
   /** Each month's equal share of the collateral is freed when it matures. */

@@ -68,13 +68,32 @@ class QuotesTest {
   }
 
   @Test
-  void aQuoteGoesRoundASilentHubAndReplacesTheOneThroughIt() {
-    assertThat(quote().getAcceptRatePpm()).isEqualTo(70_000);
+  void aQuoteGoesRoundASilentHub() {
     host.silent = Set.of(CHEAP);
     assertThat(quote().getWarning()).isEqualTo("cheap does not answer, and is left out");
     assertThat(heldTo()).isEqualTo(80_000);
     host.silent = Set.of();
     assertThat(quote().getWarning()).isEmpty();
+    assertThat(heldTo()).isEqualTo(70_000);
+  }
+
+  /** Its reply may be lost, or read by another client of the token. */
+  @Test
+  void thatLoosensNoEarlierQuoteAndSaysHowToOpen() {
+    quote();
+    host.silent = Set.of(CHEAP);
+    Quote dearer = quote();
+    assertThat(heldTo()).isEqualTo(70_000);
+    assertThat(dearer.getAcceptRatePpm()).isEqualTo(80_000);
+    assertThat(dearer.getWarning()).contains("accept_rate_ppm");
+  }
+
+  /** The command line opens at this price with no further question. */
+  @Test
+  void norDoesOneThatKeepsTheEarlier() {
+    quote();
+    host.silent = Set.of(CHEAP);
+    assertThat(quote(true).getAcceptRatePpm()).isEqualTo(70_000);
     assertThat(heldTo()).isEqualTo(70_000);
   }
 
@@ -95,7 +114,11 @@ class QuotesTest {
   }
 
   private Quote quote() {
-    var query = QuoteQuery.newBuilder().setPeer("bob");
+    return quote(false);
+  }
+
+  private Quote quote(boolean keepEarlier) {
+    var query = QuoteQuery.newBuilder().setKeepEarlier(keepEarlier).setPeer("bob");
     query
         .getTermsBuilder()
         .getBalanceBuilder()
