@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Collection;
+import org.keelrow.api.v1.LeaseTerm;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LedgerAccount;
 import org.keelrow.api.v1.LedgerParams;
@@ -42,7 +44,7 @@ final class Balances {
       due.merge(order.party(), -transfer.getAmount(), Long::sum);
       due.merge(transfer.getTo(), transfer.getAmount(), Long::sum);
     }
-    Map<String, Long> interest = interest(history, verdict);
+    Map<String, Long> interest = interest(history, events, verdict);
     for (History.Seen<PartySummary> seen :
         history.closing(history.summaries, History.Seen::party)) {
       String party = seen.party();
@@ -83,7 +85,7 @@ final class Balances {
   }
 
   /** By the first ends' lists of leases. It adds up to zero, so right balances conserve money. */
-  private static Map<String, Long> interest(History history, Verdict verdict) {
+  private static Map<String, Long> interest(History history, Events events, Verdict verdict) {
     Map<String, Long> interest = new HashMap<>();
     LedgerParams params = history.params();
     for (History.Seen<Lease> seen :
@@ -92,8 +94,8 @@ final class Balances {
       if (lease.getPosition() != 0) {
         continue;
       }
-      long blocks =
-          Math.max(0, lease.getDeadline() - (lease.getArmBy() - params.getWindowBlocks()));
+      long until = lastPaidBlock(lease, events.of(seen.party()).values());
+      long blocks = Math.max(0, until - (lease.getArmBy() - params.getWindowBlocks()));
       double most =
           (lease.getStakes().getFirst() + lease.getStakes().getSecond())
               * HIGHEST_RATE
@@ -109,5 +111,22 @@ final class Balances {
       }
     }
     return interest;
+  }
+
+  /** The deadline, unless a close pays for a later renewal that its payer was told is unfinished. */
+  private static long lastPaidBlock(Lease lease, Collection<PartyEvent> payersEvents) {
+    long last = lease.getDeadline();
+    if (lease.getVerdict() != Lease.Verdict.CLOSED || lease.getInterestThrough() <= last) {
+      return last;
+    }
+    for (PartyEvent event : payersEvents) {
+      LeaseTerm renewal = event.getTrade().getEndedTerm();
+      if (event.getKind() == PartyEvent.Kind.RENEWAL_UNFINISHED
+          && event.getSubject().equals(lease.getId())
+          && renewal.getNumber() > lease.getTerm()) {
+        last = Math.max(last, Math.min(renewal.getDeadline(), event.getHeight()));
+      }
+    }
+    return Math.min(last, lease.getInterestThrough());
   }
 }
