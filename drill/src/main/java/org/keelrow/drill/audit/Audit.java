@@ -37,7 +37,7 @@ public final class Audit implements Hooks {
     LedgerRecord ledger = new LedgerRecord(run.market().roster());
     RequestRecord requests =
         new RequestRecord(
-            ledger, findings, (party, nanos) -> run.nodeOf(party).wasDownSince(nanos));
+            ledger, findings, (party, from, to) -> run.nodeOf(party).wasDownBetween(from, to));
     this.evidence =
         new Evidence(
             run.market(), run.genesis(), run.network().id(), ledger, requests, new Misconduct());

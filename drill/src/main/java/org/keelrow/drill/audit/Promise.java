@@ -32,6 +32,9 @@ final class Promise {
   /** Whether any update of it has failed. */
   boolean troubled;
 
+  /** When {@link #version} was confirmed. */
+  long confirmedNanos;
+
   /** The call that {@link #version} was confirmed to, and the version confirmed before it. */
   private @Nullable Call latest;
 
@@ -52,11 +55,12 @@ final class Promise {
     this.marks = new long[] {deal.price()};
   }
 
-  void confirm(long number, Call call) {
+  void confirm(long number, Call call, long nanos) {
     if (number > version) {
       versionBefore = version;
       version = number;
       latest = call;
+      confirmedNanos = nanos;
     } else if (number < version) {
       versionBefore = Math.max(versionBefore, number);
     }

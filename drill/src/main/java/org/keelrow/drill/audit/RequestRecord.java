@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
@@ -22,10 +23,17 @@ final class RequestRecord implements Observer {
   /** A call with no outcome yet, and the highest version that was confirmed before it left. */
   private record Sent(Call call, long height, long version) {}
 
-  /** Says whether a fault has held a party's node at any time since a moment. */
+  /** Says whether a fault has held a party's node at any time between two moments. */
   interface Outages {
-    boolean since(int party, long nanos);
+    boolean between(int party, long fromNanos, long toNanos);
+
+    default boolean since(int party, long nanos) {
+      return between(party, nanos, System.nanoTime());
+    }
   }
+
+  /** How long after one end's reply the other may take to show a version to its keepers. */
+  private static final Duration TIME_TO_SHOW = Duration.ofSeconds(5);
 
   private final LedgerRecord ledger;
   private final Findings findings;
@@ -58,11 +66,11 @@ final class RequestRecord implements Observer {
     Promise promise = promiseOf(call);
     operations++;
     if (deal != null && request.hasOpen() && Requests.isDone(result)) {
-      opened(deal, sent, result);
+      opened(deal, sent, result, nanos);
     } else if (promise != null
         && (request.hasUpdate() || request.hasSettle() || request.hasReroute())) {
       if (Requests.isDone(result)) {
-        confirmed(promise, sent, result.getNumber());
+        confirmed(promise, sent, result.getNumber(), nanos);
       } else {
         promise.troubled = true;
         // No other failure can follow a try that took effect.
@@ -100,15 +108,18 @@ final class RequestRecord implements Observer {
   }
 
   /**
-   * Whether a freeze undid only the last step of a cheat, whose other end has been down since. A
-   * reply to one end does not show that the other's keepers can read the version yet.
+   * Whether a freeze undid only the last step of a cheat, whose other end went down before it had
+   * to show that version to its keepers. A mark need never be shown.
    */
   boolean cheatUndidItsOwnStep(Promise promise, long frozenAt, Misconduct misconduct) {
     Call last = promise.aloneAbove(frozenAt);
-    return last != null
-        && misconduct.isCheat(last.party())
-        && outages.since(
-            promise.deal.first() + promise.deal.second() - last.party(), last.dueNanos());
+    if (last == null || !misconduct.isCheat(last.party())) {
+      return false;
+    }
+    int other = promise.deal.first() + promise.deal.second() - last.party();
+    return last.request().getUpdate().getOperation().hasMark()
+        ? outages.since(other, last.dueNanos())
+        : outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
   }
 
   long operations() {
@@ -125,11 +136,11 @@ final class RequestRecord implements Observer {
     return deal == null ? null : byDeal.get(deal.number());
   }
 
-  private void opened(Deal deal, Sent sent, Result result) {
+  private void opened(Deal deal, Sent sent, Result result, long nanos) {
     long cutOff = sent.call().request().getOpen().getTerms().getForward().getCutOff();
     Promise promise =
         new Promise(deal, Hash.parse(result.getId()), cutOff, sent.height(), ledger.height());
-    promise.confirm(result.getNumber(), sent.call());
+    promise.confirm(result.getNumber(), sent.call(), nanos);
     byDeal.put(deal.number(), promise);
     byId.put(promise.id, promise);
     if (Stream.concat(deal.hubs().stream(), Stream.of(deal.first(), deal.second()))
@@ -138,7 +149,7 @@ final class RequestRecord implements Observer {
     }
   }
 
-  private void confirmed(Promise promise, Sent sent, long number) {
+  private void confirmed(Promise promise, Sent sent, long number, long nanos) {
     Request request = sent.call().request();
     if (request.hasSettle()) {
       if (promise.settledAt != null && promise.settledAt != request.getSettle().getGain()) {
@@ -161,6 +172,6 @@ final class RequestRecord implements Observer {
     } else if (request.hasUpdate()) {
       promise.confirmMark(number, request.getUpdate().getOperation().getMark());
     }
-    promise.confirm(number, sent.call());
+    promise.confirm(number, sent.call(), nanos);
   }
 }

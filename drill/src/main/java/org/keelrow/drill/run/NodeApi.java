@@ -1,15 +1,19 @@
 package org.keelrow.drill.run;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.keelrow.api.KeelrowClient;
 
 /** One hub or trader process as the drill reaches it, and what faults have done to it. */
 public final class NodeApi {
+  private record Change(long nanos, boolean down) {}
+
   private final String name;
   private final KeelrowClient client;
   private volatile boolean hit;
   private volatile boolean down;
   private volatile boolean cutOff;
-  private volatile long changedAt;
+  private final List<Change> changes = new CopyOnWriteArrayList<>();
 
   /** The client's token must act for every party of the process. */
   public NodeApi(String name, KeelrowClient client) {
@@ -37,7 +41,20 @@ public final class NodeApi {
 
   /** Whether a fault has held it at any time since a moment, by {@link System#nanoTime}. */
   public boolean wasDownSince(long nanos) {
-    return down || (hit && changedAt - nanos >= 0);
+    return down || wasDownBetween(nanos, System.nanoTime());
+  }
+
+  /** The same, up to a later moment. */
+  public boolean wasDownBetween(long fromNanos, long toNanos) {
+    boolean held = false;
+    for (Change change : changes) {
+      if (change.nanos - fromNanos < 0) {
+        held = change.down;
+      } else if (change.nanos - toNanos <= 0) {
+        held |= change.down;
+      }
+    }
+    return held;
   }
 
   /** Whether it is isolated, so that the drill must not reach it either. */
@@ -50,7 +67,7 @@ public final class NodeApi {
     if (down) {
       this.hit = true;
     }
-    this.changedAt = System.nanoTime();
+    changes.add(new Change(System.nanoTime(), down));
     this.down = down;
     this.cutOff = cutOff;
   }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -243,7 +244,7 @@ class PlantedErrorsTest {
   @Test
   void aRequestThatFailedMayNotTakeEffectEvenAfterAnOutage() {
     RequestRecord requests =
-        new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (_, _) -> true);
+        new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (_, _, _) -> true);
     Result.Builder opened =
         Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
     tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), opened);
@@ -263,7 +264,7 @@ class PlantedErrorsTest {
     cheating.cheats(marked.deal().first());
     for (int down : List.of(marked.deal().first(), marked.deal().second())) {
       RequestRecord requests =
-          new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (party, _) -> party == down);
+          new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (party, _, _) -> party == down);
       Result.Builder done =
           Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
       tell(
@@ -279,6 +280,24 @@ class PlantedErrorsTest {
       assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isFalse();
       assertThat(requests.cheatUndidItsOwnStep(promise, 3, new Misconduct())).isFalse();
     }
+  }
+
+  @Test
+  void anOutageAMinuteLaterExcusesALostMarkButNotALostOpen() {
+    Misconduct cheating = new Misconduct();
+    cheating.cheats(marked.deal().first());
+    long downAt = TimeUnit.MINUTES.toNanos(1);
+    RequestRecord requests =
+        new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (_, _, to) -> to >= downAt);
+    Result.Builder done =
+        Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
+    var open = Request.newBuilder().setOpen(OpenContract.getDefaultInstance());
+    tell(requests, open, done.setNumber(1));
+    Promise promise = Objects.requireNonNull(requests.promise(marked.id()));
+    assertThat(requests.cheatUndidItsOwnStep(promise, 0, cheating)).isFalse();
+
+    tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
+    assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isTrue();
   }
 
   private static void tell(RequestRecord requests, Request.Builder request, Result.Builder result) {
