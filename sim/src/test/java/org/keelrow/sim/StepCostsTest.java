@@ -165,6 +165,17 @@ class StepCostsTest {
     assertStale(unwind);
   }
 
+  @Test
+  void aTokensHigherPriceCountsOnTheOwnersWaitingTopUpToo() {
+    Clients.Request topUp = waiting(scene.clients.ask(ALICE, topUp(STAKE)));
+    long before = requireNonNull(scene.view(ALICE, contract).price()).acceptedPpm();
+    scene.done(byToken(new Command.AcceptRate(contract, 2 * before)));
+    long said = said();
+    approveAll(BOB);
+    scene.done(topUp);
+    assertThat(interestToCome() / 2).isBetween(said * 99 / 100, said);
+  }
+
   private Hash open() {
     world.chain.epochMs = Instant.parse("1970-01-02T00:00:00Z").toEpochMilli();
     world.run(2);

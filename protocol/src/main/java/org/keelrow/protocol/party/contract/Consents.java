@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Deal;
@@ -123,13 +124,29 @@ final class Consents {
     Policy.Trading policy = c.policy().trading();
     long ratePpm = contract.isOpened() ? HubPrices.limit(c, contract) : 0;
     long unnamedPpm = contract.isOpened() ? ratePpm : policy.dearestPathPpm();
+    long nextPpm =
+        namedPpm == null ? unnamedPpm : Math.max(ratePpm, namedPpm + policy.rateRisePpm());
+    LongStream leased =
+        contract.funding.leases().stream().mapToLong(lease -> c.lease(lease).terms().total());
+    LongStream asked =
+        contract.isOpened() && nextPpm > ratePpm ? ownersTopUps(c, contract) : LongStream.empty();
     return new Deal.Loan(
-        contract.funding.leases().stream()
-            .mapToLong(lease -> c.lease(lease).terms().total())
-            .max()
-            .orElse(0),
+        LongStream.concat(leased, asked).max().orElse(0),
         ratePpm,
-        namedPpm == null ? unnamedPpm : Math.max(ratePpm, namedPpm + policy.rateRisePpm()),
+        nextPpm,
         step != null && restarts(c, contract, step));
+  }
+
+  /** What the owner's open asks would borrow. They are not weighed again when the price rises. */
+  private static LongStream ownersTopUps(ContractContext c, ContractState contract) {
+    return contract.asks.all().stream()
+        .filter(ask -> ask.step().kind() == Step.Kind.MOVE && !AskBases.isStale(contract, ask))
+        .map(Ask::step)
+        .filter(
+            move -> {
+              Consent given = contract.asks.consentTo(StepId.of(move));
+              return given != null && given.by() == Consent.By.OWNER;
+            })
+        .mapToLong(move -> new ContractSteps(c, contract).needsAfter(move).total());
   }
 }
