@@ -17,16 +17,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.contract.Paths;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
 
 /**
  * Each end has one hub. Between those are an honest hub, and a stranger that asks no interest and
@@ -84,6 +90,16 @@ class BlackHoleTest {
   }
 
   @Test
+  @ExpectedToFail("quote-1: a quote knows only of pings, and not of leases that ran out of time")
+  void itFailsOnlyTheFirstOpenAtTheQuotedPrice() {
+    fundItsChannels();
+
+    openAtTheQuotedPrice();
+
+    assertThat(openAtTheQuotedPrice().isDone()).isTrue();
+  }
+
+  @Test
   void aSilenceIsForgottenAfterSixtyWindows() {
     fundItsChannels();
     long before = world.height();
@@ -131,6 +147,21 @@ class BlackHoleTest {
     Hash lease = scene.view(ALICE, contract).version().lease();
     assertThat(requireNonNull(world.host(ALICE).views().lease(lease)).terms().parties())
         .isEqualTo(List.of(ALICE, HUB, SPARE_HUB, LAST_HUB, BOB));
+  }
+
+  /** It searches as the API's quote does when all hubs answer. */
+  private Clients.Request openAtTheQuotedPrice() {
+    Amounts stakes = new Amounts(STAKE, STAKE);
+    Directory directory = world.chain.directory;
+    long price =
+        Paths.cheapest(directory, ALICE, BOB, stakes, Long.MAX_VALUE, _ -> false).stream()
+            .mapToLong(hub -> requireNonNull(directory.offer(hub)).ratePpm())
+            .sum();
+    var terms = new BalanceTerms(stakes, world.height() + LEASE).toBlob();
+    var scope = new Ask.Scope(0, 0, price);
+    return scene.ended(
+        scene.clients.ask(
+            ALICE, new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, scope)));
   }
 
   /** As hubs do for a customer. */

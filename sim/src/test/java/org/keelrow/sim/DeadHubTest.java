@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.CreditMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
 
 /** Opens go round a hub that has died, without waiting for their leases to expire. */
 class DeadHubTest {
@@ -63,6 +67,36 @@ class DeadHubTest {
     world.run(SOON);
     world.host(cheapest).start();
     scene.done(open);
+  }
+
+  @Test
+  void anEndThatApprovesAndGoesQuietDoesNotSendOpensWithOthersToADearerHub() {
+    stallAnOpenWith(otherHubs().getFirst());
+    assertThat(hubsOf(scene.done(open(Route.ANY)))).contains(cheapest);
+  }
+
+  @Test
+  void butAHubThatStallsOpensWithTwoEndsIsPassedOverForAll() {
+    otherHubs().forEach(this::stallAnOpenWith);
+    assertThat(hubsOf(scene.done(open(Route.ANY)))).doesNotContain(cheapest);
+  }
+
+  private List<Integer> otherHubs() {
+    return Stream.of(2, 3, Scene.SPARE_HUB).filter(hub -> hub != cheapest).toList();
+  }
+
+  /** That party, as the other end, ignores the lease that comes through the cheapest hub. */
+  private void stallAnOpenWith(int end) {
+    world.wires.gates.add(
+        letter ->
+            !(letter.to() == end
+                && letter.message() instanceof LeaseMessage.Offer offer
+                && offer.terms().parties().contains(cheapest)));
+    var terms = new BalanceTerms(new Amounts(STAKE / 100, STAKE / 100), world.height() + 400);
+    scene.done(
+        scene.clients.ask(
+            ALICE, new Command.Open(end, BalanceRules.NAME, terms.toBlob(), "", Route.ANY)));
+    world.wires.gates.clear();
   }
 
   private Clients.Request open(Route route) {

@@ -1,14 +1,14 @@
 package org.keelrow.check.judge;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.Collection;
-import org.keelrow.api.v1.LeaseTerm;
 import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeaseTerm;
 import org.keelrow.api.v1.LedgerAccount;
 import org.keelrow.api.v1.LedgerParams;
 import org.keelrow.api.v1.PartyEvent;
@@ -113,7 +113,9 @@ final class Balances {
     return interest;
   }
 
-  /** The deadline, unless a close pays for a later renewal that its payer was told is unfinished. */
+  /**
+   * The deadline, unless a close pays for a later renewal that its payer was told is unfinished.
+   */
   private static long lastPaidBlock(Lease lease, Collection<PartyEvent> payersEvents) {
     long last = lease.getDeadline();
     if (lease.getVerdict() != Lease.Verdict.CLOSED || lease.getInterestThrough() <= last) {

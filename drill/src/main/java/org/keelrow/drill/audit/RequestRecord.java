@@ -2,12 +2,12 @@ package org.keelrow.drill.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;

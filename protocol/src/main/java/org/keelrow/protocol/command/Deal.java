@@ -26,7 +26,8 @@ public record Deal(
   /**
    * What the party pays the hubs for.
    *
-   * @param lent the total of the contract's largest lease, or of one that a higher price would reach
+   * @param lent the total of the contract's largest lease, or of one that a higher price would
+   *     reach
    * @param ratePpm the most that the hubs may charge now
    * @param nextPpm the same after the deal, and no less than now
    * @param restarts whether the deal starts the interest again, which a hand-off has ended

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -264,7 +264,8 @@ class PlantedErrorsTest {
     cheating.cheats(marked.deal().first());
     for (int down : List.of(marked.deal().first(), marked.deal().second())) {
       RequestRecord requests =
-          new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (party, _, _) -> party == down);
+          new RequestRecord(
+              evidence.ledger(), new Findings(_ -> {}), (party, _, _) -> party == down);
       Result.Builder done =
           Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
       tell(

@@ -115,8 +115,7 @@ final class QuotedRates {
       Map<Blob, Blob> changes = makeRoom(quotes, id, height);
       Hold fresh = new Hold(ratePpm, until);
       Quoted strictest =
-          new Quoted(fresh, fresh, token)
-              .and(holding(quotes, token, id, height), height);
+          new Quoted(fresh, fresh, token).and(holding(quotes, token, id, height), height);
       changes.put(id, new Blob(strictest.encode()));
       new Notes(host, account).put(changes);
       // What is added comes first, so that no open finds neither a quote nor the floor that has it.

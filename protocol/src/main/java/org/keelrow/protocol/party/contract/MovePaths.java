@@ -117,6 +117,7 @@ final class MovePaths {
         c.height(),
         c.margins.window(),
         contract.address,
+        contract.peer(),
         doubts -> {
           // The reserve is known only with the whole path.
           Set<Integer> tooTight = new HashSet<>();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -28,12 +29,26 @@ final class PathFailures {
   private record Failure(
       Hash lease, List<Integer> hubs, int blamed, boolean mayPass, long height) {}
 
-  private record Doubts(
-      List<Failure> failures, Map<Integer, Long> silentUntil, long height, boolean trustDeposits)
+  /**
+   * A lease through a hub ran out of time. Its other end may have been to blame, so that counts
+   * only for contracts with that end, until it has happened with a second.
+   */
+  private record Silence(int peer, long until, long forAllUntil) {
+    Silence then(Silence next, long height) {
+      boolean second = next.peer != peer && height < until;
+      return new Silence(next.peer, next.until, second ? next.until : forAllUntil);
+    }
+
+    boolean countsFor(int otherEnd, long height) {
+      return height < (otherEnd == peer ? until : forAllUntil);
+    }
+  }
+
+  private record Doubts(List<Failure> failures, IntPredicate wasSilent, boolean trustDeposits)
       implements Paths.Doubts {
     @Override
     public int about(int from, int hub) {
-      int doubts = !silentUntil.isEmpty() && height < silentUntil.getOrDefault(hub, 0L) ? 1 : 0;
+      int doubts = wasSilent.test(hub) ? 1 : 0;
       for (Failure failure : failures) {
         int at = failure.hubs.indexOf(hub);
         boolean sameHop = at > 0 && failure.hubs.get(at - 1) == from;
@@ -48,7 +63,7 @@ final class PathFailures {
   /** Oldest first. */
   private final SequencedMap<Hash, List<Failure>> byContract = new LinkedHashMap<>();
 
-  private final Map<Integer, Long> silentUntil = new HashMap<>();
+  private final Map<Integer, Silence> silences = new HashMap<>();
 
   /** The hub that is said to have declined the lease, or -1. */
   static int blamedFor(LeaseFacts failed) {
@@ -72,14 +87,17 @@ final class PathFailures {
       byContract.putLast(lease.terms().contract(), failures);
       if (isSilence(lease)) {
         long until = height + (long) WINDOWS_FOR_A_SILENCE * window;
-        lease.hubs().forEach(hub -> silentUntil.put(hub, until));
+        Silence silence = new Silence(lease.terms().parties().getLast(), until, 0);
+        for (int hub : lease.hubs()) {
+          silences.merge(hub, silence, (last, next) -> last.then(next, height));
+        }
       }
     }
   }
 
   /** A lease has armed, or one of its hubs is known to be down, which clears the others. */
   void clear(LeaseFacts lease) {
-    lease.hubs().forEach(silentUntil::remove);
+    lease.hubs().forEach(silences::remove);
   }
 
   /** The contract's next move starts afresh. */
@@ -92,12 +110,21 @@ final class PathFailures {
    * the deposits, and then whatever befell other contracts. Each is found only when it is needed.
    */
   Stream<List<Integer>> untried(
-      long height, int window, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
+      long height,
+      int window,
+      Hash contract,
+      int peer,
+      Function<Paths.Doubts, List<Integer>> search) {
+    IntPredicate wasSilent =
+        hub -> {
+          Silence silence = silences.get(hub);
+          return silence != null && silence.countsFor(peer, height);
+        };
     List<Failure> failures = of(height, window, contract);
     return Stream.of(
-            new Doubts(failures, silentUntil, height, true),
-            new Doubts(failures, silentUntil, height, false),
-            new Doubts(failures, Map.of(), height, false))
+            new Doubts(failures, wasSilent, true),
+            new Doubts(failures, wasSilent, false),
+            new Doubts(failures, _ -> false, false))
         .map(search)
         .filter(hubs -> failures.stream().noneMatch(failure -> failure.hubs.equals(hubs)));
   }

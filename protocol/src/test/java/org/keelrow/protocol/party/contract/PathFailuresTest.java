@@ -40,7 +40,7 @@ class PathFailuresTest {
 
   private boolean isAvoided(long contract, long height) {
     return failures
-        .untried(height, WINDOW, new Hash(contract, 0, 0, 0), _ -> List.of(HUB))
+        .untried(height, WINDOW, new Hash(contract, 0, 0, 0), 1, _ -> List.of(HUB))
         .findAny()
         .isEmpty();
   }
