@@ -7,7 +7,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [The quorum rested on one keeper](one-shared-keeper.md): read-4, vault-3, known-9, disk-1 and disk-2.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
-- [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2).
+- [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2). quote-1 is open.
+- [check-8](check-8.md): The promise check took the interest of an unfinished renewal for too much.
 - [proof-1](proof-1.md): One trader's declined opens stopped a channel between hubs.
 - [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).
 - [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).

@@ -29,11 +29,13 @@ These times are from two hubs and two traders on one busy machine, with blocks o
 The hub was used again when it was next tried, 3 s after it resumed. A second quote at first took 3 s too, since it did not hear that the hub had been
 found silent while it waited.
 
-**The trade-off.** A token's cheapest quote held its opens for an hour, which would have failed every open on the way round. A quote now replaces an
-earlier one that only a hub's silence keeps from being met. So a client that shares a token with another, for the same counterparty and stakes, can
-open at a price that only the other read. Naming `accept_rate_ppm` prevents that. A hub that has raised its rate does not shed its quote in this way.
+**The trade-off.** A token's cheapest quote holds its opens for an hour, which fails those on the way round unless they name their price. We first let
+a quote replace an earlier one that only a hub's silence kept from being met. That brought [known-1](known-1.md) back: a client whose second reply was
+lost, or that shared its token, paid a price that it never read. `contract open` even replaced the quote that its user had just read, and a cheap hub
+could cause all this by not answering. The node cannot tell a reply that was read from one that was not, so we took the replacement out. The dearer
+quote's warning says to name its price.
 
-An open that is held to the dead hub's price, with no new quote, still waits a window for it and fails. Failing at once would also fail those that a
+An open that is held to the dead hub's price still waits a window for it and fails. Failing at once would also fail those that a
 quick restart lets through.
 
 **Tests.** `DeadHubTest`, `QuotesTest` and `HubLivenessTest`. A hub that answers pings and carries nothing is still `BlackHoleTest`'s.
@@ -46,3 +48,15 @@ the channel still holds more than its deposits and the other stake, or if it has
 
 One case is left. A hub whose deposits add up to more than the channel holds, and whose withdrawals are within one stake below them, still ranks as
 unfunded. The test is in `PathsTest`.
+
+## One counterparty sent all opens to a dearer hub
+
+An end that approved an open and then ignored its lease cast doubt on the path's hubs for an hour. Every open of that party that named no price, with any
+counterparty, then took a dearer hub. Such a silence now counts only for contracts with that end, until it has happened with a second. So a hub that
+carries nothing costs one more window, and two counterparties together can still have an honest hub passed over. `DeadHubTest` has both cases.
+
+## quote-1: a hub that answers and carries nothing
+
+This is open. A quote knows only of pings, so it goes on naming such a hub, and each open at its price waits a window and fails. Quotes could follow the
+doubts that opens have. But then a counterparty's restart during an open would make `contract open` take a dearer hub for an hour, with no question.
+The test is `BlackHoleTest.itFailsOnlyTheFirstOpenAtTheQuotedPrice`, which is expected to fail.

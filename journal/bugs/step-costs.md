@@ -40,6 +40,9 @@ measures at the accepted price, and so also checks `accept_rate`.
 I made the second end's return to hubs an ask by widening `needsApproval`. That also excused it from the limit of one spare stake, which 6 of 12,000
 schedules of the simulator caught, and none of the suite's 1,000.
 
+A token's higher price first counted only on the leases in place. An owner's own top-up is not weighed again when it is signed, so a rise while one
+waited counted $5,344 and could cost $10,670. It now counts on what that top-up would borrow.
+
 ## Tests
 
 `StepCostsTest` runs random unwinds, top-ups and re-routes by a token, by trust and by a person, with hand-offs and new prices while they wait. It reads

@@ -51,6 +51,7 @@ Under load, many leases share a channel's second write. Nothing was timed on rea
 
 The cost in promises is that a payer's `DONE` no longer shows that the payee's keepers defend the payment. If the payee's node dies between its two writes,
 the earlier version can stand, but that node has told nobody of the later one. The drill's audit relied on the old promise, and now excuses just that case.
+At first any later outage excused it, which would have hidden keepers that fail to defend an open, a move or a settlement.
 
 ## Mutations
 
