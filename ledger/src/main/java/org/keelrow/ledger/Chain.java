@@ -63,6 +63,7 @@ final class Chain implements Machine<Chain.Applied> {
   private final Feed feed;
   private final Ticker ticker;
   private final Archive archive;
+  private final Consumer<Block> onBlock;
 
   /** Fair, so that a run of readers cannot hold up a block. */
   private final ReentrantLock lock = new ReentrantLock(true);
@@ -75,7 +76,8 @@ final class Chain implements Machine<Chain.Applied> {
 
   private volatile Ledger ledger;
 
-  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker, Archive archive) {
+  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker, Archive archive, Consumer<Block> onBlock) {
+    this.onBlock = onBlock;
     this.archive = archive;
     this.book = book;
     this.genesis = genesis;
@@ -150,7 +152,8 @@ final class Chain implements Machine<Chain.Applied> {
     return refusal == null ? Receipt.QUEUED : new Receipt(refusal.because("it was not queued"));
   }
 
-  private static boolean mayHaveChangedQueue(Receipt receipt) {
+  /** Only such submissions are archived. */
+  static boolean mayHaveChangedQueue(Receipt receipt) {
     return receipt.refusal() == null || receipt.refusal().code() == Refusal.OVERLOADED;
   }
 
@@ -172,6 +175,7 @@ final class Chain implements Machine<Chain.Applied> {
               }
               return made;
             });
+    onBlock.accept(block);
     Hash results = feed.add(block);
     outcome.put(results);
     if (history != null) {
@@ -224,6 +228,15 @@ final class Chain implements Machine<Chain.Applied> {
   /** Any thread may ask. */
   Status.Rules rules() {
     return ledger.rules();
+  }
+
+  long height() {
+    return ledger.height();
+  }
+
+  /** That of an account which exists, with no lock. */
+  Status.Balance balance(int account) {
+    return requireNonNull(ledger.balance(account));
   }
 
   Editions editions() {

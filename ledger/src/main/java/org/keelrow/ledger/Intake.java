@@ -1,5 +1,11 @@
 package org.keelrow.ledger;
 
+import java.util.stream.Gatherers;
+import java.util.concurrent.CountDownLatch;
+import org.keelrow.protocol.ledger.Checked;
+import org.keelrow.protocol.ledger.Admitted;
+import org.keelrow.ledger.share.AnswerThrottle;
+import org.keelrow.ledger.share.SenderQuotas;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,14 +32,29 @@ final class Intake {
   private static final Refused NO_ROOM =
       Refusal.OVERLOADED.because("too many submissions are waiting");
 
+  private static final Refused OVER_QUOTA =
+      Refusal.OVERLOADED.because("this account has sent more than its fees have paid for");
+  private static final Refused DEFERRED =
+      Refusal.OVERLOADED.because("this window has had many answers, so the highest goes shortly");
+  private static final int DEFERRED_ROUNDS_A_BLOCK = 4;
+
+  /** So that other answers do not wait in the log behind all of them. */
+  private static final int DEFERRED_AT_ONCE = 1024;
+
   private final Chain chain;
+  private final SenderQuotas quotas;
+  private final AnswerThrottle answers;
+  private final long deferMs;
   private final Batcher batcher;
   private final WaitingRoom room;
 
   /** A party and its three keepers send the same answer; it is checked once. */
   private final Map<Blob, CompletableFuture<Receipt>> underWay = new ConcurrentHashMap<>();
 
-  Intake(Chain chain, Batcher batcher, int threads) {
+  Intake(Params params, Chain chain, Batcher batcher, SenderQuotas quotas, int threads) {
+    this.quotas = quotas;
+    this.answers = new AnswerThrottle(params.window());
+    this.deferMs = Math.ceilDiv(params.blockMs(), DEFERRED_ROUNDS_A_BLOCK);
     this.chain = chain;
     this.batcher = batcher;
     this.room =
@@ -80,6 +101,22 @@ final class Intake {
             });
   }
 
+  /** Waits a part of a block, and replicates the answers that were deferred meanwhile. */
+  void replicateDeferred() throws InterruptedException {
+    Thread.sleep(deferMs);
+    for (List<Checked.Defence> part :
+        answers.takeDeferred().stream().gather(Gatherers.windowFixed(DEFERRED_AT_ONCE)).toList()) {
+      var done = new CountDownLatch(part.size());
+      for (Checked.Defence defence : part) {
+        // Its sender was told to send it again, so a failure needs no more.
+        batcher
+            .replicate(new Blob(new Admitted.Defence(defence).encode()))
+            .whenComplete((_, _) -> done.countDown());
+      }
+      done.await();
+    }
+  }
+
   long bytesWaiting(Traffic traffic) {
     return room.bytesWaiting(traffic);
   }
@@ -106,10 +143,32 @@ final class Intake {
 
   private CompletableFuture<Receipt> admit(Submission submission) {
     try {
-      return batcher.replicate(new Blob(chain.check(submission).encode()));
+      Admitted admitted = chain.check(submission);
+      var encoded = new Blob(admitted.encode());
+      return switch (admitted.checked()) {
+        case Checked.Items tx -> replicateWithinQuota(tx, encoded);
+        case Checked.Defence defence ->
+            answers.defers(defence, chain.height()) ? refused(DEFERRED) : batcher.replicate(encoded);
+      };
     } catch (Refused why) {
       return refused(why);
     }
+  }
+
+  private CompletableFuture<Receipt> replicateWithinQuota(Checked.Items tx, Blob encoded) {
+    int sender = tx.sender();
+    int bytes = encoded.size();
+    if (!quotas.take(tx, bytes, chain.balance(sender))) {
+      return refused(OVER_QUOTA);
+    }
+    return batcher
+        .replicate(encoded)
+        .whenComplete(
+            (receipt, noQuorum) -> {
+              if (noQuorum != null || !Chain.mayHaveChangedQueue(receipt)) {
+                quotas.giveBack(sender, bytes);
+              }
+            });
   }
 
   private static CompletableFuture<Receipt> refused(Refused why) {

@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.share.SenderQuotas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -74,12 +75,13 @@ public final class LedgerServer implements AutoCloseable {
     this.links = new ReplicaLinks(transport, network, config.ledger());
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     var attestor = new Attestor(network, transport.identity());
+    var quotas = new SenderQuotas(genesis.params().fee());
     var ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     try {
       Path archived = config.data().resolve("archive");
       FileAccess.require(config.data(), archived);
       this.archive = new Archive(archived, archiving, links, attestor);
-      this.chain = new Chain(genesis, book, feed, ticker, archive);
+      this.chain = new Chain(genesis, book, feed, ticker, archive, quotas::onBlock);
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
     } catch (IOException e) {
@@ -88,7 +90,7 @@ public final class LedgerServer implements AutoCloseable {
     }
     var signer = new BlockSigner(attestor, links.self(), archive);
     var batcher = new Batcher(log, signer);
-    var intake = new Intake(chain, batcher, config.threads());
+    var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
     this.desk =
         new Desk(
             genesis.params(),
@@ -116,6 +118,7 @@ public final class LedgerServer implements AutoCloseable {
     for (int i = 0; i < config.threads(); i++) {
       loops.repeat("intake-" + i, intake::checkNext);
     }
+    loops.repeat("deferred-answers", intake::replicateDeferred);
     var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
     loops.repeat("blocks", producer::makeNext);
     for (int seat : links.others()) {

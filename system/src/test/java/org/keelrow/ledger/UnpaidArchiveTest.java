@@ -2,20 +2,23 @@ package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Answer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 
 class UnpaidArchiveTest {
   @Test
-  @ExpectedToFail(
-      value = "archive-1: a transaction that is queued and then fails is archived for no fee",
-      withExceptions = AssertionError.class)
   void aMemberThatPaysNoFeeAddsLittleToTheArchive(@TempDir Path folder) throws Exception {
     try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {
       long fees;
@@ -37,5 +40,37 @@ class UnpaidArchiveTest {
           .as("the bytes that %d cents bought", fees)
           .isLessThan((1 << 20) + 2 * fees * Params.MAX_TX_BYTES);
     }
+  }
+
+  @Test
+  void everHigherAnswersAddLittleToTheArchiveAndTheHighestIsShown(@TempDir Path folder)
+      throws Exception {
+    int highest = 1000;
+    try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(400, 600))) {
+      try (var _ = new LedgerServer(net.config(0))) {
+        net.settle();
+        net.client.submit(net.tx(0, new Item.ClaimChannel(0, null))).get();
+        Await.until("the claim", () -> net.client.overview().get().openDisputes() == 1);
+        long first = net.client.height().get();
+        for (int number = 1; number <= highest; number++) {
+          net.client.submit(answer(net, number)).get();
+        }
+        Await.until("the highest is shown", () -> shown(net) == highest);
+        long blocks = net.client.height().get() - first + 1;
+        assertThat(net.prove(null, null).submissions()).isLessThan(20 + 8 * blocks);
+      }
+    }
+  }
+
+  private static Answer answer(TestNetwork net, long number) {
+    var version = new ChannelVersion(0, number, 0, 0, Amounts.NONE, Hash.ZERO);
+    Hash digest = version.digest(net.network.id());
+    return new Answer.OnChannel(
+        new Cosigned<>(version, net.keys.get(0).sign(digest), net.keys.get(1).sign(digest)));
+  }
+
+  private static long shown(TestNetwork net) {
+    Status status = net.client.lookUp(new Subject.Channel(0)).join().orElseThrow().status();
+    return ((Status.Channel) status).shown();
   }
 }

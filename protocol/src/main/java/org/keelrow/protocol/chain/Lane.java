@@ -9,5 +9,14 @@ public enum Lane {
   /** Always empty. It keeps the others' places in a block's header and in the turns for floors. */
   UNUSED,
   CLAIMS,
-  REST
+  REST;
+
+  public static Lane of(Item item) {
+    return switch (item) {
+      case Item.HandOff _, Item.FastHandOff _ -> HAND_OFFS;
+      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ ->
+          CLAIMS;
+      default -> REST;
+    };
+  }
 }

@@ -38,12 +38,7 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
   }
 
   Lane lane() {
-    return switch (entries.getFirst().item) {
-      case Item.HandOff _, Item.FastHandOff _ -> Lane.HAND_OFFS;
-      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ ->
-          Lane.CLAIMS;
-      default -> Lane.REST;
-    };
+    return Lane.of(entries.getFirst().item);
   }
 
   /**
