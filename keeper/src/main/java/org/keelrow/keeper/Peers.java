@@ -28,7 +28,6 @@ import org.keelrow.keeper.wire.Patience;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.net.Warnings;
@@ -223,8 +222,13 @@ final class Peers implements AutoCloseable {
     Set<Fingerprint> known = new HashSet<>(roster.logs().keySet());
     wanted.forEach(peer -> known.add(peer.fingerprint()));
     admitted = known;
-    FrameHandler handler = this::onFrame;
-    wanted.forEach(peer -> links.computeIfAbsent(peer, _ -> transport.connect(peer, handler)));
+    wanted.forEach(peer -> links.computeIfAbsent(peer, this::connect));
+  }
+
+  private Link connect(Endpoint peer) {
+    return roster.byLog().values().stream().anyMatch(node -> node.keepers().contains(peer))
+        ? transport.connect(peer, this::onFrame)
+        : transport.connectToListed(peer, this::onFrame);
   }
 
   private void onFrame(Connection from, byte[] frame) {

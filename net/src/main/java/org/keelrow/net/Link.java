@@ -20,7 +20,9 @@ public final class Link implements AutoCloseable {
 
   enum Kind {
     /** To a process that the config names. */
-    STANDING,
+    CONFIGURED,
+    /** It stands, but a peer gave its address, so it must not crowd out those of the config. */
+    LISTED,
     ON_DEMAND,
     /** It stands, but uses no earlier address, and its failures are for its owner to report. */
     PROBE

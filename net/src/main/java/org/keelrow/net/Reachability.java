@@ -49,7 +49,7 @@ final class Reachability {
     }
     forgetOld();
     Failure before = failures.get(link.endpoint());
-    boolean standing = link.kind == Link.Kind.STANDING;
+    boolean standing = link.kind != Link.Kind.ON_DEMAND;
     var now = new Failure(before == null ? began : before.since, System.nanoTime(), why, standing);
     failures.putLast(link.endpoint(), now);
     if (hasLasted(now) && (before == null || !hasLasted(before))) {
@@ -76,7 +76,7 @@ final class Reachability {
    * @param misleading the host whose name did not lead there, if any
    */
   synchronized void onAnswered(Link link, InetSocketAddress at, @Nullable Candidates misleading) {
-    if (!spansMachines && link.kind == Link.Kind.STANDING) {
+    if (!spansMachines && link.kind == Link.Kind.CONFIGURED) {
       spansMachines = at.isUnresolved() || !Resolver.isThisMachine(at.getAddress());
     }
     if (misleading == null) {
@@ -88,7 +88,7 @@ final class Reachability {
 
   synchronized void onClosed(Link link) {
     forgetName(link);
-    if (link.kind == Link.Kind.STANDING) {
+    if (link.kind == Link.Kind.CONFIGURED || link.kind == Link.Kind.LISTED) {
       failures.remove(link.endpoint());
     }
   }
@@ -117,7 +117,7 @@ final class Reachability {
 
   /** A connection can last for months, so the name is asked for again until it is mended. */
   private void watchName(Link link, Candidates host) {
-    var lookUp = transport.resolver.lookUp(host.address, link.kind == Link.Kind.STANDING);
+    var lookUp = transport.resolver.lookUp(host.address, link.kind == Link.Kind.CONFIGURED);
     Runnable judge = () -> judgeName(link, host, lookUp.isDone() ? lookUp.join() : null);
     CompletableFuture.delayedExecutor(transport.patienceMillis(), MILLISECONDS, transport::execute)
         .execute(judge);

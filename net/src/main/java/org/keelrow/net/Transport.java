@@ -177,7 +177,12 @@ public final class Transport implements AutoCloseable {
 
   /** A link that dials now, and again whenever it is not connected, until it is closed. */
   public Link connect(Endpoint endpoint, FrameHandler handler) {
-    return dialNow(endpoint, handler, Link.Kind.STANDING);
+    return dialNow(endpoint, handler, Link.Kind.CONFIGURED);
+  }
+
+  /** As {@link #connect}, but to an endpoint that a peer has listed, and the config has not. */
+  public Link connectToListed(Endpoint endpoint, FrameHandler handler) {
+    return dialNow(endpoint, handler, Link.Kind.LISTED);
   }
 
   /** A link that dials only when it has a frame to send. */

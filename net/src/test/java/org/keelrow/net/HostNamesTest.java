@@ -123,7 +123,7 @@ class HostNamesTest {
   void aNameThatHasMovedGoesBeforeTheLastAddress() {
     resolver.book.put("key", InetAddress.ofLiteral(HERE), true);
     name(NAME, ELSEWHERE, "127.0.0.3");
-    var candidates = new Candidates(resolver, peer.address(), "key", Link.Kind.STANDING);
+    var candidates = new Candidates(resolver, peer.address(), "key", Link.Kind.CONFIGURED);
     candidates.lookUp.join();
     assertThat(candidates.now())
         .map(InetSocketAddress::getHostString)
@@ -153,6 +153,20 @@ class HostNamesTest {
     assertThat(resolver.lookUp(peer.address(), true).get(30, SECONDS)).containsExactly(here);
     assertThat(resolver.book.get("replica")).isEqualTo(here);
     assertThat(resolver.book.get("stranger-0")).isNull();
+  }
+
+  @Test
+  void namesThatAPeerListsDoNotHoldUpThoseOfTheConfig() throws Exception {
+    Transport keeper = transport(null, PATIENT, resolver);
+    for (int i = 0; i < 200; i++) {
+      names.put("listed-" + i, hanging);
+      var listed = new Endpoint(new Address("listed-" + i, port), peer.fingerprint());
+      keeper.connectToListed(listed, (_, _) -> {});
+    }
+    name(NAME, HERE);
+    keeper.connect(peer, (_, _) -> {}).send(new byte[1]);
+    assertThat(arrivals.poll(20, SECONDS)).isNotNull();
+    assertReaches(keeper);
   }
 
   @Test
