@@ -1,5 +1,8 @@
 package org.keelrow.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.Function;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,14 +20,23 @@ import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the ledger's archive in which blocks the money moved that a snapshot shows. */
-record MissedPostings(LedgerClient ledger) {
+/**
+ * Asks the ledger's archive in which blocks the money moved that a snapshot shows.
+ *
+ * @param archive as {@link LedgerClient#postings}
+ * @param probe fails unless the ledger has a quorum
+ */
+record MissedPostings(Function<List<After>, CompletableFuture<List<List<Posting>>>> archive, Supplier<CompletableFuture<Long>> probe, Duration patience) {
   private static final Logger LOG = LoggerFactory.getLogger(MissedPostings.class);
   private static final long RETRY_MS = 50;
   private static final List<Posting> UNKNOWN = List.of(Posting.gap(0));
 
-  /** For a replica that is away, and may alone have some of those blocks. */
+  /** For a busy archive, or a replica that is away and may alone have some of those blocks. */
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  MissedPostings(LedgerClient ledger) {
+    this(ledger::postings, ledger::height, PATIENCE);
+  }
 
   /**
    * Waits for as long as the ledger is out of reach. While it makes blocks the parties have
@@ -44,27 +56,40 @@ record MissedPostings(LedgerClient ledger) {
     Map<Integer, List<Posting>> found = new HashMap<>();
     running.forEach(account -> found.put(account, UNKNOWN));
     starting.forEach(party -> found.put(party.account(), UNKNOWN));
+    fetch(wanted, found);
+    return found;
+  }
+
+  private void fetch(List<After> wanted, Map<Integer, List<Posting>> found)
+      throws InterruptedException, ExecutionException {
     int next = 0;
-    Long missingSince = null;
+    long nanosLeft = patience.toNanos();
     while (next < wanted.size()) {
+      long asked = System.nanoTime();
       try {
-        for (List<Posting> own : ledger.postings(wanted.subList(next, wanted.size())).get()) {
+        for (List<Posting> own : archive.apply(wanted.subList(next, wanted.size())).get()) {
           found.put(wanted.get(next++).account(), own);
         }
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof Refused why)) {
           throw e;
         }
-        if (why.code() != Refusal.OVERLOADED) {
-          missingSince = missingSince == null ? System.nanoTime() : missingSince;
-          if (System.nanoTime() - missingSince > PATIENCE.toNanos()) {
-            LOG.warn("Cannot date the money of {} parties: {}", wanted.size() - next, why.detail());
-            break;
-          }
-        }
         Thread.sleep(RETRY_MS);
+        long lost = System.nanoTime() - asked;
+        boolean answered = why.code() != Refusal.OVERLOADED;
+        if (answered || probe.get().handle((_, failure) -> failure == null).get()) {
+          nanosLeft -= lost;
+        }
+        if (nanosLeft < 0) {
+          LOG.warn("Cannot date the money of {} parties: {}", wanted.size() - next, why.detail());
+          return;
+        }
+        // The last of the time is for the parties after it, whose postings may all be there.
+        if (answered && nanosLeft < patience.toNanos() / 4) {
+          int account = wanted.get(next++).account();
+          LOG.warn("Cannot date the money of account {}: {}", account, why.detail());
+        }
       }
     }
-    return found;
   }
 }

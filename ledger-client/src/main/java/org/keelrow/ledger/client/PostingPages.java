@@ -21,6 +21,7 @@ final class PostingPages {
   /** Each account's, newest first. */
   private final List<List<Posting>> found = new ArrayList<>();
 
+  /** Of the last account's postings. */
   private long bytes;
 
   /**
@@ -52,6 +53,7 @@ final class PostingPages {
     for (List<Blob> own : page.accounts()) {
       if (!goesOn) {
         found.add(new ArrayList<>());
+        bytes = 0;
       }
       for (Blob posting : own) {
         found.getLast().add(In.decode(posting.bytes(), Posting::read));
