@@ -76,7 +76,13 @@ final class Chain implements Machine<Chain.Applied> {
 
   private volatile Ledger ledger;
 
-  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker, Archive archive, Consumer<Block> onBlock) {
+  Chain(
+      Genesis genesis,
+      RuleBook book,
+      Feed feed,
+      Ticker ticker,
+      Archive archive,
+      Consumer<Block> onBlock) {
     this.onBlock = onBlock;
     this.archive = archive;
     this.book = book;

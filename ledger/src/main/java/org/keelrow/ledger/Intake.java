@@ -1,18 +1,16 @@
 package org.keelrow.ledger;
 
-import java.util.stream.Gatherers;
-import java.util.concurrent.CountDownLatch;
-import org.keelrow.protocol.ledger.Checked;
-import org.keelrow.protocol.ledger.Admitted;
-import org.keelrow.ledger.share.AnswerThrottle;
-import org.keelrow.ledger.share.SenderQuotas;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Gatherers;
 import org.keelrow.ledger.WaitingRoom.Job;
 import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.share.AnswerThrottle;
 import org.keelrow.ledger.share.Client;
+import org.keelrow.ledger.share.SenderQuotas;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
@@ -21,6 +19,8 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.ledger.Admitted;
+import org.keelrow.protocol.ledger.Checked;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -148,7 +148,9 @@ final class Intake {
       return switch (admitted.checked()) {
         case Checked.Items tx -> replicateWithinQuota(tx, encoded);
         case Checked.Defence defence ->
-            answers.defers(defence, chain.height()) ? refused(DEFERRED) : batcher.replicate(encoded);
+            answers.defers(defence, chain.height())
+                ? refused(DEFERRED)
+                : batcher.replicate(encoded);
       };
     } catch (Refused why) {
       return refused(why);

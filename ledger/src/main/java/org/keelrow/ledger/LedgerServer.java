@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.share.SenderQuotas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.raft.Loops;
 import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.ledger.share.SenderQuotas;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;

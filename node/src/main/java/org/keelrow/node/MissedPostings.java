@@ -1,15 +1,15 @@
 package org.keelrow.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.protocol.chain.Posting;
@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
  * @param archive as {@link LedgerClient#postings}
  * @param probe fails unless the ledger has a quorum
  */
-record MissedPostings(Function<List<After>, CompletableFuture<List<List<Posting>>>> archive, Supplier<CompletableFuture<Long>> probe, Duration patience) {
+record MissedPostings(
+    Function<List<After>, CompletableFuture<List<List<Posting>>>> archive,
+    Supplier<CompletableFuture<Long>> probe,
+    Duration patience) {
   private static final Logger LOG = LoggerFactory.getLogger(MissedPostings.class);
   private static final long RETRY_MS = 50;
   private static final List<Posting> UNKNOWN = List.of(Posting.gap(0));

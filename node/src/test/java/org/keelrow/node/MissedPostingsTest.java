@@ -35,7 +35,8 @@ class MissedPostingsTest {
     var tries = new AtomicInteger();
     var missed =
         new MissedPostings(
-            _ -> tries.incrementAndGet() < 4 ? failedFuture(SILENT) : completedFuture(List.of(PAID)),
+            _ ->
+                tries.incrementAndGet() < 4 ? failedFuture(SILENT) : completedFuture(List.of(PAID)),
             () -> failedFuture(SILENT),
             Duration.ZERO);
     assertThat(missed.of(List.of(2), 5, List.of())).isEqualTo(Map.of(2, PAID));
@@ -46,7 +47,9 @@ class MissedPostingsTest {
     var missed =
         new MissedPostings(
             asked ->
-                asked.getFirst().account() == 1 ? failedFuture(AWAY) : completedFuture(List.of(PAID)),
+                asked.getFirst().account() == 1
+                    ? failedFuture(AWAY)
+                    : completedFuture(List.of(PAID)),
             () -> completedFuture(9L),
             Duration.ofSeconds(4));
     assertThat(missed.of(List.of(1, 2), 5, List.of())).isEqualTo(Map.of(1, GAP, 2, PAID));

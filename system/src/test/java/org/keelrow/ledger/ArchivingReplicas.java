@@ -33,6 +33,7 @@ final class ArchivingReplicas implements AutoCloseable {
   final List<Long> paid = new ArrayList<>();
 
   @Nullable Duration keep;
+  long spareBytes;
   volatile Duration ahead = Duration.ZERO;
 
   private final Map<Integer, LedgerServer> servers = new HashMap<>();
@@ -44,7 +45,8 @@ final class ArchivingReplicas implements AutoCloseable {
   }
 
   void start(int... seats) throws Exception {
-    var settings = new Archive.Settings(keep, SEGMENT_BYTES, () -> Instant.now().plus(ahead));
+    var settings =
+        new Archive.Settings(keep, SEGMENT_BYTES, spareBytes, () -> Instant.now().plus(ahead));
     for (int seat : seats) {
       servers.put(seat, new LedgerServer(net.config(seat), 30, StandardRules.BOOK, settings));
     }

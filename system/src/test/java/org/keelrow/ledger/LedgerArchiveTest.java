@@ -61,6 +61,25 @@ class LedgerArchiveTest {
   }
 
   @Test
+  void aReplicaWithLittleRoomCopiesNoHistoryAndStillServes() throws Exception {
+    try (var ledger = new ArchivingReplicas(folder)) {
+      ledger.start(0, 1, 2);
+      ledger.pay(2);
+      ledger.stop(0);
+      Files.delete(ledger.archive(0).resolve("0000000000.blocks"));
+      Files.delete(ledger.archive(0).resolve("0000000000.state"));
+      Files.deleteIfExists(ledger.archive(0).resolve("whole-to"));
+      ledger.spareBytes = Long.MAX_VALUE;
+      ledger.start(0);
+
+      Await.until("its warning", () -> ledger.problems(0).contains("archive_filling"));
+      ledger.pay(1);
+      assertThat(ledger.postingsAt(0)).isEqualTo(ledger.paid);
+      assertThat(Disks.files(ledger.archive(0), "0{10}\\..*")).isEmpty();
+    }
+  }
+
+  @Test
   void runningReplicasMendEachOtherThoughAllHaveDamage() throws Exception {
     try (var ledger = new ArchivingReplicas(folder)) {
       ledger.start(0, 1, 2);

@@ -2,20 +2,20 @@ package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.keelrow.ledger.client.Subject;
-import org.keelrow.protocol.doc.Cosigned;
-import org.keelrow.protocol.doc.ChannelVersion;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.chain.Answer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
 
 class UnpaidArchiveTest {
   @Test

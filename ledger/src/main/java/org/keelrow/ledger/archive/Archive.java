@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.history.Attestor;
@@ -41,11 +42,13 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   /**
    * @param keep for how long, or null for good
    * @param segmentBytes the same at every replica and every start
+   * @param spareBytes with less free on its disk, it copies no history from the others
    */
-  public record Settings(@Nullable Duration keep, int segmentBytes, InstantSource clock) {
+  public record Settings(
+      @Nullable Duration keep, int segmentBytes, long spareBytes, InstantSource clock) {
     public static Settings keeping(@Nullable Integer days) {
       return new Settings(
-          days == null ? null : Duration.ofDays(days), 16 << 20, InstantSource.system());
+          days == null ? null : Duration.ofDays(days), 16 << 20, 1 << 30, InstantSource.system());
     }
   }
 
@@ -86,8 +89,10 @@ public final class Archive implements Recording.Sink, AutoCloseable {
     this.writer = new StreamWriter(stream, mark);
     this.states = new StateFiles(folder);
     this.copies = new Copies(peers, stream, writer, states, this::length);
-    this.retention = new Retention(settings, stream, states, copies);
-    this.repairs = new Repairs(folder, stream, writer, states, copies, retention, this::length);
+    BooleanSupplier hasRoom = () -> folder.toFile().getUsableSpace() >= settings.spareBytes;
+    this.retention = new Retention(settings, stream, states, copies, hasRoom);
+    this.repairs =
+        new Repairs(folder, stream, writer, states, copies, retention, this::length, hasRoom);
   }
 
   private static ExecutorService threads(String name, int count) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Reads;
@@ -34,6 +35,7 @@ final class Repairs {
   private final Copies copies;
   private final Retention retention;
   private final LongSupplier agreed;
+  private final BooleanSupplier hasRoom;
   private final Mark wholeFrom;
   private final Mark wholeTo;
   private final Mark scrubbed;
@@ -55,7 +57,9 @@ final class Repairs {
       StateFiles states,
       Copies copies,
       Retention retention,
-      LongSupplier agreed) {
+      LongSupplier agreed,
+      BooleanSupplier hasRoom) {
+    this.hasRoom = hasRoom;
     this.stream = stream;
     this.writer = writer;
     this.states = states;
@@ -112,6 +116,9 @@ final class Repairs {
       long whole = RecordFrames.size(copies.readOwn(at, Copies.PAGE_BYTES));
       if (whole == 0) {
         filling = true;
+        if (!hasRoom.getAsBoolean()) {
+          throw new IOException("the rest of its disk is kept for new blocks");
+        }
         at = mend(at, end);
         wholeTo.write(at, false);
       }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +18,19 @@ final class Retention {
   private final StreamFiles stream;
   private final StateFiles states;
   private final Copies copies;
+  private final BooleanSupplier hasRoom;
 
   private volatile @Nullable SavedState first;
   private volatile long expiredBefore;
   private long deletedBefore;
 
-  Retention(Archive.Settings settings, StreamFiles stream, StateFiles states, Copies copies) {
+  Retention(
+      Archive.Settings settings,
+      StreamFiles stream,
+      StateFiles states,
+      Copies copies,
+      BooleanSupplier hasRoom) {
+    this.hasRoom = hasRoom;
     this.keep = settings.keep();
     this.clock = settings.clock();
     this.stream = stream;
@@ -52,7 +60,7 @@ final class Retention {
         state != null;
         state = lastUpTo(state.segment() - 1, answering)) {
       oldest = state;
-      if (states.in(state.segment()) == null) {
+      if (states.in(state.segment()) == null && hasRoom.getAsBoolean()) {
         var _ = copies.copyState(state.segment());
       }
       if (state.offset() == 0 || (isOld(state) && states.in(state.segment()) != null)) {

@@ -76,7 +76,8 @@ class SenderQuotasTest {
   }
 
   private void changeLeases(int count, Status.@Nullable Window window) {
-    Status lease = new Status.Lease(Hash.ZERO, PATH, null, window, null, null, null, 0, null, false);
+    Status lease =
+        new Status.Lease(Hash.ZERO, PATH, null, window, null, null, null, 0, null, false);
     quotas.onBlock(new Block(9, false, List.of(), Collections.nCopies(count, lease)));
   }
 }

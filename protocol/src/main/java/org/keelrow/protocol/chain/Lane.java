@@ -14,8 +14,7 @@ public enum Lane {
   public static Lane of(Item item) {
     return switch (item) {
       case Item.HandOff _, Item.FastHandOff _ -> HAND_OFFS;
-      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ ->
-          CLAIMS;
+      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ -> CLAIMS;
       default -> REST;
     };
   }
