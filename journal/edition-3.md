@@ -8,7 +8,8 @@ move the simulator's ordinary seeds to the new edition, since they are what guar
 
     sim/run --unfinished --count 10000
 
-One such schedule in three begins under edition 2, and is upgraded while it trades.
+One such schedule in three begins under edition 2, and is upgraded while it trades. The 10,000 seeds from 130,000,000 pass. Under edition 2, the
+fingerprints of seeds 0 to 399 add up to the same with and without the code below.
 
 ## The tail of an exit
 

@@ -35,6 +35,8 @@ does it count. A restart reads from the record whether that write is still owed.
 The only other signatures that keepers can read are the removals beside a lease's CLOSED. Those are the neighbours'. The check `SAVED_BEFORE_SHOWN` looks
 at the version in every write of every schedule.
 
+The 10,000 seeds from 120,000,000 pass.
+
 ## What it costs
 
 These are the counts of `LeaseWorkTest`, for all five parties of one lease through three hubs. A save takes one round trip there, and a message half of one.

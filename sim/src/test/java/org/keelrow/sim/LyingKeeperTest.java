@@ -13,11 +13,16 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -33,7 +38,11 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceState;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.Waits;
 
 /** Alice cheats, and one of Bob's keepers gives her all that it can read, saved or not. */
 class LyingKeeperTest {
@@ -137,6 +146,42 @@ class LyingKeeperTest {
     assertThat(scene.gain(BOB, contract)).isZero();
     assertThat(StepEventAudit.told(bob, contract)).containsExactly(Event.Kind.CONTRACT_OPENED);
     scene.audit();
+  }
+
+  @ParameterizedTest(name = "the forward is of the first kind: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMarkIsShownAtOnceOnlyIfItMaySetThePayout(boolean firstKind) {
+    ForwardTerms terms =
+        new ForwardTerms(
+            Side.FIRST,
+            "made-up",
+            world.plan.outsider(),
+            Workload.DATES,
+            LEASE,
+            10,
+            LotUnit.DAY,
+            Scene.PRICE,
+            1,
+            STAKE,
+            STAKE,
+            firstKind ? null : new Waits(2, LEASE + 2));
+    Clients.Request open =
+        scene.clients.ask(
+            ALICE, new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(Scene.PATH)));
+    Hash forward = open.contract();
+    approveIfAsked(forward, open);
+    Blob mark = new ForwardOperation.Mark(Scene.PRICE + 1).toBlob();
+    approveIfAsked(forward, scene.clients.ask(ALICE, new Command.Update(forward, mark)));
+
+    assertThat(hoard.contains(scene.view(BOB, forward).signed())).isEqualTo(firstKind);
+  }
+
+  private void approveIfAsked(Hash forward, Clients.Request request) {
+    world.run(1);
+    for (Ask ask : scene.view(BOB, forward).asks()) {
+      scene.clients.ask(BOB, new Command.Decide(forward, ask.step().id(), true));
+    }
+    scene.done(request);
   }
 
   /** Bob dies as his acceptance of a payment leaves. */
