@@ -37,7 +37,8 @@ offset. Otherwise a block that a faulty replica made alone would stay in its fil
 - Statuses are not stored, only their hash, since a replay gives them again.
 - The postings of 0.6.0 differ with each replica's heap, so they cannot go into the stream. They stay in snapshots, and no longer grow.
 - I first meant to archive only what the queue took. But a refusal as `OVERLOADED` may already have extended an expiry or evicted something, so a
-  replay needs those too. Nothing charges for either kind unless it reaches a block, which is [archive-1](bugs/archive-1.md).
+  replay needs those too. Nothing charges for either kind unless it reaches a block, so they need [a quota](bugs/archive-1.md).
+- A replica at first copied history until its disk was full, and then exited, where 0.6.0 would have run. It now leaves a gibibyte for new blocks.
 
 ## When the dates cannot be had
 

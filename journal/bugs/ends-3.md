@@ -53,3 +53,8 @@ Such a row no longer claims its block as exact. A replica now says where its pos
 **The fix in 0.7.0** is [that archive](../ledger-archive.md). `LongAbsenceTest` makes more postings than small replicas had room for, kills them, and
 demands every one. It failed without the archive. It replaces a simulated case that erased the only copy of the dates, which nothing could have passed.
 Money that is older than the archive and 0.6.0's postings still says `or_earlier`.
+
+A model that tested the fallbacks found three faults before the release. A node took an archive that was too busy to reply for a ledger out of reach,
+and so followed no block for as long as that lasted, while windows ran. It now probes the ledger, and counts that time against its 20 s. One party's
+missing posting also cost all later parties their dates, and on a small heap so did the bytes of other parties in the same page. The tests are
+`MissedPostingsTest` and `PostingPagesTest`.

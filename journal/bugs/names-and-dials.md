@@ -15,3 +15,7 @@ every kind of process. A node that is published under a name, or a forwarded add
 silent or has another identity. `NameOutageTest` restarts a whole network while no name resolves, and moves money on it.
 
 **The cost** is one small file, which is written only when a name's address changes.
+
+**A later case.** Keepers then began to dial the peers that a node lists, and treated those names as their config's. Enough that hang took every thread
+that looks up the replicas, and enough changes would have pushed the replicas out of the address book. Listed names now go with strangers' names
+(`HostNamesTest.namesThatAPeerListsDoNotHoldUpThoseOfTheConfig`).
