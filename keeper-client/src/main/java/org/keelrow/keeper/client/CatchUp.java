@@ -84,17 +84,18 @@ public final class CatchUp {
       mend();
       return;
     }
+    boolean hasCopied = false;
     List<Position> after = disk.call(replica -> replica.fetchAfter(null));
-    while (!after.isEmpty()) {
-      after =
-          switch (peer.fetch(after)) {
-            case Entries claimed -> take(claimed, after);
-            case Copy first ->
-                copy(first) || goBackTo(first, disk.call(Replica::head).next())
-                    ? disk.call(replica -> replica.fetchAfter(null))
-                    : List.of();
-            default -> throw new IOException("the keeper sent something else than was asked");
-          };
+    while (after != null) {
+      switch (peer.fetch(after)) {
+        case Entries claimed -> after = take(claimed, after).orElse(null);
+        case Copy first -> {
+          Source.requireFirstCopy(hasCopied);
+          hasCopied = copy(first) || goBackTo(first, disk.call(Replica::head).next());
+          after = hasCopied ? disk.call(replica -> replica.fetchAfter(null)) : null;
+        }
+        default -> throw new IOException("the keeper sent something else than was asked");
+      }
     }
   }
 
@@ -186,22 +187,30 @@ public final class CatchUp {
     }
   }
 
-  /** Returns what to ask for next, if anything. */
-  private List<Position> take(Entries claimed, List<Position> asked) throws IOException {
+  /**
+   * Returns what to ask for next, if anything. Only a later seal shows that an entry is saved, so a
+   * keeper that has no room for more needs a full copy.
+   */
+  private Optional<List<Position>> take(Entries claimed, List<Position> asked) throws IOException {
     if (claimed.entries().isEmpty()) {
-      return List.of();
+      return Optional.empty();
     }
+    Position from = claimed.entries().getFirst().previous();
+    Position last = Source.endOf(from, claimed.entries());
     Entries fetched = proofs.proven(claimed);
-    if (fetched.entries().isEmpty() || !asked.contains(fetched.entries().getFirst().previous())) {
+    if (fetched.entries().isEmpty() || !asked.contains(from)) {
       throw new IOException("the keeper sent entries that are not the node's next ones");
     }
-    Position last = fetched.entries().getLast().position();
     return disk.call(
         replica -> {
-          boolean isFedByNode = replica.holds(last) && last.epoch() == fetched.head().epoch();
-          return disk.hasRoomFor(fetched.entries()) && replica.onEntries(fetched) && !isFedByNode
-              ? replica.fetchAfter(last)
-              : List.of();
+          boolean isHeld = replica.holds(last);
+          if (!isHeld && !(replica.hasRoomFor(fetched.entries()) && disk.hasRoomFor(fetched.entries()))) {
+            return Optional.of(List.of());
+          }
+          boolean isFedByNode = isHeld && last.epoch() == fetched.head().epoch();
+          return replica.onEntries(fetched) && !isFedByNode
+              ? Optional.of(replica.fetchAfter(last))
+              : Optional.empty();
         });
   }
 

@@ -67,6 +67,7 @@ public final class Restore {
    */
   public void from(Source keeper, Position claim) throws IOException, InterruptedException {
     boolean needsCopy = !reached().isSealed();
+    boolean hasCopied = false;
     try {
       while (claim.isAfter(reached())) {
         switch (keeper.fetch(needsCopy ? List.of() : List.of(reached()))) {
@@ -77,7 +78,9 @@ public final class Restore {
             needsCopy = !apply(next.entries());
           }
           case Copy first -> {
+            Source.requireFirstCopy(hasCopied);
             copy(keeper, first);
+            hasCopied = true;
             needsCopy = false;
           }
           default -> throw new IOException("the keeper sent something else than was asked");

@@ -5,9 +5,6 @@ import java.util.List;
 
 /** The latest entries of a writer's epoch, held until no keeper is likely to need them. */
 final class Backlog {
-  /** Counted for each entry beside its writes, so that empty ones are bounded too. */
-  private static final int ENTRY_OVERHEAD = 64;
-
   private record Held(Entry entry, long bytesBefore) {}
 
   private final List<Held> held = new ArrayList<>();
@@ -31,7 +28,7 @@ final class Backlog {
   void add(byte[] writes) {
     Entry entry = new Entry(head, epoch, writes);
     held.add(new Held(entry, totalBytes));
-    totalBytes += writes.length + ENTRY_OVERHEAD;
+    totalBytes += entry.heapBytes();
     head = entry.position();
   }
 

@@ -11,6 +11,11 @@ final class Peer {
   /** How seldom a peer may cause a new session, or have a forged proof checked. */
   private static final int REST_TICKS = 10;
 
+  /** After about so many sessions in a row, a peer gets only one in each long rest. */
+  private static final int QUICK_SESSIONS = 15;
+
+  private static final int LONG_REST_TICKS = 100;
+
   Endpoint endpoint;
   boolean connected = true;
 
@@ -25,6 +30,7 @@ final class Peer {
 
   private boolean hasBetterAnswer = true;
   private int sessionRest;
+  private int restOwed;
   private int ignoredTicks;
 
   Peer(Endpoint endpoint) {
@@ -33,15 +39,17 @@ final class Peer {
 
   void tick() {
     sessionRest = Math.max(0, sessionRest - 1);
+    restOwed = Math.max(0, restOwed - 1);
     ignoredTicks = Math.max(0, ignoredTicks - 1);
   }
 
   /** A new session voids the votes on their way, so without a limit a liar could stop all saves. */
   boolean takeSession() {
-    if (sessionRest > 0) {
+    if (sessionRest > 0 || restOwed >= QUICK_SESSIONS * LONG_REST_TICKS) {
       return false;
     }
     sessionRest = REST_TICKS;
+    restOwed += LONG_REST_TICKS;
     return true;
   }
 

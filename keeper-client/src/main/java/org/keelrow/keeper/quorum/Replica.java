@@ -150,6 +150,10 @@ public final class Replica {
     return tail.bytes() + detour.bytes();
   }
 
+  public boolean hasRoomFor(List<Entry> entries) {
+    return unsavedBytes() + entries.stream().mapToLong(Entry::heapBytes).sum() <= Tail.MOST_BYTES;
+  }
+
   /**
    * What to ask a peer for. Our head is best, but the peer may not share our tail.
    *

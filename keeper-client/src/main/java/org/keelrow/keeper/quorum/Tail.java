@@ -6,11 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An unbroken run of entries after a position. */
 final class Tail {
-  /** Counted for each entry beside its writes, so that empty ones are bounded too. */
-  private static final int ENTRY_OVERHEAD = 64;
-
   /** Twice what an honest node leaves unsaved at a keeper: its window and one largest entry. */
-  private static final long MOST_BYTES = 36 << 20;
+  static final long MOST_BYTES = 36 << 20;
 
   private final List<Entry> entries = new ArrayList<>();
   private Position base;
@@ -58,14 +55,14 @@ final class Tail {
   }
 
   boolean hasRoomFor(Entry entry) {
-    return bytes + size(entry) <= MOST_BYTES;
+    return bytes + entry.heapBytes() <= MOST_BYTES;
   }
 
   /** Adds an entry that follows one that it holds, in place of any with this or a later number. */
   void put(Entry entry) {
     drop(entries.subList((int) (entry.previous().seq() - base.seq()), entries.size()));
     entries.add(entry);
-    bytes += size(entry);
+    bytes += entry.heapBytes();
   }
 
   /** Moves the base on to this entry, and returns those that it has passed. */
@@ -77,11 +74,7 @@ final class Tail {
   }
 
   private void drop(List<Entry> some) {
-    some.forEach(entry -> bytes -= size(entry));
+    some.forEach(entry -> bytes -= entry.heapBytes());
     some.clear();
-  }
-
-  private static long size(Entry entry) {
-    return (long) entry.writes().length + ENTRY_OVERHEAD;
   }
 }

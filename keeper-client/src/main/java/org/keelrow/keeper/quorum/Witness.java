@@ -10,7 +10,7 @@ public interface Witness {
   /** How far the node knew its log to be saved when it wrote this entry; empty if it never did. */
   OptionalLong savedBefore(Entry entry);
 
-  /** A keeper's reply less what cannot be proven: it has no entries if one of them is forged. */
+  /** A keeper's reply, saved as far as the node signed. It has no entries if one is forged. */
   default Entries proven(Entries claimed) {
     long saved = 0;
     for (Entry entry : claimed.entries()) {
@@ -20,6 +20,6 @@ public interface Witness {
       }
       saved = Math.max(saved, signed.getAsLong());
     }
-    return new Entries(claimed.head(), Math.min(claimed.committed(), saved), claimed.entries());
+    return new Entries(claimed.head(), saved, claimed.entries());
   }
 }

@@ -46,14 +46,28 @@ public interface Source extends AutoCloseable {
           || next.entries().isEmpty()) {
         throw new IOException("the keeper's copy is too old");
       }
-      for (Entry entry : next.entries()) {
-        requireNext(last, entry);
-        last = entry.position();
-        bytes += entry.writes().length + Long.SIZE;
-        entries.add(entry);
-      }
+      last = endOf(last, next.entries());
+      bytes += next.entries().stream().mapToLong(Entry::heapBytes).sum();
+      entries.addAll(next.entries());
     }
     return entries;
+  }
+
+  /** Where these entries lead, if each follows the one before. */
+  static Position endOf(Position from, List<Entry> entries) throws IOException {
+    Position last = from;
+    for (Entry entry : entries) {
+      requireNext(last, entry);
+      last = entry.position();
+    }
+    return last;
+  }
+
+  /** A liar could keep its turn for good by offering a full copy for each entry. */
+  static void requireFirstCopy(boolean hasCopied) throws IOException {
+    if (hasCopied) {
+      throw new IOException("the keeper cannot go on from its own copy");
+    }
   }
 
   static void requireNext(Position last, Entry entry) throws IOException {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
@@ -82,6 +83,15 @@ class RestoreTest {
     assertThatThrownBy(() -> start(disk).from(keeper(1, copyOf(NODE, 1)), position(3)))
         .isInstanceOf(IOException.class);
     assertThat(disk.records).isEqualTo(diskAt(2).records);
+  }
+
+  @Test
+  void aKeeperCannotKeepItsTurnByOfferingEachNextStateAsAFullCopy() throws Exception {
+    Restore restore = start(diskAt(1));
+    AtomicInteger state = new AtomicInteger(1);
+    Source keeper = keeper(() -> part(state.incrementAndGet(), copyOf(NODE, state.get())));
+    assertThatThrownBy(() -> restore.from(keeper, position(20))).isInstanceOf(IOException.class);
+    assertThat(restore.reached()).isEqualTo(position(2));
   }
 
   @Test
@@ -184,10 +194,18 @@ class RestoreTest {
   }
 
   private static Source keeper(int state, List<Write> copy) {
+    return keeper(() -> part(state, copy));
+  }
+
+  private static Copy part(int state, List<Write> copy) {
+    return new Copy(position(state), 0, true,  Writes.encode(copy));
+  }
+
+  private static Source keeper(Supplier<Copy> offers) {
     return new Source() {
       @Override
       public Message fetch(List<Position> after) {
-        return new Copy(position(state), 0, true, Writes.encode(copy));
+        return offers.get();
       }
 
       @Override

@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
@@ -74,6 +76,22 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
   }
 
   @Test
+  void theHeadThatAPeerGaveWhileItWasBlankDoesNotCountOnceItHasItsFilesBack() {
+    hear();
+    for (int peer = 0; peer < 3; peer++) {
+      hearOne(peer, Status.BLANK, Position.START);
+    }
+    Entry saved = new Entry(FIRST.position(), FIRST.epoch(), new byte[0]);
+    hearOne(1, Status.CATCHING_UP, saved.position());
+    IntStream.range(0, 30).forEach(_ -> acceptor.tick());
+    assertThat(acceptor.status()).isEqualTo(Status.CATCHING_UP);
+
+    replica.onEntries(new Entries(saved.position(), 0, List.of(saved)));
+    acceptor.tick();
+    assertThat(acceptor.status()).isEqualTo(Status.CURRENT);
+  }
+
+  @Test
   void aPeerCanCauseOneNewSessionASecond() {
     hear();
     Set<Long> sessions = new HashSet<>();
@@ -84,6 +102,40 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
       acceptor.tick();
     }
     assertThat(sessions).hasSize(3);
+  }
+
+  /** The liar withholds its vote, and has the three others begin sessions in turn. */
+  @Test
+  void newSessionsCannotStopTheVotesOfKeepersThatAreHalfASecondAway() {
+    SimClock clock = new SimClock(1);
+    Followers node = new Followers();
+    node.use(KEEPERS);
+    AtomicLong stamp = new AtomicLong();
+    for (Endpoint honest : KEEPERS.subList(1, 4)) {
+      Acceptor keeper = new Acceptor(honest.fingerprint(), 1, replica, CheapSignatures.PROOFS, this);
+      Follower seen = requireNonNull(node.get(honest));
+      clock.everyTick(
+          () -> {
+            keeper.tick();
+            if (clock.now() > 330L * KEEPERS.indexOf(honest)) {
+              var _ = keeper.onProbe(KEEPERS.getFirst().fingerprint(), new Probe(1));
+            }
+            State state = requireNonNull(keeper.onFence(new Fence(stamp.get(), replica.promise(), KEEPERS)));
+            clock.after(
+                500,
+                () -> {
+                  if (state.session() != seen.state.session()) {
+                    seen.sessionSeenAt = stamp.incrementAndGet();
+                  }
+                  seen.onState(state);
+                });
+            return true;
+          });
+    }
+    while (!node.agree(new Membership(KEEPERS)::isQuorum, Follower::hasPromised)) {
+      assertThat(clock.now()).as("milliseconds with no quorum").isLessThan(30_000);
+      clock.runFor(10);
+    }
   }
 
   @Test
@@ -99,10 +151,14 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
   private void hear(Position... heads) {
     acceptor.seed(List.of());
     for (int peer = 0; peer < heads.length; peer++) {
+      hearOne(peer, Status.CURRENT, heads[peer]);
+    }
+  }
+
+  private void hearOne(int peer, Status status, Position head) {
       acceptor.onSummary(
           KEEPERS.get(peer).fingerprint(),
-          new Summary(1, Status.CURRENT, Promise.NONE, heads[peer], Membership.NONE, false));
-    }
+          new Summary(1, status, Promise.NONE, head, Membership.NONE, false));
   }
 
   @Override
