@@ -1,7 +1,8 @@
 package org.keelrow.keeper;
 
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,17 +20,23 @@ import org.slf4j.LoggerFactory;
 final class Uploads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
 
+  /** An unfinished copy keeps the database's files of its time on the disk. */
+  private static final int MOST_PER_READER_AND_LOG = 2;
+
+  private record UnderWay(Connection to, Fingerprint log, Upload upload) {}
+
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("upload").factory());
   private final Set<Connection> waiting = ConcurrentHashMap.newKeySet();
-  private final Map<Connection, Upload> underWay = new HashMap<>();
+  private final Map<Connection, UnderWay> underWay = new LinkedHashMap<>();
 
   void begin(Connection to, Fingerprint node, Upload upload) {
     enqueue(
         to,
         () -> {
           drop(to);
-          underWay.put(to, upload);
+          makeRoom(to.peer(), node);
+          underWay.put(to, new UnderWay(to, node, upload));
           sendPart(to, node);
         });
   }
@@ -45,7 +52,7 @@ final class Uploads implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
-    underWay.values().forEach(Upload::close);
+    underWay.values().forEach(each -> each.upload().close());
   }
 
   /** A reader asks for one thing at a time, which bounds the queue. */
@@ -62,13 +69,13 @@ final class Uploads implements AutoCloseable {
   }
 
   private void sendPart(Connection to, Fingerprint node) {
-    Upload upload = underWay.get(to);
-    if (upload == null) {
+    UnderWay known = underWay.get(to);
+    if (known == null) {
       to.close();
       return;
     }
     try {
-      Message part = upload.read();
+      Message part = known.upload().read();
       boolean sent = to.send(new Packet(node, part).encode());
       if (!sent || !(part instanceof Message.Copy copy) || copy.last()) {
         drop(to);
@@ -79,10 +86,22 @@ final class Uploads implements AutoCloseable {
     }
   }
 
+  private void makeRoom(Fingerprint reader, Fingerprint log) {
+    List<Connection> earlier =
+        underWay.values().stream()
+            .filter(each -> each.log().equals(log) && each.to().peer().equals(reader))
+            .map(UnderWay::to)
+            .toList();
+    if (earlier.size() >= MOST_PER_READER_AND_LOG) {
+      drop(earlier.getFirst());
+      earlier.getFirst().close();
+    }
+  }
+
   private void drop(Connection connection) {
-    Upload upload = underWay.remove(connection);
-    if (upload != null) {
-      upload.close();
+    UnderWay known = underWay.remove(connection);
+    if (known != null) {
+      known.upload().close();
     }
   }
 }

@@ -77,6 +77,21 @@ class DamagedFilesTest {
     assertThat(tables()).contains("whole");
   }
 
+  @Test
+  void filesThatArePutBackAreNotDeletedThoughThoseBeforeThemWereFoundDamaged() throws IOException {
+    setAside("whole", 100);
+    Path set = new Damage(data).aside().sets().getFirst();
+    for (String part : List.of("log", "records")) {
+      Files.delete(data.resolve(part));
+      Files.move(set.resolve(part), data.resolve(part));
+    }
+    crash("a flipped bit");
+    for (int i = 0; i < 4; i++) {
+      setAside("unused", 200);
+    }
+    assertThat(tables()).contains("whole");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void anyOrderOfFaultsAndRepairsWillDo(int seed) throws IOException {

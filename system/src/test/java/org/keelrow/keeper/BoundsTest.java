@@ -115,6 +115,30 @@ class BoundsTest {
     }
   }
 
+  /** Each keeps the database's files of its time on the disk. */
+  @Test
+  void aReaderCanLeaveOnlyTwoCopiesOfALogUnfinished() throws Exception {
+    try (TestNode node = keepers.startNode(new MapCache())) {
+      node.append(List.of(MEGABYTE));
+      node.awaitSaved();
+      keepers.awaitCommitted(node.cache.end());
+    }
+    try (Transport peer = new Transport(keepers.identity(1), null, 1)) {
+      List<Download> unfinished = new ArrayList<>();
+      while (unfinished.size() < 3) {
+        Download copy =
+            new Download(peer, keepers.endpoints().getFirst(), keepers.node.fingerprint());
+        while (((Copy) copy.fetch(List.of())).last()) {
+          Thread.sleep(20); // Its checkpoint is from before the save.
+        }
+        unfinished.add(copy);
+      }
+      Message next = new Message.NextPart();
+      assertThatThrownBy(() -> unfinished.getFirst().ask(next)).isInstanceOf(IOException.class);
+      assertThat(unfinished.get(1).ask(next)).isInstanceOf(Copy.class);
+    }
+  }
+
   /** It never says that any of them is saved. */
   private void appendUntilRefused(Transport node) throws InterruptedException {
     byte[] writes = Writes.encode(List.of(MEGABYTE));

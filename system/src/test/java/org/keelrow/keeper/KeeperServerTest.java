@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
@@ -274,6 +275,27 @@ class KeeperServerTest {
         Download download = new Download(transport, source, keepers.node.fingerprint())) {
       Restore restore = new Restore(new LogKey(keepers.node), into);
       return catchThrowable(() -> restore.from(download, keepers.committed(keeper))) == null;
+    }
+  }
+
+  /** The node signs those entries before any of them is saved. */
+  @Test
+  void aKeeperCatchesUpThroughFortyMegabytesThatWaitedForAQuorum(@TempDir Path other)
+      throws Exception {
+    try (Keepers roomy = new Keepers(other, new Limits(16 << 20, 8, 1 << 20))) {
+      MapCache disk = new MapCache();
+      try (TestNode node = roomy.startNode(disk)) {
+        roomy.awaitAllCurrent();
+        roomy.stop(2, 3);
+        for (int note = 0; note < 5; note++) {
+          node.append(List.of(new Write(Records.key(1, Records.Kind.NOTE, 1), new byte[8 << 20])));
+        }
+        roomy.start(2);
+        node.awaitSaved();
+      }
+      roomy.start(3);
+      roomy.awaitCurrent(3);
+      assertThat(roomy.head(3)).isEqualTo(disk.end());
     }
   }
 

@@ -204,7 +204,8 @@ public final class CatchUp {
     return disk.call(
         replica -> {
           boolean isHeld = replica.holds(last);
-          if (!isHeld && !(replica.hasRoomFor(fetched.entries()) && disk.hasRoomFor(fetched.entries()))) {
+          if (!isHeld
+              && !(replica.hasRoomFor(fetched.entries()) && disk.hasRoomFor(fetched.entries()))) {
             return Optional.of(List.of());
           }
           boolean isFedByNode = isHeld && last.epoch() == fetched.head().epoch();

@@ -198,7 +198,7 @@ class RestoreTest {
   }
 
   private static Copy part(int state, List<Write> copy) {
-    return new Copy(position(state), 0, true,  Writes.encode(copy));
+    return new Copy(position(state), 0, true, Writes.encode(copy));
   }
 
   private static Source keeper(Supplier<Copy> offers) {

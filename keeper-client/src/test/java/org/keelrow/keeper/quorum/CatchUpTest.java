@@ -107,7 +107,8 @@ class CatchUpTest implements Replica.Storage, CatchUp.Disk, CatchUp.Incoming {
   }
 
   private Entries next(List<Position> after, long committed) {
-    return new Entries(end(), committed, log.stream().skip(after.getFirst().seq()).limit(1).toList());
+    return new Entries(
+        end(), committed, log.stream().skip(after.getFirst().seq()).limit(1).toList());
   }
 
   private static Copy copyAt(long seq) {

@@ -112,7 +112,8 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
     node.use(KEEPERS);
     AtomicLong stamp = new AtomicLong();
     for (Endpoint honest : KEEPERS.subList(1, 4)) {
-      Acceptor keeper = new Acceptor(honest.fingerprint(), 1, replica, CheapSignatures.PROOFS, this);
+      Acceptor keeper =
+          new Acceptor(honest.fingerprint(), 1, replica, CheapSignatures.PROOFS, this);
       Follower seen = requireNonNull(node.get(honest));
       clock.everyTick(
           () -> {
@@ -120,7 +121,8 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
             if (clock.now() > 330L * KEEPERS.indexOf(honest)) {
               var _ = keeper.onProbe(KEEPERS.getFirst().fingerprint(), new Probe(1));
             }
-            State state = requireNonNull(keeper.onFence(new Fence(stamp.get(), replica.promise(), KEEPERS)));
+            State state =
+                requireNonNull(keeper.onFence(new Fence(stamp.get(), replica.promise(), KEEPERS)));
             clock.after(
                 500,
                 () -> {
@@ -156,9 +158,9 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
   }
 
   private void hearOne(int peer, Status status, Position head) {
-      acceptor.onSummary(
-          KEEPERS.get(peer).fingerprint(),
-          new Summary(1, status, Promise.NONE, head, Membership.NONE, false));
+    acceptor.onSummary(
+        KEEPERS.get(peer).fingerprint(),
+        new Summary(1, status, Promise.NONE, head, Membership.NONE, false));
   }
 
   @Override
