@@ -2,6 +2,7 @@ package org.keelrow.api.sheet;
 
 import java.text.ParsePosition;
 import java.time.LocalDate;
+import java.time.Month;
 import java.time.YearMonth;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -11,6 +12,7 @@ import java.time.temporal.TemporalQuery;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,6 +42,8 @@ public final class Dates {
           "MMM ['0']'1' uuuu",
           "['0']'1' M uuuu",
           "M ['0']'1' uuuu");
+
+  private static final List<DateTimeFormatter> BARE_MONTHS = formats("M", "MMM");
 
   /** How a date of three numbers is meant, when it does not start with a whole year. */
   public enum Order {
@@ -75,6 +79,11 @@ public final class Dates {
           "is ambiguous: it could be %s or %s".formatted(readings.get(0), readings.get(1)));
     }
     return readings.getFirst();
+  }
+
+  /** The month that a cell such as Mar or 3 names without a year. */
+  public static Optional<Month> bareMonth(String text) {
+    return readings(text, BARE_MONTHS.stream(), Month::from).stream().findFirst();
   }
 
   /** The orders in which this text is a date. */

@@ -52,6 +52,10 @@ final class Header {
     return names.get(place).isEmpty() ? "column " + (place + 1) : names.get(place);
   }
 
+  String headingAt(int place) {
+    return headings.get(place);
+  }
+
   /** The columns with such a {@link Wording#heading}. */
   List<Integer> placesOf(Predicate<String> heading) {
     return IntStream.range(0, named)

@@ -3,6 +3,7 @@ package org.keelrow.api.sheet;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.keelrow.api.v1.Forward;
 
 /**
@@ -12,11 +13,13 @@ import org.keelrow.api.v1.Forward;
  */
 public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
   private static final BigDecimal TONNES_A_LOT = BigDecimal.valueOf(1000);
+  private static final Pattern UNIT_OF_SIZE =
+      Pattern.compile("(?i)(?<=\\d)\\h?(lots?|d|days?|[km]?t|tonnes?|feu|containers?)$");
 
   public static boolean isBuy(String side) {
     return switch (side.toLowerCase(Locale.ROOT)) {
-      case "buy", "b", "bought", "long" -> true;
-      case "sell", "s", "sold", "short" -> false;
+      case "buy", "b", "bought", "long", "buyer", "purchase" -> true;
+      case "sell", "s", "sold", "short", "seller", "sale" -> false;
       default -> throw new SheetException("is not buy or sell");
     };
   }
@@ -31,7 +34,7 @@ public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
         () ->
             "a %s of %s lots"
                 .formatted(buying ? "purchase" : "sale", sizeOf(lots.getFirst()).toPlainString()),
-        text -> isSize(row.size(text)) && !(buying && Numbers.isNegative(text)));
+        text -> isSize(row.size(UNIT_OF_SIZE.matcher(text).replaceFirst(""))) && !(buying && Numbers.isNegative(text)));
   }
 
   private boolean isSize(BigDecimal given) {

@@ -3,6 +3,7 @@ package org.keelrow.api.sheet;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,14 +18,16 @@ public final class Row {
   private final long line;
   private final List<String> cells;
   private final Header header;
+  private final Section section;
   private final RowKind kind;
   private final Ambiguities ambiguities;
   private boolean sound;
 
-  Row(long line, List<String> cells, Header header, RowKind kind, Ambiguities ambiguities) {
+  Row(long line, List<String> cells, Header header, Section section, RowKind kind, Ambiguities ambiguities) {
     this.line = line;
     this.cells = cells;
     this.header = header;
+    this.section = section;
     this.kind = kind;
     this.ambiguities = ambiguities;
   }
@@ -95,7 +98,7 @@ public final class Row {
   /**
    * Refuses the row if any cell that states the term does not fit what will be done. A heading such
    * as Size can also mean something else, so a cell that the test cannot read is refused only under
-   * the term's own name.
+   * the term's own name, or where it plainly stands in for that column.
    */
   public void mustFit(Term term, Supplier<String> actual, Predicate<String> fits) {
     for (int place : header.placesOf(term)) {
@@ -104,7 +107,9 @@ public final class Row {
           continue;
         }
       } catch (SheetException unreadable) {
-        if (header.nameAt(place).equalsIgnoreCase(term.name())) {
+        if (header.nameAt(place).equals(term.column())
+            || (optional(term.column()).isEmpty()
+                && term.isPlainlyStated(header.headingAt(place), cellAt(place)))) {
           throw problemAt(place, String.valueOf(unreadable.getMessage()));
         }
         continue;
@@ -135,6 +140,12 @@ public final class Row {
       throw new SheetException(
           "line %d has %d cells, and the header names %d"
               .formatted(line, cells.size(), header.named()));
+    }
+    if (!section.equals(Section.PLAIN)) {
+      Optional<String> objection = section.objection(isCancelled());
+      if (objection.isPresent()) {
+        throw new SheetException("line %d is under %s".formatted(line, objection.get()));
+      }
     }
     kind.check(this);
     sound = true;

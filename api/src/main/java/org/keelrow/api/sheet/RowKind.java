@@ -1,6 +1,8 @@
 package org.keelrow.api.sheet;
 
+import static org.keelrow.api.sheet.Wording.CALLED_OFF;
 import static org.keelrow.api.sheet.Wording.DEAD;
+import static org.keelrow.api.sheet.Wording.OTHER_CURRENCY;
 import static org.keelrow.api.sheet.Wording.SAYS_DEAD;
 import static org.keelrow.api.sheet.Wording.TICK;
 import static org.keelrow.api.sheet.Wording.like;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * What a row's other columns say about it. An export has options, other currencies and dead trades
@@ -23,17 +26,21 @@ final class RowKind {
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
   private static final String NO = "n|no|false|0|none|n a|na";
   private static final String FLAG = "(flag)?(yn|yesno)?";
-  private static final String LIVE =
+  static final String LIVE =
       "live|open|active|new|confirmed|done|executed|filled|booked|agreed|matched|traded|affirmed"
           + "|approved|verified|validated|valid|ok|amend(ed|ment)?|modif(y|ied)|newt|modi|corr|buy|sell";
   private static final String FORWARD =
       "forwards?|fwd|ffa|swaps?|futures?|outright|freight|agreement|otc|dry|wet|tanker|container"
           + "|cash|settled|buy|sell";
 
+  /** How a trade was done, which a column such as Transaction Type may give. */
+  private static final String DEALT =
+      "|trade?|deal|0|n|b|s|bought|sold|purchase|sale|block|bilateral|voice|screen|hedge|";
+
   /** These suit a price, but would not do for a trade that is yet to open. */
   private static final String OF_A_PRICE =
       "|final|published|official|actual|revised|corrected|settle(d|ment)?|clos(e|ing)|mark|mid|spot"
-          + "|index|route|fixing|assessment|daily";
+          + "|index|route|fixing|assessment|daily|voyage|time ?charter|tc|average";
 
   private static final Predicate<String> STATUS =
       like(
@@ -48,6 +55,13 @@ final class RowKind {
   private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + TICK + "|" + DEAD);
   private static final Predicate<String> MENTIONS_DEAD = like(".*\\b(" + DEAD + ")\\b.*");
 
+  /** A currency's code under such a heading is not that of the price or the collateral. */
+  private static final Predicate<String> NOT_OF_THE_PRICE =
+      like(".*(broker|commission|fee|reporting|region|desk|trader|initials).*");
+
+  private static final Predicate<String> MAY_CALL_OFF = Pattern.compile(CALLED_OFF).asPredicate();
+  private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[,;:.!(/]|\\h\\p{Pd}|\\p{Pd}\\h");
+
   private static final String UNSURE =
       "may mean that the row is cancelled; say so in a column called status, or clear this cell";
   private static final String NOT_LIVE =
@@ -61,10 +75,9 @@ final class RowKind {
   private static final Rule NOT_CALLED_OFF =
       new Rule(
           _ -> true,
-          like("((trade|deal|order|row) )?((is|was) )?("
-                  + DEAD
-                  + "|reversed|reversal|terminated|annul(led|ée?|ee?)|storn(o|iert))"
-                  + "( (trade|deal|order|by|on|at|per|as|in|due|see|\\d+)\\b.*)?")
+          like("((this|trade|deal|order|row|is|was|now|has been|to be|please|pls) ){0,4}("
+                  + CALLED_OFF
+                  + ")( (trade|deal|order|this|dup(e|licate)?|by|on|at|per|as|in|due|see|\\d+)\\b.*)?")
               .negate(),
           UNSURE);
 
@@ -73,7 +86,7 @@ final class RowKind {
         new Rule(STATUS, like(LIVE + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(
             EVENT,
-            onlyWords(LIVE + "|trade?|deal|0|n|" + FORWARD + alsoUsual).or(SAYS_DEAD),
+            onlyWords(LIVE + DEALT + FORWARD + alsoUsual).or(SAYS_DEAD),
             NOT_LIVE),
         new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
         new Rule(
@@ -81,7 +94,10 @@ final class RowKind {
             MENTIONS_DEAD.or(like("c|x|can|del|error|term|etrm")).negate(),
             UNSURE),
         new Rule(
-            like(".*(cancell?ed|voided|deleted|cancel(lation)?(status|state|date|time|reason|ind)).*")
+            like(".*(cancell?ed|voided|deleted|(cancel(lation)?|canc|cxl|void|delet(e|ion))"
+                    + "(status|state|date|time|reason|ind|by)).*"
+                    + "|(is)?(reversed|terminated|annulled|storniert)"
+                    + FLAG)
                 .and(DEAD_FLAG.negate()),
             like(NO),
             UNSURE),
@@ -113,9 +129,8 @@ final class RowKind {
             like(NO + "|0 0+"),
             "makes it an option, not a forward"),
         new Rule(
-            _ -> true,
-            like("(euros?|eur|gbp|jpy|cny|cnh|rmb|sgd|hkd|chf|nok|dkk|sek|aud|cad|inr|krw|aed|[\\p{Sc}&&[^$]])"
-                    + "( (per )?(mt|t|tonne|day|feu))?")
+            NOT_OF_THE_PRICE.negate(),
+            like("(" + OTHER_CURRENCY + ")( (per )?(mt|t|tonne|day|feu))?")
                 .negate(),
             NOT_DOLLARS),
         new Rule(_ -> true, like("put|((call|put|asian) )?option|swaption").negate(), OPTION),
@@ -165,7 +180,7 @@ final class RowKind {
           }
           String words = words(cell);
           for (Rule rule : guard.rules) {
-            if (!rule.usual.test(words) && !(cancelledAt >= 0 && rule.complaint.equals(UNSURE))) {
+            if (breaks(rule, cell, words) && !(cancelledAt >= 0 && rule.complaint.equals(UNSURE))) {
               throw row.problemAt(place, rule.complaint);
             }
           }
@@ -173,6 +188,14 @@ final class RowKind {
             guard.passed.add(cell);
           }
         });
+  }
+
+  /** A remark may cancel in any of its clauses, as in "Booked in error; voided". */
+  private static boolean breaks(Rule rule, String cell, String words) {
+    return !rule.usual.test(words)
+        || (rule.equals(NOT_CALLED_OFF)
+            && MAY_CALL_OFF.test(words)
+            && !BETWEEN_CLAUSES.splitAsStream(cell).map(Wording::words).allMatch(rule.usual));
   }
 
   /**

@@ -36,7 +36,29 @@ public final class Sheet {
   private static final int MOST_COLUMNS = 16_384;
   private static final int MOST_CELLS = 1_500_000;
 
-  private record Line(long number, List<String> cells) {}
+  private record Line(long number, List<String> cells) {
+    String text() {
+      return String.join(" ", cells).strip();
+    }
+
+    boolean isCaption() {
+      return Collections.frequency(cells, "") == cells.size() - 1;
+    }
+
+    List<String> columns() {
+      return cells.stream().map(Sheet::columnName).toList();
+    }
+
+    boolean names(List<String> columns) {
+      return columns.stream().allMatch(this::names);
+    }
+
+    /** Every row is asked, and the lengths spare nearly all of its cells the pattern. */
+    private boolean names(String column) {
+      return cells.stream()
+          .anyMatch(cell -> cell.length() == column.length() && columnName(cell).equals(column));
+    }
+  }
 
   private Sheet() {}
 
@@ -60,12 +82,22 @@ public final class Sheet {
     if (headings.size() > MOST_COLUMNS) {
       throw new SheetException("the header has over 16,384 columns");
     }
-    Header names = new Header(headings.stream().map(Sheet::columnName).toList(), layout);
+    List<String> columns = records.get(header).columns();
+    Header names = new Header(columns, layout);
     RowKind kind = new RowKind(names, layout);
     List<Row> rows = new ArrayList<>();
     Ambiguities ambiguities = new Ambiguities(rows, layout, separator, notation);
-    for (Line record : records.subList(header + 1, records.size())) {
-      rows.add(new Row(record.number, record.cells, names, kind, ambiguities));
+    Section section = Section.PLAIN;
+    for (Line title : records.subList(0, header)) {
+      section = section.underCaption(title.number, title.text());
+    }
+    for (Line line : records.subList(header + 1, records.size())) {
+      rows.add(new Row(line.number, line.cells, names, section, kind, ambiguities));
+      if (line.isCaption()) {
+        section = section.underCaption(line.number, line.text());
+      } else if (line.names(required)) {
+        section = section.underHeader(line.number, line.columns().equals(columns));
+      }
     }
     return rows;
   }

@@ -1,5 +1,7 @@
 package org.keelrow.api.sheet;
 
+import java.util.Locale;
+
 /** Something that a row can state, under its own name or another. See {@link Row#mustFit}. */
 public enum Term {
   SIDE(
@@ -14,5 +16,19 @@ public enum Term {
 
   Term(String headings) {
     this.headings = headings;
+  }
+
+  String column() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether a cell under one of its headings can be about nothing else. */
+  boolean isPlainlyStated(String heading, String cell) {
+    return switch (this) {
+      case LOTS -> !heading.endsWith("size") && !heading.endsWith("volume");
+      case UNIT -> !heading.equals("units") && !heading.startsWith("quantity");
+      case MONTH -> cell.chars().anyMatch(Character::isDigit);
+      case SIDE, INDEX, COUNTERPARTY -> false;
+    };
   }
 }

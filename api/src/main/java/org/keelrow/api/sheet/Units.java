@@ -1,12 +1,16 @@
 package org.keelrow.api.sheet;
 
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.keelrow.api.v1.Forward;
 
 /** What a price is for, as desks write it: tonne, USD/MT or $ per day. */
 public final class Units {
   private static final Pattern DOLLARS_PER = Pattern.compile("^((usd|(us ?)?\\$) ?)?(per |p )?");
+
+  /** These fit any unit. */
+  private static final Predicate<String> NO_UNIT = Wording.like("lots?|usd|(us ?)?\\$");
 
   private Units() {}
 
@@ -33,6 +37,6 @@ public final class Units {
     row.mustFit(
         Term.UNIT,
         () -> "priced by the " + unit.name().toLowerCase(Locale.ROOT),
-        text -> read(text) == unit);
+        text -> NO_UNIT.test(Wording.words(text)) || read(text) == unit);
   }
 }

@@ -11,6 +11,10 @@ final class Wording {
   static final String TICK = "[✓✔☑✅]";
   static final String DEAD =
       "cancel(l?ed|lation)?|canc|cncl|cxl|cxld|eror|void(ed)?|deleted?|rejected|bust(ed)?|withdrawn|dead";
+  static final String CALLED_OFF =
+      DEAD + "|reversed|reversal|terminated|annul(led|ée?|ee?)|storn(o|iert)";
+  static final String OTHER_CURRENCY =
+      "euros?|eur|gbp|jpy|cny|cnh|rmb|sgd|hkd|chf|nok|dkk|sek|aud|cad|inr|krw|aed|[\\p{Sc}&&[^$]]";
   static final Predicate<String> SAYS_DEAD = like(DEAD);
 
   /** A symbol, such as a tick or a currency's sign, can change what a cell says, so it is kept. */

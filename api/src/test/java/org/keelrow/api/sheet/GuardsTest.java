@@ -52,7 +52,17 @@ class GuardsTest {
     "Denomination,GBP,USD",
     "Basis,€/mt,$/mt",
     "Right,Put,-",
-    "Approved,No,ann"
+    "Approved,No,ann",
+    "Comment,Cancelled - duplicate,Not cancelled",
+    "Comment,CANCELLED (wrong price),Dead freight clause",
+    "Notes,Booked in error; voided,Cancel and replace of T0",
+    "Notes,Trade has been cancelled,Cancellation fee waived",
+    "Notes,pls cancel,pls confirm",
+    "Cxl Date,2027-01-07,-",
+    "Void Reason,duplicate,n/a",
+    "Delete Ind,Y,N",
+    "Reversed,Y,N",
+    "Terminated?,TRUE,FALSE"
   })
   void aCellThatSpeaksAgainstItsRowRefusesItInEveryKindOfFile(
       String heading, String against, String usual) {
@@ -88,7 +98,15 @@ class GuardsTest {
     "unit,day,USD/MT",
     "unit,EUR/MT,t",
     "Buy/Sell,S,B",
-    "Action,Sell,New"
+    "Action,Sell,New",
+    "Qty,10 lots,100 lots",
+    "Quantity,10kt,100000 MT",
+    "Qty,10.000,100",
+    "Qty,half,100kt",
+    "UoM,WS,lots",
+    "Price Unit,cents/mt,USD",
+    "Direction,Seller,Buyer",
+    "Transaction Type,Sale,Purchase"
   })
   void aCellThatStatesAnotherSideUnitOrSizeRefusesTheRow(
       String heading, String other, String same) {
@@ -102,5 +120,46 @@ class GuardsTest {
   void aColumnThatIsReadMustNotBeRepeated() {
     assertThatThrownBy(() -> row(Kind.TRADES, "Price", "6"))
         .hasMessage("the header has two columns called price");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Brokerage Ccy,GBP",
+    "Reporting Currency,NOK",
+    "Region,EUR",
+    "Trader,SEK",
+    "Transaction Type,Block",
+    "Transaction Type,Bilateral",
+    "Txn Type,B"
+  })
+  void aCellThatIsAboutSomethingElsePasses(String heading, String cell) {
+    assertThat(row(Kind.TRADES, heading, cell).text("id")).isEqualTo("T1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Cancelled trades,Live trades",
+    "',,VOIDED DEALS (2)',',,New'",
+    "Status: Cancelled,Status: Confirmed",
+    "All prices in EUR,'Prices in USD; fees in EUR'",
+    "'price,id,book','ID,Price,Book'"
+  })
+  void aCaptionOrAnotherHeaderHoldsForTheRowsUnderIt(String against, String usual) {
+    List<Row> rows =
+        rows(Kind.TRADES, "id,price,book\n1,5,a\n%s\n2,6,a\n%s\n3,7,a\n".formatted(against, usual));
+    assertThat(rows.get(0).text("id")).isEqualTo("1");
+    assertThatThrownBy(() -> rows.get(2).text("id")).hasMessageContainingAll("line 4", "line 3");
+    assertThat(rows.get(4).text("id")).isEqualTo("3");
+  }
+
+  @Test
+  void aTitleHoldsForAllRowsButDoesNotStopACancellation() {
+    String table = "\nid,price,status\nT1,5,\nT2,5,void\n";
+    List<Row> rows = rows(Kind.TRADES, "Cancelled trades report, 7 January\nNew York desk\nBuy" + table);
+    assertThatThrownBy(() -> rows.get(0).text("id")).hasMessageContaining("line 1");
+    assertThat(rows.get(1).text("id")).isEqualTo("T2");
+    for (String title : List.of("Blotter without cancelled trades", "Cancelled trades excluded")) {
+      assertThat(rows(Kind.TRADES, title + table).getFirst().text("id")).isEqualTo("T1");
+    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.keelrow.api.sheet.Dates;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Period;
@@ -84,7 +85,7 @@ final class FixingsFile {
     row.mustFit(
         Term.MONTH,
         () -> "the index's value on " + date,
-        text -> Period.read(text).all().contains(YearMonth.from(date)));
+        text -> Dates.bareMonth(text).map(date.getMonth()::equals).orElseGet(() -> Period.read(text).all().contains(YearMonth.from(date))));
     IndexValue.Builder value =
         IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {

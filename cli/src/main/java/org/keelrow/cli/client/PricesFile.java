@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.keelrow.api.sheet.Dates;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Notation;
@@ -67,7 +68,7 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
     String period = month.isEmpty() ? terms.getMonth() : month;
     String peer = ContractText.peer(contract);
     row.mustFit(
-        Term.MONTH, () -> "for " + period, text -> Period.read(text).equals(Period.read(period)));
+        Term.MONTH, () -> "for " + period, text -> names(text, Period.read(period)));
     row.mustFit(
         Term.INDEX,
         () -> "on " + terms.getIndex(),
@@ -78,6 +79,12 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
       new Position(ContractText.isBuyer(contract), terms.getUnit(), lots(contract, month))
           .check(row);
     }
+  }
+
+  private static boolean names(String cell, Period period) {
+    return Dates.bareMonth(cell)
+        .map(month -> period.months() == 1 && period.first().getMonth() == month)
+        .orElseGet(() -> Period.read(cell).equals(period));
   }
 
   /** The lots that are left in all, and in each month if the months are alike. */

@@ -28,6 +28,9 @@ class PricesFileTest {
     "status,live,cancelled",
     "month,Mar-35,2035-04",
     "Period,203503,Q1-35",
+    "Contract Month,Mar-35,30-Apr-35",
+    "Period,Mar,Apr",
+    "Tenor,Monthly,2H35",
     "unit,$/day,tonne",
     "side,buy,sell",
     "index,c5 tc,P5TC",
@@ -40,7 +43,7 @@ class PricesFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"currency,USD,EUR", "status,final,withdrawn", "Period,Dec-25,Q1-26", "UoM,feu,day"})
+  @CsvSource({"currency,USD,EUR", "status,final,withdrawn", "Period,Dec-25,Q1-26", "UoM,feu,day", "Month,12,11", "Month,December,Jan", "Type,Time Charter,Forecast"})
   void aFixingMustBeTheDollarValueOfItsDate(String column, String fitting, String other)
       throws IOException {
     assertThat(fixings(column, fitting)).map(IndexValue::getValue).containsExactly(2410_50L);
