@@ -288,6 +288,10 @@ class OnANetworkTest {
     as("dubai", "contract settle F2 --price 10,000 --confirm --wait 1ms").failed(3);
     await("contract list --waiting --as athens", "a price of $10,000.00, far from the market");
     await("contract list --waiting --as athens", "-$60,000.00");
+    Path far = folder.resolve("far.csv");
+    as("athens", "bulk waiting " + far).done();
+    assertThat(as("athens", "bulk approve " + far).failed(1))
+        .contains("a price of $10,000.00", "Nothing was sent", "--confirm");
     assertThat(as("athens", "bulk approve " + asks).out())
         .containsOnlyOnce(": approved")
         .containsOnlyOnce(": failed");

@@ -30,15 +30,13 @@ final class AskText {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
           + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain())
-          + settlementPrice(contract, ask);
+          + settlementPrice(contract, ask) + ifFar(contract, ask);
     } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + ContractText.trade(contract);
     }
     String via = ask.getViaList().stream().map(PartyRef::getName).collect(joining(", "));
     return ContractText.operation(contract, ask.getOperation())
-        + (ask.getOperation().hasUnwind()
-            ? ifFar(contract, ask.getOperation().getUnwind().getPrice())
-            : "")
+        + ifFar(contract, ask)
         + (via.isEmpty() ? "" : ", through " + via);
   }
 
@@ -49,12 +47,11 @@ final class AskText {
           : "";
     }
     return ", which is a price of "
-        + Dollars.price(ask.getPrice(), contract.getTerms().getForward().getUnit())
-        + ifFar(contract, ask.getPrice());
+        + Dollars.price(ask.getPrice(), contract.getTerms().getForward().getUnit());
   }
 
-  private static String ifFar(Contract contract, long price) {
-    return Settling.isFar(contract, price) ? ", far from the market" : "";
+  private static String ifFar(Contract contract, ContractAsk ask) {
+    return Settling.isFar(contract, ask) ? ", far from the market" : "";
   }
 
   private static String mostLost(ContractAsk.Effect effect, boolean first, String earlier) {

@@ -115,14 +115,13 @@ public final class BulkCommands {
   void waiting(
       @Parameters(paramLabel = "FILE", description = "The CSV to write") Path file,
       @Mixin Session session) {
-    ContractPage page = all(session, ContractQuery.newBuilder().setNeedsDecision(true));
+    ContractPage page = undecided(session);
     try (CsvWriter csv = CsvWriter.builder().build(file)) {
       csv.writeRecord("contract", "ask", "what");
       for (Contract contract : page.getContractsList()) {
         for (ContractAsk ask : contract.getAsksList()) {
           if (ask.getNeedsDecision()) {
-            String what = "On %s: %s".formatted(label(contract), AskText.what(contract, ask));
-            csv.writeRecord(contract.getId(), ASK_MARK + ask.getId(), Words.plain(what));
+            csv.writeRecord(contract.getId(), ASK_MARK + ask.getId(), inWords(contract, ask));
           }
         }
       }
@@ -138,6 +137,7 @@ public final class BulkCommands {
               paramLabel = "FILE",
               description = "From 'bulk waiting', without the rows that you do not approve")
           Path file,
+      @Mixin Settling settling,
       @Mixin Order order) {
     order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
@@ -149,12 +149,36 @@ public final class BulkCommands {
               long ask = row.read("ask", BulkCommands::askId);
               var decide =
                   DecideAsk.newBuilder().setContract(contract).setAsk(ask).setApprove(true);
-              String id = contract.substring(0, DIGITS_IN_REQUEST_ID) + "/" + ask;
+              String id = partId(contract, ask);
               parts.put(
                   id,
                   new Order.Part(Words.id(contract), id, Request.newBuilder().setDecide(decide)));
             });
+    List<String> far = new ArrayList<>();
+    for (Contract contract : undecided(order.session()).getContractsList()) {
+      for (ContractAsk ask : contract.getAsksList()) {
+        if (ask.getNeedsDecision()
+            && parts.containsKey(partId(contract.getId(), ask.getId()))
+            && Settling.isFar(contract, ask)) {
+          far.add(inWords(contract, ask));
+        }
+      }
+    }
+    far.forEach(order.session().screen()::note);
+    settling.confirm(far.size(), order);
     order.sendAll(List.copyOf(parts.values()), _ -> "approved");
+  }
+
+  private static ContractPage undecided(Session session) {
+    return all(session, ContractQuery.newBuilder().setNeedsDecision(true));
+  }
+
+  private static String inWords(Contract contract, ContractAsk ask) {
+    return Words.plain("On %s: %s".formatted(label(contract), AskText.what(contract, ask)));
+  }
+
+  private static String partId(String contract, long ask) {
+    return contract.substring(0, DIGITS_IN_REQUEST_ID) + "/" + ask;
   }
 
   /** A repeat must name the version that its ask was made on, though marks have come since. */

@@ -2,6 +2,7 @@ package org.keelrow.cli.client;
 
 import java.util.List;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
@@ -51,13 +52,28 @@ final class Settling {
     return contract.hasMarket() && (price < market.getLow() || price > market.getHigh());
   }
 
+  /** A settlement goes by its gain, since one that takes all of a collateral has no one price. */
+  static boolean isFar(Contract contract, ContractAsk ask) {
+    if (ask.getKind() == ContractAsk.Kind.SETTLE && contract.hasMarket()) {
+      long atLow = ContractText.firstsGainAt(contract, contract.getMarket().getLow());
+      long atHigh = ContractText.firstsGainAt(contract, contract.getMarket().getHigh());
+      return ask.getGain() < Math.min(atLow, atHigh) || ask.getGain() > Math.max(atLow, atHigh);
+    }
+    return ask.getOperation().hasUnwind()
+        && isFar(contract, ask.getOperation().getUnwind().getPrice());
+  }
+
   /** Returns only if the lines may be sent. */
   void review(List<Line> lines, Order order) {
-    Session session = order.session();
     if (!lines.isEmpty()) {
-      table(lines).lines().forEach(session.screen()::note);
+      table(lines).lines().forEach(order.session().screen()::note);
     }
-    long far = lines.stream().filter(line -> isFar(line.contract, line.price)).count();
+    confirm(lines.stream().filter(line -> isFar(line.contract, line.price)).count(), order);
+  }
+
+  /** Returns only if that many prices that are far from the market are meant. */
+  void confirm(long far, Order order) {
+    Session session = order.session();
     if (far == 0 || confirmed) {
       return;
     }
