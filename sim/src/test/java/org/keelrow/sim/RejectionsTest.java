@@ -6,6 +6,7 @@ import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
@@ -51,5 +52,17 @@ class RejectionsTest {
     assertThat(scene.ended(scene.clients.ask(BOB, new Command.Decide(contract, ask, true))).outcome)
         .isEqualTo(
             new Reply.Failed(Refusal.WRONG_STATE, "that ask has been withdrawn or rejected"));
+  }
+
+  @Test
+  @ExpectedToFail("a withdrawal is sent only once: journal/bugs/notices.md")
+  void anEndThatMissedAWithdrawalLearnsOfIt() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Deny));
+    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(contract, ask)));
+    world.run(1);
+    world.wires.gates.clear();
+    scene.restart(BOB);
+    world.run(3);
+    assertThat(scene.view(BOB, contract).asks()).isEmpty();
   }
 }

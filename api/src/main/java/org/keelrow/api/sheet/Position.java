@@ -34,7 +34,9 @@ public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
         () ->
             "a %s of %s lots"
                 .formatted(buying ? "purchase" : "sale", sizeOf(lots.getFirst()).toPlainString()),
-        text -> isSize(row.size(UNIT_OF_SIZE.matcher(text).replaceFirst(""))) && !(buying && Numbers.isNegative(text)));
+        text ->
+            isSize(row.size(UNIT_OF_SIZE.matcher(text).replaceFirst("")))
+                && !(buying && Numbers.isNegative(text)));
   }
 
   private boolean isSize(BigDecimal given) {

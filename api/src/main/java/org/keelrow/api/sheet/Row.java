@@ -23,7 +23,13 @@ public final class Row {
   private final Ambiguities ambiguities;
   private boolean sound;
 
-  Row(long line, List<String> cells, Header header, Section section, RowKind kind, Ambiguities ambiguities) {
+  Row(
+      long line,
+      List<String> cells,
+      Header header,
+      Section section,
+      RowKind kind,
+      Ambiguities ambiguities) {
     this.line = line;
     this.cells = cells;
     this.header = header;

@@ -84,10 +84,7 @@ final class RowKind {
   private static List<Rule> rules(String alsoUsual) {
     return List.of(
         new Rule(STATUS, like(LIVE + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
-        new Rule(
-            EVENT,
-            onlyWords(LIVE + DEALT + FORWARD + alsoUsual).or(SAYS_DEAD),
-            NOT_LIVE),
+        new Rule(EVENT, onlyWords(LIVE + DEALT + FORWARD + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
         new Rule(
             like(".*(status|state|action|trans|event|exectype|m(essage|sg)type).*"),
@@ -130,8 +127,7 @@ final class RowKind {
             "makes it an option, not a forward"),
         new Rule(
             NOT_OF_THE_PRICE.negate(),
-            like("(" + OTHER_CURRENCY + ")( (per )?(mt|t|tonne|day|feu))?")
-                .negate(),
+            like("(" + OTHER_CURRENCY + ")( (per )?(mt|t|tonne|day|feu))?").negate(),
             NOT_DOLLARS),
         new Rule(_ -> true, like("put|((call|put|asian) )?option|swaption").negate(), OPTION),
         NOT_CALLED_OFF);

@@ -155,7 +155,8 @@ class GuardsTest {
   @Test
   void aTitleHoldsForAllRowsButDoesNotStopACancellation() {
     String table = "\nid,price,status\nT1,5,\nT2,5,void\n";
-    List<Row> rows = rows(Kind.TRADES, "Cancelled trades report, 7 January\nNew York desk\nBuy" + table);
+    List<Row> rows =
+        rows(Kind.TRADES, "Cancelled trades report, 7 January\nNew York desk\nBuy" + table);
     assertThatThrownBy(() -> rows.get(0).text("id")).hasMessageContaining("line 1");
     assertThat(rows.get(1).text("id")).isEqualTo("T2");
     for (String title : List.of("Blotter without cancelled trades", "Cancelled trades excluded")) {

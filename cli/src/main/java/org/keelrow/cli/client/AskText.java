@@ -30,7 +30,8 @@ final class AskText {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
           + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain())
-          + settlementPrice(contract, ask) + ifFar(contract, ask);
+          + settlementPrice(contract, ask)
+          + ifFar(contract, ask);
     } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + ContractText.trade(contract);
     }

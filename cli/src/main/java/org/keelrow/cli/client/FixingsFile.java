@@ -85,7 +85,10 @@ final class FixingsFile {
     row.mustFit(
         Term.MONTH,
         () -> "the index's value on " + date,
-        text -> Dates.bareMonth(text).map(date.getMonth()::equals).orElseGet(() -> Period.read(text).all().contains(YearMonth.from(date))));
+        text ->
+            Dates.bareMonth(text)
+                .map(date.getMonth()::equals)
+                .orElseGet(() -> Period.read(text).all().contains(YearMonth.from(date))));
     IndexValue.Builder value =
         IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {

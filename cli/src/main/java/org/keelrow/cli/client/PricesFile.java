@@ -67,8 +67,7 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
     Forward terms = contract.getTerms().getForward();
     String period = month.isEmpty() ? terms.getMonth() : month;
     String peer = ContractText.peer(contract);
-    row.mustFit(
-        Term.MONTH, () -> "for " + period, text -> names(text, Period.read(period)));
+    row.mustFit(Term.MONTH, () -> "for " + period, text -> names(text, Period.read(period)));
     row.mustFit(
         Term.INDEX,
         () -> "on " + terms.getIndex(),

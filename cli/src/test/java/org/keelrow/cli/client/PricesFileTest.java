@@ -43,7 +43,15 @@ class PricesFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"currency,USD,EUR", "status,final,withdrawn", "Period,Dec-25,Q1-26", "UoM,feu,day", "Month,12,11", "Month,December,Jan", "Type,Time Charter,Forecast"})
+  @CsvSource({
+    "currency,USD,EUR",
+    "status,final,withdrawn",
+    "Period,Dec-25,Q1-26",
+    "UoM,feu,day",
+    "Month,12,11",
+    "Month,December,Jan",
+    "Type,Time Charter,Forecast"
+  })
   void aFixingMustBeTheDollarValueOfItsDate(String column, String fitting, String other)
       throws IOException {
     assertThat(fixings(column, fitting)).map(IndexValue::getValue).containsExactly(2410_50L);
