@@ -57,7 +57,15 @@ final class Settling {
     if (ask.getKind() == ContractAsk.Kind.SETTLE && contract.hasMarket()) {
       long atLow = ContractText.firstsGainAt(contract, contract.getMarket().getLow());
       long atHigh = ContractText.firstsGainAt(contract, contract.getMarket().getHigh());
-      return ask.getGain() < Math.min(atLow, atHigh) || ask.getGain() > Math.max(atLow, atHigh);
+      long gain = ask.getGain();
+      if (!ask.hasPrice() && (gain == atLow || gain == atHigh)) {
+        // A collateral runs out inside the range, so every slip past that point has this gain too.
+        long mark = ContractText.position(contract).getMark();
+        long index = contract.getMarket().hasIndex() ? contract.getMarket().getIndex() : mark;
+        return gain != ContractText.firstsGainAt(contract, mark)
+            && gain != ContractText.firstsGainAt(contract, index);
+      }
+      return gain < Math.min(atLow, atHigh) || gain > Math.max(atLow, atHigh);
     }
     return ask.getOperation().hasUnwind()
         && isFar(contract, ask.getOperation().getUnwind().getPrice());

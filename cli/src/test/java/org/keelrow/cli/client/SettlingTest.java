@@ -11,17 +11,18 @@ import org.keelrow.api.v1.End;
 class SettlingTest {
   @ParameterizedTest
   @CsvSource({
-    "FIRST,1600,2400,4000,false",
-    "FIRST,1600,2400,4001,true",
-    "FIRST,1600,2400,-5000,true",
-    "FIRST,800,1200,-5000,false",
-    "SECOND,800,1200,5000,false",
-    "SECOND,800,1200,-5000,true"
+    "FIRST,2000,3999,false",
+"FIRST,1700,-5000,true",
+    "FIRST,2000,4001,true",
+    "FIRST,2000,-5000,true",
+    "FIRST,1000,-5000,false",
+    "SECOND,1000,5000,false",
+    "SECOND,1000,-5000,true"
   })
-  void aSettlementIsFarIfNoPriceNearTheMarketGivesItsGain(
-      End buyer, long low, long high, long firstsGain, boolean far) {
+  void aSettlementIsJudgedByItsGain(
+      End buyer, long index, long firstsGain, boolean far) {
     Contract.Builder contract = Contract.newBuilder();
-    contract.getMarketBuilder().setLow(low).setHigh(high);
+    contract.getMarketBuilder().setIndex(index).setLow(index - index / 5).setHigh(2400);
     contract
         .getTermsBuilder()
         .getForwardBuilder()
