@@ -38,6 +38,19 @@ and its index, and both clients ask before they settle outside it. The contract'
 is none for a far month. A fifth is a judgement: it is twice the usual band for marks, and catches a slipped point or swapped leading digits such as 62 for 26. The
 node does not refuse such a price, since the API settles at a gain and programs that follow 0.6.0 would break.
 
+## What a second model found
+
+| hole | fix |
+|---|---|
+| Rows under `Cancelled trades` or `All prices in EUR` read as live dollar trades. A title is skipped unseen, and so is a caption in a column that names no trade. | `Section` carries a caption to the rows under it. They are bad, not cancelled, since a caption's end is a guess. |
+| Rows under a second header were read by the first. Its own line was bad, but a blotter can skip that. | The same |
+| `Cancelled - duplicate`, `Cxl Date` and `Reversed = Y` passed. | Each clause of a remark is judged, and more headings are known. |
+| `Qty = 10 lots`, `UoM = WS` and `Period = Apr` could not be read, and so were ignored. | Sizes may have a unit, and months no year. What still cannot be read is bad under a heading that can mean nothing else. |
+| A brokerage in `GBP`, a `Block` trade and a fixing's `Month = 12` were refused, though 0.6.0 ignored them. | They pass. |
+| `bulk approve` did not ask about a far price. | It asks. An ask has only a gain, and the first try compared that with the gains at the range's ends. A real network then approved 2.455 for 24.55, since the collateral ran out inside the range. Taking a whole collateral is now far unless the mark or the index does so too (`SettlingTest`). |
+
+The guards are lists of words, so a wording that is on none of them still passes.
+
 ## Measured
 
 All on three cores of a busy shared machine.

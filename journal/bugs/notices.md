@@ -33,6 +33,7 @@ of the other side's rows were waiting again about 100 s later.
 `aBuyerThatWasAwayLearnsWhatDiffers` and `aRowNoLongerDiffersThoughItsRejectionCrossedTheOthersMove`.
 
 **Left.** A withdrawal is still sent once. An end that misses it sees the ask until it expires, and an approval of it comes to nothing.
+`RejectionsTest.anEndThatMissedAWithdrawalLearnsOfIt` is expected to fail.
 
 ## Two small bugs of the same imports
 

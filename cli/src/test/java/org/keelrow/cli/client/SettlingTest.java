@@ -12,15 +12,14 @@ class SettlingTest {
   @ParameterizedTest
   @CsvSource({
     "FIRST,2000,3999,false",
-"FIRST,1700,-5000,true",
+    "FIRST,1700,-5000,true",
     "FIRST,2000,4001,true",
     "FIRST,2000,-5000,true",
     "FIRST,1000,-5000,false",
     "SECOND,1000,5000,false",
     "SECOND,1000,-5000,true"
   })
-  void aSettlementIsJudgedByItsGain(
-      End buyer, long index, long firstsGain, boolean far) {
+  void aSettlementIsJudgedByItsGain(End buyer, long index, long firstsGain, boolean far) {
     Contract.Builder contract = Contract.newBuilder();
     contract.getMarketBuilder().setIndex(index).setLow(index - index / 5).setHigh(2400);
     contract
