@@ -144,9 +144,12 @@ final class Simulation {
   List<Endpoint> configFor(SimCache disk) {
     Membership members =
         log.membersAt(disk.end()).isNone() ? log.membersAt(log.saved()) : Membership.NONE;
-    return members.isNone() || members.isQuorum(new Membership(wanted)::includes)
-        ? wanted
-        : members.keepers();
+    boolean namesAHolder =
+        wanted.stream()
+            .filter(each -> members.includes(each.fingerprint()))
+            .map(this::keeper)
+            .anyMatch(each -> each.liar == null && !each.bad);
+    return members.isNone() || namesAHolder ? wanted : members.keepers();
   }
 
   boolean hasLiar() {

@@ -4,14 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
-  private static final int SEEDS = Integer.getInteger("keeper.seeds", 1000);
+  private static final int SEEDS = Integer.getInteger("keeper.seeds", 3000);
 
-  @Test
-  void nothingSavedIsLostAndTheLogRecovers() {
-    long saved = LongStream.range(0, SEEDS).parallel().map(SimulationTest::run).sum();
-    assertThat(saved / SEEDS).as("entries saved in a run, among the faults").isGreaterThan(20);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingSavedIsLostAndTheLogRecovers(boolean withALiar) {
+    double saved =
+        LongStream.range(0, SEEDS)
+            .parallel()
+            .filter(seed -> new Simulation(seed).hasLiar() == withALiar)
+            .map(SimulationTest::run)
+            .average()
+            .orElseThrow();
+    assertThat(saved).as("entries saved in a run, among the faults").isGreaterThan(20);
   }
 
   @Test
