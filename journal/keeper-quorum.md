@@ -41,7 +41,7 @@ and an old disk together are beyond the promise. In the other branch all answer 
 **Sessions.** That argument covers quorums that were complete when the keeper caught up. Suppose instead that K votes, loses its disk, and catches up
 with A and B before they get the entry. They then vote, and the node has three votes for what two hold. Under rule 5, A's and B's votes come in new
 sessions, so the node asks K again. The writer looks for *any* quorum whose answers are later than its own members' sessions. So a liar that changes its
-session with every word only shuts itself out. It can also make its peers change theirs, which each allows once a second.
+session with every word only shuts itself out. It can also make its peers change theirs, which each allows [ever more seldom](bugs/catching-up.md).
 
 **Changing keepers** is Raft's joint consensus. Each seal names the lists, and everyone obeys its own last entry. A list changes only after the entry
 that named the one before is saved in the writer's epoch. So a start on an older list meets that entry, reads it, and then needs the newer list too.
@@ -80,7 +80,9 @@ It found these in the first version of the code:
 - A keeper with damaged records could not mend them while its node was away, if its peers had committed less than it had.
 
 One failure was a limit and not a bug. A node on a backup from before its first start, whose config names three new keepers and a liar, begins a second
-log. Nothing that it can reach knows of the first. The simulated operator now gives a disk with no list a config that names a quorum of the real one.
+log. Nothing that it can reach knows of the first. Its disk, its config and every answer are those of a real first start, so no rule for keepers can tell
+them apart. With any config, 7,500 runs that change the list had one such second log and 14 refused starts. With one honest holder in the config of a
+disk that has no list they had neither, so the simulated operator sees to that much.
 
 **Wrong guesses.** Random faults were expected to catch every mutant in `sim/quorum-mutations.toml`, and six of 21 survived 1,500 seeds. They needed
 aimed faults: a partition at the moment of a change, votes that pass while fetches stall, an old copy that wakes among keepers that forgot its

@@ -11,7 +11,7 @@ forgotten with the next summary, and the head was not.
 **Fix.** Such a summary sets no target for a merge, unless its sender holds this keeper's idle pledge, which one that is mending cannot. It still counts
 as an answer about promises, so a running node brings two such keepers back as before.
 
-**Test.** `PledgeTest.theHeadThatAPeerGaveWhileItsFilesWereAsideIsNotMergedWith`, which failed before.
+**Test.** `LyingPeerTest.theHeadThatAPeerGaveWhileItWasBlankDoesNotCountOnceItHasItsFilesBack` is the port of one that failed before.
 
 **On processes.** The tester's script then ended with no verdict, because the node waited: both keepers had caught up for other nodes, which is what is
 left of [disk-1](disk-1.md). In a copy of the script the operator put their files back, and the node started with the payment.
