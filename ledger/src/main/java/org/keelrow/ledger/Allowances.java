@@ -29,7 +29,7 @@ final class Allowances {
       case Request.Submit(var _, var all) ->
           submissions.take(
               host, BYTES_PER_REQUEST + frameBytes + (long) BYTES_PER_SUBMISSION * all.size());
-      case Request.Follow(var accounts, var _) ->
+      case Request.Follow(var accounts, var _, var _) ->
           streams.take(
               host,
               BYTES_PER_REQUEST

@@ -106,7 +106,7 @@ final class Desk implements AutoCloseable {
                 return out -> out.maybe(held);
               });
 
-      case Request.Follow _, Request.CheckedFollow _, Request.Collect _, Request.Return _ ->
+      case Request.Follow _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }
@@ -126,12 +126,6 @@ final class Desk implements AutoCloseable {
 
   Subscription subscribe(Connection connection, long requestId, Request.Follow request) {
     requireHeight(request);
-    return new Subscription(
-        feed, snapshots, connection, part -> Frames.reply(requestId, part), request);
-  }
-
-  Subscription subscribe(Connection connection, long requestId, Request.CheckedFollow request) {
-    requireHeight(request.follow());
     Bookmark seen = request.seen();
     Refusal.WRONG_STATE.unless(
         seen == null || log.mayHold(seen), "the ledger lacks blocks that this follower has seen");
@@ -143,7 +137,7 @@ final class Desk implements AutoCloseable {
         part ->
             Frames.reply(
                 requestId, out -> out.put(part).put(log.bookmark()).maybe(feed.headerAfter(part))),
-        request.follow());
+        request);
   }
 
   private void requireHeight(Request.Follow request) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.share.Client;
@@ -66,12 +65,7 @@ final class Session {
           "only the operator may upgrade the ledger, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
-        long stream = id;
-        follow(id, follow, frame.length, () -> desk.subscribe(connection, stream, follow));
-      } else if (request instanceof Request.CheckedFollow checked) {
-        long stream = id;
-        follow(
-            id, checked.follow(), frame.length, () -> desk.subscribe(connection, stream, checked));
+        follow(id, follow, frame.length);
       } else {
         answer(id, request, frame.length);
       }
@@ -106,7 +100,7 @@ final class Session {
   }
 
   private void follow(
-      long id, Request.Follow request, int frameBytes, Supplier<Subscription> subscribe) {
+      long id, Request.Follow request, int frameBytes) {
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<Void> synced = desk.sync();
@@ -115,7 +109,7 @@ final class Session {
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
-                subscription = subscribe.get();
+                subscription = desk.subscribe(connection, id, request);
               }
             },
             connection::execute)

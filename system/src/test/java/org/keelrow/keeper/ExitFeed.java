@@ -24,7 +24,7 @@ record ExitFeed(Hash network, int handOffs) implements FrameHandler {
   public void onFrame(Connection from, byte[] frame) {
     In in = new In(frame);
     long id = Frames.readId(in);
-    if (Frames.readRequest(in, network) instanceof Request.CheckedFollow) {
+    if (Frames.readRequest(in, network) instanceof Request.Follow) {
       from.send(Frames.reply(id, _ -> {}));
       var bookmark = new Bookmark(HEIGHT, Hash.ZERO, false);
       for (int first = 0; first < handOffs; first += A_PART) {

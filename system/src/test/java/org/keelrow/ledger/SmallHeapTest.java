@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
-import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
@@ -39,12 +38,12 @@ class SmallHeapTest {
         var processes = new ReplicaProcesses(folder, net, FLAGS)) {
       processes.start(0);
       net.settle();
-      var follow = new Request.Follow(IntStream.range(0, 50_000).boxed().toList(), null);
+      var follow = new Request.Follow(IntStream.range(0, 50_000).boxed().toList(), null, null);
 
       List<Caller> callers = connect(net, 200);
       List<String> outcomes = new ArrayList<>();
       for (Caller caller : callers) {
-        outcomes.add(outcome(caller.call(follow, BlockPart::read, LIMIT)).join());
+        outcomes.add(outcome(caller.call(follow, _ -> true, LIMIT)).join());
       }
 
       assertThat(outcomes).contains("answered").anyMatch(why -> why.contains("followed accounts"));
@@ -58,7 +57,7 @@ class SmallHeapTest {
       Caller later = connect(net, 1).getFirst();
       Await.until(
           "room again",
-          () -> outcome(later.call(follow, BlockPart::read, LIMIT)).join().equals("answered"));
+          () -> outcome(later.call(follow, _ -> true, LIMIT)).join().equals("answered"));
     }
   }
 

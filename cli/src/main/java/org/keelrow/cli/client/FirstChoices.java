@@ -44,9 +44,7 @@ final class FirstChoices {
   FirstChoices(Session session, String requestId, boolean isNew) {
     this.session = session;
     this.requestId = requestId;
-    if (!session.status().getKeepsChoices()) {
-      earlier = Earlier.UNKNOWN;
-    } else if (isNew) {
+    if (isNew) {
       earlier = Earlier.NOTHING;
     } else {
       Choices found = lookUp(BEGUN);

@@ -133,7 +133,7 @@ public final class Order {
     if (requestId.isEmpty()) {
       return now;
     }
-    boolean unkept = choices().earlier() == Earlier.UNKNOWN && session.status().getKeepsChoices();
+    boolean unkept = choices().earlier() == Earlier.UNKNOWN;
     return unkept ? leftOut : choices().choose(name, () -> new Hash(now, 0, 0, 0)).w0();
   }
 

@@ -167,10 +167,9 @@ public final class Following implements AutoCloseable {
         this.covering = covered;
         List<Integer> wanted = followsAll() ? null : List.copyOf(accounts);
         Long after = covering.isDone() ? height : null;
-        this.request = new Request.Follow(wanted, after);
+        this.request = new Request.Follow(wanted, after, bookmark);
       }
-      var checked = new Request.CheckedFollow(request, bookmark);
-      link.send(Frames.request(STREAM_ID, network.id(), checked));
+      link.send(Frames.request(STREAM_ID, network.id(), request));
     }
 
     void run() throws IOException, InterruptedException {

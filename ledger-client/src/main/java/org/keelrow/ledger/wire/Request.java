@@ -18,7 +18,6 @@ public sealed interface Request extends Writable {
           new Submit(
               in.choice(Traffic.values()),
               in.list(Submit.MAX_COUNT, i -> Blob.read(i, Frames.MAX_CLIENT_BYTES)));
-      case 2 -> Follow.read(in);
       case 3 -> new Probe();
       case 4 -> new LookUp(Subject.read(in));
       case 5 -> new Survey();
@@ -32,7 +31,7 @@ public sealed interface Request extends Writable {
       case 13 -> new Collect();
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
-      case 16 -> new CheckedFollow(Follow.read(in), in.maybe(Bookmark::read));
+      case 16 -> Follow.read(in);
       case 17 -> new AskArchive(ArchiveQuery.read(in));
       case 18 ->
           new AskPostings(
@@ -52,12 +51,14 @@ public sealed interface Request extends Writable {
   }
 
   /**
-   * {@link BlockPart}s without end. A connection follows once.
+   * Blocks without end, if the ledger has the history that the follower has seen. The first reply
+   * is empty, and says that it has. Each later one is a {@link BlockPart} and a bookmark. The
+   * refusal is {@code WRONG_STATE} if it has not. A connection follows once.
    *
    * @param accounts absent for all
    * @param after the last block that the client has; absent to start with a snapshot
    */
-  record Follow(@Nullable List<Integer> accounts, @Nullable Long after) implements Request {
+  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) implements Request {
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
@@ -67,16 +68,12 @@ public sealed interface Request extends Writable {
     public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
 
     private static Follow read(In in) {
-      return new Follow(in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)), in.maybe(In::count));
+      return new Follow(in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)), in.maybe(In::count), in.maybe(Bookmark::read));
     }
 
     @Override
     public void write(Out out) {
-      writeFields(out.u8(2));
-    }
-
-    private void writeFields(Out out) {
-      out.flag(accounts != null);
+      out.u8(16).flag(accounts != null);
       if (accounts != null) {
         out.counts(accounts);
       }
@@ -84,18 +81,6 @@ public sealed interface Request extends Writable {
       if (after != null) {
         out.count(after);
       }
-    }
-  }
-
-  /**
-   * The same as {@link Follow}, if the ledger has the history that the follower has seen. The first
-   * reply is empty, and says that it has. Each later one is a {@link BlockPart} and a bookmark. The
-   * refusal is {@code WRONG_STATE} if it has not.
-   */
-  record CheckedFollow(Follow follow, @Nullable Bookmark seen) implements Request {
-    @Override
-    public void write(Out out) {
-      follow.writeFields(out.u8(16));
       out.maybe(seen);
     }
   }

@@ -50,7 +50,7 @@ class StalledFollowerTest {
                         snapshots,
                         from,
                         part -> Frames.reply(1, part),
-                        new Request.Follow(null, 0L));
+                        new Request.Follow(null, 0L, null));
                 served.complete(from);
               });
       transport
