@@ -17,6 +17,7 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.PartyKeys;
@@ -62,7 +63,7 @@ public final class IdentityChange {
           identity.fingerprint(),
           () -> {
             begun.run();
-            identity.write(config.identity());
+            PrivateFiles.write(config.identity(), identity.text() + Upgrade.NOT_A_LOG_KEY);
           });
     }
   }

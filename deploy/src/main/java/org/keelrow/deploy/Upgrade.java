@@ -16,6 +16,7 @@ import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.KeeperCount;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.node.PartyKeys;
@@ -27,26 +28,42 @@ import org.keelrow.node.PartyKeys;
  * @param report is told of each change
  */
 public record Upgrade(Site site, Consumer<String> report) {
-  /** Converts every process, and keeps the machine from starting meanwhile. */
+  /** Ends the file of an identity that never sealed a record. */
+  static final String NOT_A_LOG_KEY = "The key to this node's records is in its party.keys.\n";
+
+  /**
+   * Converts every process, and keeps the machine from starting meanwhile. It refuses before it
+   * changes anything, since the old release cannot run what has been converted.
+   */
   public void convertAll() {
     try (var _ = RunLock.take(site)) {
-      new Rewiring(site).keepers().forEach(Upgrade::convertKeeper);
-      site.homes().stream().filter(Home::isNode).forEach(this::convertNode);
+      List<Home> keepers = new Rewiring(site).keepers();
+      List<Home> nodes = site.homes().stream().filter(Home::isNode).toList();
+      Stream.concat(keepers.stream(), nodes.stream()).forEach(Upgrade::requireOwner);
+      nodes.forEach(node -> logKey(node, PartyKeys.read(node.config().nodeSettings().keys())));
+
+      keepers.forEach(Upgrade::convertKeeper);
+      nodes.forEach(this::convertNode);
+    }
+  }
+
+  private static void requireOwner(Home home) {
+    Path data = home.config().data();
+    try {
+      String owner = Files.getOwner(Files.exists(data) ? data : home.folder()).getName();
+      if (!ProcessHandle.current().info().user().orElse(owner).equals(owner)) {
+        throw new DeployException(
+            "Run this as " + owner + ", or " + home.name() + " could not use its new files.");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + data, e);
     }
   }
 
   private static void convertKeeper(Home keeper) {
     ProcessConfig config = keeper.config();
-    try {
-      String owner =
-          Files.getOwner(Files.exists(config.data()) ? config.data() : keeper.folder()).getName();
-      if (!ProcessHandle.current().info().user().orElse(owner).equals(owner)) {
-        throw new DeployException(
-            "Run this as " + owner + ", or " + keeper.name() + " could not use its new files.");
-      }
-      try (var _ = DataFolder.claim(config.data())) {
-        KeeperUpgrade.convert(config);
-      }
+    try (var _ = DataFolder.claim(config.data())) {
+      KeeperUpgrade.convert(config);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot convert " + config.data(), e);
     }
@@ -64,13 +81,27 @@ public record Upgrade(Site site, Consumer<String> report) {
     if (lacksAKeeper(node)) {
       addKeeper(node);
     }
+    reportSharedMachine(node);
+  }
+
+  /** A node with all of its keepers here is in a network of one machine. */
+  private void reportSharedMachine(Home node) {
+    List<Endpoint> all = node.config().keepers();
+    long here =
+        new Rewiring(site).keepers().stream().filter(home -> Rewiring.lists(all, home.endpoint())).count();
+    if (2 * here >= all.size() && here < all.size()) {
+      report.accept(
+          ("%s has %d of its %d keepers on this machine, so it could not start by itself if the"
+                  + " machine were lost. Give it others with 'keelrow keeper use' once it runs.")
+              .formatted(node.name(), here, all.size()));
+    }
   }
 
   /** The identity has sealed the records so far, so with that as the log's key none changes. */
   private void moveSealingKey(Home node) {
     Path file = node.config().nodeSettings().keys();
     PartyKeys keys = PartyKeys.read(file);
-    Identity logKey = keys.hasLogKey() ? keys.logKey() : sealingIdentity(node);
+    Identity logKey = logKey(node, keys);
     if (!keys.hasLogKey()) {
       EncryptedText.append(file, PartyKeys.lineOf(logKey), EncryptedText.passphraseFile());
       report.accept(file + " now also holds the key to the node's records. Back it up again.");
@@ -78,10 +109,13 @@ public record Upgrade(Site site, Consumer<String> report) {
     node.noteLogId(logKey.fingerprint());
   }
 
-  private static Identity sealingIdentity(Home node) {
+  private static Identity logKey(Home node, PartyKeys keys) {
+    if (keys.hasLogKey()) {
+      return keys.logKey();
+    }
     Path file = node.config().identity();
     Path next = file.resolveSibling("next-identity.pem");
-    if (Files.exists(next)) {
+    if (Files.exists(next) || PrivateFiles.read(file).contains("KEELROW PREVIOUS IDENTITY")) {
       throw new DeployException(
           ("%s is in the middle of a change of identity. Finish that on the old release. Or put the"
                   + " identity under which it last served in %s, delete %s, and make the change"
@@ -89,7 +123,7 @@ public record Upgrade(Site site, Consumer<String> report) {
               .formatted(node.name(), file, next));
     }
     Identity identity = Identity.read(file);
-    if (Files.exists(node.logIdFile()) && !node.logId().equals(identity.fingerprint())) {
+    if (PrivateFiles.read(file).contains(NOT_A_LOG_KEY.strip()) || (Files.exists(node.logIdFile()) && !node.logId().equals(identity.fingerprint()))) {
       throw new DeployException(
           node.config().nodeSettings().keys()
               + " has lost the key to the node's records. Restore it from its latest backup.");

@@ -33,7 +33,7 @@ public final class EncryptedText {
     return named == null || named.isEmpty() ? null : Path.of(named);
   }
 
-  /** Replaces a file in one step. */
+  /** Replaces a file in one step, and leaves no earlier draft of it in clear. */
   public static void write(Path file, String text, Path passphraseFile) {
     String passphrase = passphrase(passphraseFile);
     if (passphrase.length() < SHORTEST_PASSPHRASE) {
@@ -48,6 +48,7 @@ public final class EncryptedText {
       PrivateFiles.write(
           file,
           String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n");
+      PlainFiles.deleteDrafts(file);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -68,7 +68,7 @@ public final class PlainFiles {
       Path draft =
           Files.createTempFile(
               folder,
-              ".draft",
+              draftPrefix(target),
               null,
               PosixFilePermissions.asFileAttribute(
                   PosixFilePermissions.fromString(exists ? "rw-------" : mode)));
@@ -89,6 +89,27 @@ public final class PlainFiles {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }
+  }
+
+  /** Deletes what writes of a file have left if they were killed. */
+  static void deleteDrafts(Path file) {
+    try {
+      Path target = file.toRealPath();
+      String prefix = draftPrefix(target);
+      try (var drafts =
+          Files.newDirectoryStream(
+              target.resolveSibling("."), each -> String.valueOf(each.getFileName()).startsWith(prefix))) {
+        for (Path draft : drafts) {
+          Files.deleteIfExists(draft);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete the drafts of " + file, e);
+    }
+  }
+
+  private static String draftPrefix(Path file) {
+    return ".draft-" + file.getFileName() + "-";
   }
 
   /** Where a path's links end, even if no file is there yet. */
