@@ -88,7 +88,8 @@ public record Upgrade(Site site, Consumer<String> report) {
   private void reportSharedMachine(Home node) {
     List<Endpoint> all = node.config().keepers();
     long here =
-        new Rewiring(site).keepers().stream().filter(home -> Rewiring.lists(all, home.endpoint())).count();
+        new Rewiring(site)
+            .keepers().stream().filter(home -> Rewiring.lists(all, home.endpoint())).count();
     if (2 * here >= all.size() && here < all.size()) {
       report.accept(
           ("%s has %d of its %d keepers on this machine, so it could not start by itself if the"
@@ -123,7 +124,8 @@ public record Upgrade(Site site, Consumer<String> report) {
               .formatted(node.name(), file, next));
     }
     Identity identity = Identity.read(file);
-    if (PrivateFiles.read(file).contains(NOT_A_LOG_KEY.strip()) || (Files.exists(node.logIdFile()) && !node.logId().equals(identity.fingerprint()))) {
+    if (PrivateFiles.read(file).contains(NOT_A_LOG_KEY.strip())
+        || (Files.exists(node.logIdFile()) && !node.logId().equals(identity.fingerprint()))) {
       throw new DeployException(
           node.config().nodeSettings().keys()
               + " has lost the key to the node's records. Restore it from its latest backup.");

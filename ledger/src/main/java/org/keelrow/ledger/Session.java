@@ -99,8 +99,7 @@ final class Session {
     };
   }
 
-  private void follow(
-      long id, Request.Follow request, int frameBytes) {
+  private void follow(long id, Request.Follow request, int frameBytes) {
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<Void> synced = desk.sync();

@@ -98,7 +98,8 @@ public final class PlainFiles {
       String prefix = draftPrefix(target);
       try (var drafts =
           Files.newDirectoryStream(
-              target.resolveSibling("."), each -> String.valueOf(each.getFileName()).startsWith(prefix))) {
+              target.resolveSibling("."),
+              each -> String.valueOf(each.getFileName()).startsWith(prefix))) {
         for (Path draft : drafts) {
           Files.deleteIfExists(draft);
         }

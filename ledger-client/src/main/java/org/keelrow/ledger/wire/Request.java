@@ -58,7 +58,8 @@ public sealed interface Request extends Writable {
    * @param accounts absent for all
    * @param after the last block that the client has; absent to start with a snapshot
    */
-  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) implements Request {
+  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen)
+      implements Request {
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
@@ -68,7 +69,10 @@ public sealed interface Request extends Writable {
     public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
 
     private static Follow read(In in) {
-      return new Follow(in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)), in.maybe(In::count), in.maybe(Bookmark::read));
+      return new Follow(
+          in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)),
+          in.maybe(In::count),
+          in.maybe(Bookmark::read));
     }
 
     @Override
