@@ -28,7 +28,8 @@ class RecoverTest extends OnOneNodeTestBase {
     String confirmed = save();
     takeAway(keepers(0, 1));
     awaitStatus(4, "[keepers]");
-    assertThat(keelrow("recover alice --show").done()).contains("absent", "Bring these keepers");
+    assertThat(keelrow("recover alice --show").done())
+        .contains("absent", "Bring these keepers", "keeper use");
 
     addKeepers(4, 5);
     keelrow("keeper use alice --keepers " + cards(2, 3, 4, 5)).done();

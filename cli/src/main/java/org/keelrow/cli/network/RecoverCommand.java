@@ -124,6 +124,7 @@ public final class RecoverCommand implements Runnable {
                   .map(keeper -> keeper.address().toString())
                   .collect(joining(", "))
               + ". Going on declares their disks lost.");
+      screen.say("If half are gone for good, it also needs new ones: see 'keelrow keeper use'.");
     }
     screen.say(
         "A node that has lost a save may sign from an old version, and lose money or a bond.");
