@@ -58,3 +58,11 @@ A model that tested the fallbacks found three faults before the release. A node 
 and so followed no block for as long as that lasted, while windows ran. It now probes the ledger, and counts that time against its 20 s. One party's
 missing posting also cost all later parties their dates, and on a small heap so did the bytes of other parties in the same page. The tests are
 `MissedPostingsTest` and `PostingPagesTest`.
+
+**A row of nothing** said `or_earlier` although the archive was whole. Fault runs showed 18 such rows, each a `PROXY_PAID` of $0.00 for a lease that was
+handed off. A party that a proxy pays nothing ends it without waiting for the ledger to pay it, so no payout dates the row. After a start it did that in
+the snapshot's block, where every row of that kind was in doubt. `Journal` now leaves the mark off a `PROXY_PAID` that has no amount, interest, gain or
+reserve and is no write-off. The amount alone would not do, since a lost stake and a write-off have an amount of 0 too. Nor would doubting only after a
+gap, since the row is still booked at the start. So a lost stake or spent interest that is booked in this way still says `or_earlier`, even with a whole
+archive. The tests are `ReportsTest.aProxyThatBooksNothingAtAStartDoesNotSayThatItMayBeEarlier`, which failed without the fix, and
+`JournalTest.aProxyOfNoCertainBlockSaysSoUnlessItBooksNothing`, which failed with a rule that looked only at the amount.

@@ -195,6 +195,27 @@ class ReportsTest {
   }
 
   @Test
+  void aProxyThatBooksNothingAtAStartDoesNotSayThatItMayBeEarlier() {
+    Hash lease = scene.view(ALICE, scene.open(LEASE)).version().lease();
+    int bobs = scene.channel(BOB, PATH.getLast()).id();
+    scene.done(scene.clients.ask(BOB, new Command.CloseChannel(bobs, "")));
+    assertThat(world.runUntil(LEASE, () -> !events(BOB, Event.Kind.CHANNEL_CLOSED).isEmpty()))
+        .isTrue();
+    // With both of its parties away, nobody has the ledger pay the proxy.
+    world.host(BOB).kill();
+    world.host(PATH.getLast()).kill();
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(lease)));
+    world.run(4 * WINDOW);
+    long back = world.height();
+    world.host(BOB).start();
+    world.run(WINDOW);
+
+    assertThat(events(BOB, Event.Kind.PROXY_PAID))
+        .map(Event::height, Event::amount, Event::interest, Event::orEarlier)
+        .containsExactly(tuple(back, 0L, 0L, false));
+  }
+
+  @Test
   void theReserveOfALeaseThatIsBeingRecoveredStaysInTheTotals() {
     Hash lease = scene.view(ALICE, scene.open(LEASE)).version().lease();
     world.run(WINDOW);

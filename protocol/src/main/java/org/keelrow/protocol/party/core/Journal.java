@@ -188,7 +188,13 @@ public final class Journal {
       String text,
       @Nullable Booking booking) {
     lastHeight = height();
-    boolean orEarlier = inDoubt && kind.booksABlock();
+    // A lost stake and a write-off have an amount of 0 too, but they have a loss to date.
+    boolean booksNothing =
+        kind == Event.Kind.PROXY_PAID
+            && (change | interest | amount) == 0
+            && (booking == null || (booking.gain() | booking.reserve()) == 0)
+            && !text.equals(Event.UNPAID);
+    boolean orEarlier = inDoubt && kind.booksABlock() && !booksNothing;
     add(
         new Event(
             last + 1,

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.core;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +11,14 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 
 class JournalTest {
   @Test
@@ -35,6 +40,38 @@ class JournalTest {
     Store store = storeOf(List.of(List.of(7, 8), List.of(7, 8)));
     Journal.readKept(store, 0, 0, event -> numbers.add(event.number()));
     assertThat(numbers).containsExactly(7L, 8L);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "nothing at a hub,  0,  0,   , 0, false, false",
+    "nothing at an end, 0,  0,  0, 0, false, false",
+    "principal,         5,  0,   , 0, false, true",
+    "interest,          0, -5,   , 0, false, true",
+    "a lost stake,      0,  0, -5, 0, false, true",
+    "a reserve,         0,  0,  0, 5, false, true",
+    "a write-off,       0,  0,   , 0, true,  true"
+  })
+  void aProxyOfNoCertainBlockSaysSoUnlessItBooksNothing(
+      String books,
+      long amount,
+      long interest,
+      @Nullable Long gain,
+      long reserve,
+      boolean unpaid,
+      boolean orEarlier) {
+    Journal journal = new Journal(PartyState.load(storeOf(List.of()), 0), new LedgerTime());
+    Booking booking = gain == null ? null : new Booking(Hash.ZERO, "", 1, gain, reserve, null);
+    String text = unpaid ? Event.UNPAID : "";
+    journal.doubtDates(true);
+    journal.money(Event.Kind.PROXY_PAID, Hash.ZERO, 0, 0, interest, amount, text, booking);
+    List<Write> writes = new ArrayList<>();
+    journal.flush(0, writes);
+
+    assertThat(Journal.decode(requireNonNull(writes.getFirst().value())))
+        .map(Event::orEarlier)
+        .as(books)
+        .containsExactly(orEarlier);
   }
 
   private static List<Long> read(List<List<Integer>> scans) {
