@@ -99,7 +99,7 @@ final class ContractCheck {
               party,
               state.getVersion(),
               promise.version));
-    } else if (!undone && !promise.possibleMarks().contains(position.getMark())) {
+    } else if (!promise.possibleMarks(undone).contains(position.getMark())) {
       found.accept(
           Finding.of(
               Finding.Kind.CONFIRMED_LOST,
@@ -108,7 +108,7 @@ final class ContractCheck {
               party,
               position.getMark(),
               state.getVersion(),
-              promise.possibleMarks()));
+              promise.possibleMarks(undone)));
     } else if (promise.settledAt != null && !state.getSettled() && claimed == null) {
       found.accept(
           Finding.of(

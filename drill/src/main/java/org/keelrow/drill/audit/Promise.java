@@ -3,6 +3,7 @@ package org.keelrow.drill.audit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Request;
@@ -44,6 +45,7 @@ final class Promise {
   /** One version can carry several marks, and the record does not say which came last. */
   private long[] marks;
 
+  private long[] marksBefore = {};
   private List<Request> inDoubt = List.of();
 
   Promise(Deal deal, Hash id, long cutOff, long askedAt, long openedAt) {
@@ -61,7 +63,7 @@ final class Promise {
       version = number;
       latest = call;
       confirmedNanos = nanos;
-    } else if (number < version) {
+    } else if (number < version || (latest != null && call.party() != latest.party())) {
       versionBefore = Math.max(versionBefore, number);
     }
   }
@@ -74,6 +76,7 @@ final class Promise {
   void confirmMark(long number, long price) {
     if (number > markVersion) {
       markVersion = number;
+      marksBefore = marks;
       marks = new long[] {price};
     } else if (number == markVersion) {
       marks = Arrays.copyOf(marks, marks.length + 1);
@@ -89,10 +92,12 @@ final class Promise {
     inDoubt.add(request);
   }
 
-  /** The marks that its latest version may have. */
-  List<Long> possibleMarks() {
+  /** The marks that its latest version may have, and those that undoing it would bring back. */
+  List<Long> possibleMarks(boolean undone) {
+    LongStream back =
+        undone && markVersion == version ? Arrays.stream(marksBefore) : LongStream.empty();
     return Stream.concat(
-            Arrays.stream(marks).boxed(),
+            LongStream.concat(Arrays.stream(marks), back).boxed(),
             inDoubt.stream()
                 .filter(Request::hasUpdate)
                 .map(request -> request.getUpdate().getOperation().getMark()))

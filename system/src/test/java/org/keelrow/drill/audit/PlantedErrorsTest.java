@@ -254,7 +254,7 @@ class PlantedErrorsTest {
     tell(requests, Requests.mark(marked.id(), 9), failed.setCode(ErrorCode.TOO_OLD));
 
     Promise promise = Objects.requireNonNull(requests.promise(marked.id()));
-    assertThat(promise.possibleMarks()).contains(9L).doesNotContain(7L);
+    assertThat(promise.possibleMarks(false)).contains(9L).doesNotContain(7L);
     assertThat(promise.gainsInDoubt()).isEmpty();
   }
 
