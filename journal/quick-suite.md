@@ -35,6 +35,8 @@ transfer that its test gives only a second.
 - The linters have a run of their own, inside Maven's JVM, where they stay warm. It takes 112 s on seven cores, and runs beside tests.
 - The classes that start and restart whole machines run second, under `-Pmachines`. With them, `mvn verify` cannot stay under five minutes.
 
+Without them it first took 5:24 on a nearly quiet machine. For its last minute one class ran alone, and that class's tests now run side by side too.
+
 ## What was not built
 
 - A class-data archive for the tests' processes might save a third of each start. It needs a training run and a class path with no folders.

@@ -60,7 +60,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [check-4](check-4.md): The party's invariants were off in real processes.
 - [check-5](check-5.md): A fix that only a pinned seed held.
 - [check-6](check-6.md): Thirteen bounds had never been tried past their limit.
-- [check-7](check-7.md): Changes to tests that nobody else had reviewed.
+- [check-7](check-7.md): Changes to tests that no other model had reviewed.
 - [ci-1](ci-1.md): Merged files that were never deleted.
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
 - [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.

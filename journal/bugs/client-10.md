@@ -8,6 +8,6 @@
 
 **Fix.** The launcher sets `LC_ALL=C.UTF-8`. An argument that could not be decoded is refused, output is always UTF-8, and output that is lost fails the command.
 
-**Test.** `ReleaseIT.itsProcessesShowItsVersionAndItsCommandsNeedNeitherALocaleNorACache`, and two tests in `ExitCodesTest`.
+**Test.** `ReleaseArchiveTest.itsProcessesShowItsVersionAndItsCommandsNeedNeitherALocaleNorACache`, and two tests in `ExitCodesTest`.
 
 **Cost.** A terminal in another encoding can give only ASCII.

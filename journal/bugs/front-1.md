@@ -10,7 +10,7 @@ end was slow. The token's count was zero, so it could do that without limit.
 **Fix.** The interest is noted when the lease is begun, as part of [one sum for every step](step-costs.md). So a deal whose lease a hub declines also
 goes on counting for 24 minutes of interest.
 
-**Wrong guesses.** I took the fix out of 0.6.0 because its test failed, and blamed the order of steps in `TokenUses.spend`. Its author then traced that failure to
+**Wrong guesses.** I took the fix out of 0.6.0 because its test failed, and blamed the order of steps in `TokenUses.spend`. The model that wrote it then traced that failure to
 a stale class file, too late for another run of the suite.
 
 **Test.** `TokenUsesTest.soDoesOneThatIsWithdrawnBeforeItsLeaseHasArmed`.

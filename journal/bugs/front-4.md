@@ -8,7 +8,7 @@
 
 **Fix.** Each 2,000 rows' notices are sent just before those rows are saved, so the save paces them.
 
-**Left open in 0.6.0,** and [fixed since](notices.md). The tester's script still showed a fault. All 75,000 rows were cancelled in the end, but on a busy machine two of the calls were cut off
+**Left open in 0.6.0,** and [fixed since](notices.md). The testing model's script still showed a fault. All 75,000 rows were cancelled in the end, but on a busy machine two of the calls were cut off
 at 30 s, and had to be repeated.
 
 A node takes 20,000 waiting invitations from one party, and notices are withdrawn only after the import. One that is refused is not sent

@@ -8,6 +8,6 @@
 
 **Fix.** The command line has no start-up cache. `Effects` also judges every failure by what the run has already changed.
 
-**Test.** `ReleaseIT.itsProcessesShowItsVersionAndItsCommandsNeedNeitherALocaleNorACache` makes deposits under `ulimit -f`.
+**Test.** `ReleaseArchiveTest.itsProcessesShowItsVersionAndItsCommandsNeedNeitherALocaleNorACache` makes deposits under `ulimit -f`.
 
 **Cost.** Every command starts more slowly. That was not measured.

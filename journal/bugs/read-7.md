@@ -22,5 +22,7 @@ read edition 2.
 **What that left.** A keeper is not listed, so an old one that was down was not seen.
 
 **How it ended.** From 0.7.0 on, releases do not mix. The greeting has a new version, so no old node or keeper can follow a new replica, whatever the
-edition. `Followers`, the refusals and their tests are gone, and `StrangersTest` checks the greeting. The wait for listed nodes had to go anyway, since a
-member may be away through an upgrade. A keeper that is left on an old release now counts as down, and its nodes report it so.
+edition. `Followers`, the refusals and their tests are gone, and `FrameReaderTest` checks the greeting. The wait for listed nodes had to go anyway, since a
+member may be away through an upgrade. A keeper that is left on an old release now counts as down, and its nodes report it so. It still defends nobody until it
+is upgraded, and nothing makes a new edition wait for it. `UpgradeTest.theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease` is expected to fail. It must
+list its keeper once the ledger can list any.

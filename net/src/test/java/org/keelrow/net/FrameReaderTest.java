@@ -52,6 +52,19 @@ class FrameReaderTest {
     }
   }
 
+  @Test
+  void theGreetingOfAnEarlierReleaseEndsTheConnection() throws ReflectiveOperationException {
+    List<byte[]> got = new ArrayList<>();
+    EmbeddedChannel channel = new EmbeddedChannel(afterHandshake((_, frame) -> got.add(frame)));
+
+    channel.writeInbound(
+        Unpooled.buffer().writeInt('K' << 24 | 'R' << 16 | 1).writeInt(1).writeByte(7));
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(got).isEmpty();
+    channel.finishAndReleaseAll();
+  }
+
   private static FrameReader afterHandshake(FrameHandler handler)
       throws ReflectiveOperationException {
     FrameReader reader = new FrameReader(_ -> true, handler, 60_000, ConnectionTest.anyShare());

@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Sighting;
 import org.keelrow.ledger.proof.Verification;
 import org.keelrow.ledger.proof.Witness;
@@ -18,6 +21,8 @@ import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.protocol.chain.Item;
 
 /** Exports from running replicas, each verified. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class ExportTest {
   @TempDir Path folder;
   @RegisterExtension final ShowsLogs logs = new ShowsLogs(() -> folder);

@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,13 +10,17 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 
 /** The archive through all that the ledger survives, as a node that asks for its dates sees it. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class LedgerArchiveTest {
   @TempDir Path folder;
   @RegisterExtension final ShowsLogs logs = new ShowsLogs(() -> folder);

@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,14 +9,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Tx;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class LongAbsenceTest {
   private static final int PAYEES = 1500;
   private static final int ROUNDS = 80;

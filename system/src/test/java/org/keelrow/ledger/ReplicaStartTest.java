@@ -2,14 +2,17 @@ package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.ledger.client.ReplicaState;
@@ -18,6 +21,8 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 
 /** What a replica makes of its config and its folder as it starts. */
+@Execution(CONCURRENT)
+@Timeout(180)
 class ReplicaStartTest {
   @TempDir Path folder;
   @RegisterExtension final ShowsLogs logs = new ShowsLogs(() -> folder);

@@ -1,12 +1,15 @@
 package org.keelrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
@@ -17,6 +20,8 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
 
+@Execution(CONCURRENT)
+@Timeout(180)
 class UnpaidArchiveTest {
   @Test
   void aMemberThatPaysNoFeeAddsLittleToTheArchive(@TempDir Path folder) throws Exception {

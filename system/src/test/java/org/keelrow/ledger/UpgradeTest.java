@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -106,6 +107,22 @@ class UpgradeTest {
       assertThat(proved.submissions()).isEqualTo(1);
       assertThatThrownBy(() -> net.prove(34L, null))
           .hasMessageContaining("begins at block " + proved.first());
+    }
+  }
+
+  /** Such a keeper cannot greet a replica, so to the ledger it is one that has never come. */
+  @Test
+  @ExpectedToFail(
+      value = "read-7: the ledger lists no keeper, so it cannot miss one",
+      withExceptions = AssertionError.class)
+  void theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease() throws Exception {
+    try (TestNetwork net = stored()) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keeper");
     }
   }
 
