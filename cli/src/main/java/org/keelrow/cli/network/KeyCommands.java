@@ -1,6 +1,5 @@
 package org.keelrow.cli.network;
 
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
