@@ -27,6 +27,17 @@ the refilling, so there is no second path for the simulator to miss.
 - **A script must name the entry**, with `--lose-after`, as an approval names its ask. A bare `--yes` would have been the marker file again.
 - **An absent keeper always needs a yes**, even where the others must hold every save. That holds only if none of them lies or has an old disk.
 
+## Consent while the node still runs
+
+A node without a quorum goes on sending entries to the keepers that it has. In one run its log grew from entry 19 to 21, so the command refused the
+`--lose-after=19` that it had just printed. The option now also holds for a longer log of the same epoch, if the node has noted no save after the named
+entry. Accepting any lower number would have made `--lose-after=0` a bare yes, and stopping the node before the survey would have made each refusal a
+restart. The first guess was that a typed yes was applied to the old survey too. It was not, since the decision already came from a survey under the
+folder's lock. But that check let a yes to one possible loss cover saves that were confirmed while the prompt was open, and it stopped the node before
+it refused. Now a possible loss is refused if the last save has moved, and a typed yes is also checked before the stop, which leaves alone a node whose
+keepers have come back. If the disks change during the stop itself, nothing is given up, and the command ends as partly done. One limit stays: the
+option carries only a number, so if that is still the last entry in reach, it accepts the loss and the absent keepers that its own run shows.
+
 ## What it costs
 
 A node that crashed no longer refills empty keepers by itself, since its note is written in the background and may lag. The promise check used to kill

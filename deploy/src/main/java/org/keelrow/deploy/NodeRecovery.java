@@ -32,6 +32,16 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     }
   }
 
+  /** A new survey, which is refused if consent to the one that was shown does not cover it. */
+  public Recovery surveyAgain(Recovery shown) {
+    Recovery now = survey();
+    if (!now.risksNoMoreThan(shown)) {
+      throw new DeployException(
+          "The disks have changed meanwhile. Nothing was given up, so run this again.");
+    }
+    return now;
+  }
+
   /**
    * Lets the node's next start go on as that survey showed. The node must be down, and is kept down
    * for a second look, since things may have changed while its operator thought.
@@ -39,14 +49,7 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public void accept(Recovery shown) {
     ProcessConfig config = node.config();
     try (var _ = DataFolder.claim(config.data())) {
-      Recovery now = survey();
-      if (shown.reachable().isAfter(now.reachable())
-          || !shown.absent().containsAll(now.absent())
-          || (now.mayLoseSaves() && !shown.mayLoseSaves())) {
-        throw new DeployException(
-            "The disks have changed meanwhile. Nothing was given up, so run this again.");
-      }
-      new NodeData(config.data()).replaceLastSave(now.decision());
+      new NodeData(config.data()).replaceLastSave(surveyAgain(shown).decision());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock " + config.data(), e);
     }

@@ -63,16 +63,26 @@ public final class RecoverCommand implements Runnable {
     screen.show(table(found));
     screen.blank();
     if (!found.isNeeded()) {
-      screen.say(name + " can go on by itself, so there is nothing to recover.");
+      sayNotNeeded();
       return;
     }
     explain(found);
-    if (!onlyShow) {
-      if (found.mayLoseSaves() || !found.absent().isEmpty()) {
-        requireConsent(found.reachable().seq());
-      }
-      apply(recovery, found);
+    if (onlyShow) {
+      return;
     }
+    if (found.mayLoseSaves() || !found.absent().isEmpty()) {
+      requireConsent(found);
+      // The prompt may have been open for long, and a node is not stopped just to be refused.
+      if (loseAfter.isEmpty() && !recovery.surveyAgain(found).isNeeded()) {
+        sayNotNeeded();
+        return;
+      }
+    }
+    apply(recovery, found);
+  }
+
+  private void sayNotNeeded() {
+    screen.say(name + " can go on by itself, so there is nothing to recover.");
   }
 
   private Table table(Recovery found) {
@@ -130,9 +140,10 @@ public final class RecoverCommand implements Runnable {
         "A node that has lost a save may sign from an old version, and lose money or a bond.");
   }
 
-  private void requireConsent(long entry) {
+  private void requireConsent(Recovery found) {
+    long entry = found.reachable().seq();
     if (!loseAfter
-        .map(given -> given == entry)
+        .map(found::isCoveredByLossAfter)
         .or(() -> screen.confirm("Type yes to give up any later save: "))
         .orElse(false)) {
       throw Failure.refused(
@@ -148,7 +159,11 @@ public final class RecoverCommand implements Runnable {
           "This machine runs in another container or as another user. Run this there, or stop it with 'keelrow down' first.");
     }
     List<String> before = RunLock.lastStarted(node);
-    RunLock.process(site, node).ifPresent(RunCommands::end);
+    Optional<ProcessHandle> running = RunLock.process(site, node);
+    if (running.isPresent()) {
+      RunCommands.end(running.get());
+      screen.effects().partlyDone(name + " was stopped, and is started again by itself.");
+    }
     recovery.accept(found);
     screen.effects().sending("The decision is saved, and the node goes on from it when it can.");
     if (!RunLock.isHeld(site)) {

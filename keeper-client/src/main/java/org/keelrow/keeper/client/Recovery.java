@@ -127,6 +127,26 @@ public record Recovery(
   }
 
   /**
+   * Whether a yes to that earlier survey covers this one. It never covers a risk to saves that were
+   * confirmed since.
+   */
+  public boolean risksNoMoreThan(Recovery shown) {
+    return !shown.reachable().isAfter(reachable())
+        && shown.absent().containsAll(absent())
+        && (!mayLoseSaves() || (shown.mayLoseSaves() && !lastSave.isAfter(shown.lastSave)));
+  }
+
+  /**
+   * Whether consent to lose what follows this entry still applies. A node without a quorum goes on
+   * sending entries, so its log may have grown, as long as it has confirmed none of the new part.
+   */
+  public boolean isCoveredByLossAfter(long entry) {
+    Position end = reachable();
+    return entry == end.seq()
+        || (lastSave.epoch() == end.epoch() && lastSave.seq() <= entry && entry < end.seq());
+  }
+
+  /**
    * The note that declares the absent disks lost, and lets a start go on from what is reachable.
    */
   public byte[] decision() {

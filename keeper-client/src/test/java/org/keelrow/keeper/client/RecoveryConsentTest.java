@@ -1,0 +1,69 @@
+package org.keelrow.keeper.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Status;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+
+/** What an operator's consent covers, when the node has run on since the survey. */
+class RecoveryConsentTest {
+  private static final Fingerprint LOG = Fingerprint.parse("a".repeat(64));
+  private static final List<Endpoint> KEEPERS =
+      IntStream.range(0, 4)
+          .mapToObj(i -> new Endpoint(Address.loopback(i), Fingerprint.parse(("" + i).repeat(64))))
+          .toList();
+
+  @Test
+  void thePrintedEntryHoldsWhileTheLogGrowsUnconfirmed() {
+    assertThat(survey(2, entry(21), entry(19)).isCoveredByLossAfter(19)).isTrue();
+    assertThat(survey(1, entry(21), entry(19)).isCoveredByLossAfter(19)).isTrue();
+  }
+
+  @Test
+  void anEntryIsNoStandingPermission() {
+    assertThat(survey(1, entry(18), entry(18)).isCoveredByLossAfter(19)).isFalse();
+    assertThat(survey(1, entry(21), entry(25)).isCoveredByLossAfter(19)).isFalse();
+    assertThat(survey(1, entry(21), Position.START).isCoveredByLossAfter(0)).isFalse();
+  }
+
+  @Test
+  void aYesDoesNotCoverSavesThatWereConfirmedSince() {
+    Recovery shown = survey(1, entry(19), entry(19));
+
+    assertThat(survey(1, entry(19), entry(25)).risksNoMoreThan(shown)).isFalse();
+    assertThat(survey(1, entry(21), entry(25)).risksNoMoreThan(shown)).isFalse();
+  }
+
+  @Test
+  void aYesCoversALongerLogButNotAShorterOneOrFewerKeepers() {
+    Recovery shown = survey(2, entry(20), entry(19));
+
+    assertThat(survey(2, entry(21), entry(19)).risksNoMoreThan(shown)).isTrue();
+    assertThat(survey(2, entry(25), entry(25)).risksNoMoreThan(shown)).isTrue();
+    assertThat(survey(2, entry(19), entry(19)).risksNoMoreThan(shown)).isFalse();
+    assertThat(survey(1, entry(20), entry(19)).risksNoMoreThan(shown)).isFalse();
+  }
+
+  private static Recovery survey(int answering, Position head, Position saved) {
+    var members = new Membership(KEEPERS);
+    var summary = new Summary(1, Status.CURRENT, Promise.NONE, head, members, false);
+    List<Recovery.Disk> disks =
+        IntStream.range(0, KEEPERS.size())
+            .mapToObj(i -> new Recovery.Disk(KEEPERS.get(i), i < answering ? summary : null))
+            .toList();
+    return new Recovery(disks, members, Position.START, saved, LastSave.running(LOG, saved));
+  }
+
+  private static Position entry(long seq) {
+    return new Position(Position.FIRST_SEALED_EPOCH, seq);
+  }
+}
