@@ -35,8 +35,12 @@ entry. Accepting any lower number would have made `--lose-after=0` a bare yes, a
 restart. The first guess was that a typed yes was applied to the old survey too. It was not, since the decision already came from a survey under the
 folder's lock. But that check let a yes to one possible loss cover saves that were confirmed while the prompt was open, and it stopped the node before
 it refused. Now a possible loss is refused if the last save has moved, and a typed yes is also checked before the stop, which leaves alone a node whose
-keepers have come back. If the disks change during the stop itself, nothing is given up, and the command ends as partly done. One limit stays: the
-option carries only a number, so if that is still the last entry in reach, it accepts the loss and the absent keepers that its own run shows.
+keepers have come back. If the disks change during the stop itself, nothing is given up, and the command ends as partly done.
+
+The option at first carried only a number. If that was still the last entry in reach, it accepted whatever its own run showed: another absent keeper,
+more confirmed saves beyond the entry, or the same number in another epoch. It is now the number and a checksum of the log, the epoch, the absent
+keepers and the last save that is at risk. The log may still grow past the number. Any other change is refused with a new code, even one for the
+better, since a checksum cannot be compared for less and a code that spelt out the keepers would be too long to type.
 
 ## What it costs
 

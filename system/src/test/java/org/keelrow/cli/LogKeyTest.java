@@ -34,7 +34,8 @@ class LogKeyTest extends OnOneNodeTestBase {
     addKeepers(4, 5, 6, 7);
     keelrow("keeper use alice --keepers " + cards(4, 5, 6, 7)).done();
     awaitKeepers("blank");
-    var consent = Pattern.compile("--lose-after=\\d+").matcher(keelrow("recover alice").failed(1));
+    var consent =
+        Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
     assertThat(consent.find()).isTrue();
     keelrow("recover alice " + consent.group()).done();
 

@@ -29,8 +29,19 @@ class RecoverRunningNodeTest extends OnOneNodeTestBase {
     assertThat(keelrow("policy --as alice").done()).contains("up to $77.00");
   }
 
+  @Test
+  void thePrintedOptionDoesNotGiveUpAKeeperThatWentLater() throws Exception {
+    save();
+    takeAway(keepers(0, 1));
+    String printed = askedOption();
+    takeAway(keepers(2));
+
+    assertThat(keelrow("recover alice " + printed).failed(1)).contains("Nothing was changed");
+  }
+
   private String askedOption() {
-    var option = Pattern.compile("--lose-after=\\d+").matcher(keelrow("recover alice").failed(1));
+    var option =
+        Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
     assertThat(option.find()).isTrue();
     return option.group();
   }

@@ -94,7 +94,8 @@ class RecoverTest extends OnOneNodeTestBase {
   private void recover() throws IOException {
     Path note = node().data().resolve("last-save");
     byte[] before = Files.readAllBytes(note);
-    var consent = Pattern.compile("--lose-after=\\d+").matcher(keelrow("recover alice").failed(1));
+    var consent =
+        Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
     assertThat(consent.find()).isTrue();
     keelrow("recover alice " + consent.group() + "9").failed(1);
     assertThat(note).hasBinaryContent(before);

@@ -44,9 +44,9 @@ public final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--lose-after",
-      paramLabel = "ENTRY",
-      description = "In place of a yes: give up any save after this entry, as it was shown")
-  private Optional<Long> loseAfter = Optional.empty();
+      paramLabel = "CODE",
+      description = "In place of a yes: accept the loss that an earlier run showed with this code")
+  private Optional<String> loseAfter = Optional.empty();
 
   @Mixin private SiteOption folder;
   @Mixin private Screen screen;
@@ -141,13 +141,15 @@ public final class RecoverCommand implements Runnable {
   }
 
   private void requireConsent(Recovery found) {
-    long entry = found.reachable().seq();
     if (!loseAfter
-        .map(found::isCoveredByLossAfter)
+        .map(found::isCoveredBy)
         .or(() -> screen.confirm("Type yes to give up any later save: "))
         .orElse(false)) {
       throw Failure.refused(
-          "Nothing was changed. To give up any later save, add --lose-after=" + entry + ".");
+          (loseAfter.isPresent() ? "That code is not for the loss that is shown above. " : "")
+              + "Nothing was changed. To give up any later save, add --lose-after="
+              + found.consent()
+              + ".");
     }
   }
 

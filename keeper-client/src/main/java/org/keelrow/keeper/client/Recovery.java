@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -16,9 +18,12 @@ import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * What the disks of a node and its keepers hold, for an operator whose node cannot start. Nothing
@@ -137,13 +142,28 @@ public record Recovery(
   }
 
   /**
-   * Whether consent to lose what follows this entry still applies. A node without a quorum goes on
-   * sending entries, so its log may have grown, as long as it has confirmed none of the new part.
+   * Names the loss that this survey shows, so that a later run can tell if it is still the same.
    */
-  public boolean isCoveredByLossAfter(long entry) {
-    Position end = reachable();
-    return entry == end.seq()
-        || (lastSave.epoch() == end.epoch() && lastSave.seq() <= entry && entry < end.seq());
+  public String consent() {
+    return consentAfter(reachable().seq());
+  }
+
+  /**
+   * Whether the {@link #consent} of an earlier survey still applies. A node without a quorum goes
+   * on sending entries, so its log may have grown, but nothing else may have changed.
+   */
+  public boolean isCoveredBy(String consent) {
+    Matcher entry = Pattern.compile("\\d{1,18}").matcher(consent);
+    return entry.lookingAt()
+        && consent.equals(consentAfter(Math.min(Long.parseLong(entry.group()), reachable().seq())));
+  }
+
+  private String consentAfter(long entry) {
+    Out risk = new Out().raw(note.log().bytes()).flag(mayLoseSaves());
+    Packet.put(risk, new Position(reachable().epoch(), entry));
+    Packet.put(risk, mayLoseSaves() ? lastSave : Position.START);
+    absent().forEach(keeper -> risk.raw(keeper.fingerprint().bytes()));
+    return entry + "-" + Hash.of(risk.toBytes()).toString().substring(0, 12);
   }
 
   /**

@@ -24,15 +24,31 @@ class RecoveryConsentTest {
 
   @Test
   void thePrintedEntryHoldsWhileTheLogGrowsUnconfirmed() {
-    assertThat(survey(2, entry(21), entry(19)).isCoveredByLossAfter(19)).isTrue();
-    assertThat(survey(1, entry(21), entry(19)).isCoveredByLossAfter(19)).isTrue();
+    for (int answering : List.of(1, 2)) {
+      String printed = survey(answering, entry(19), entry(19)).consent();
+
+      assertThat(survey(answering, entry(21), entry(19)).isCoveredBy(printed)).isTrue();
+    }
   }
 
   @Test
   void anEntryIsNoStandingPermission() {
-    assertThat(survey(1, entry(18), entry(18)).isCoveredByLossAfter(19)).isFalse();
-    assertThat(survey(1, entry(21), entry(25)).isCoveredByLossAfter(19)).isFalse();
-    assertThat(survey(1, entry(21), Position.START).isCoveredByLossAfter(0)).isFalse();
+    String printed = survey(1, entry(19), entry(19)).consent();
+    Position inALaterEpoch = new Position(Position.FIRST_SEALED_EPOCH + 1, 19);
+
+    assertThat(survey(1, entry(18), entry(18)).isCoveredBy(printed)).isFalse();
+    assertThat(survey(1, entry(18), entry(19)).isCoveredBy(printed)).isFalse();
+    assertThat(survey(1, entry(21), entry(25)).isCoveredBy(printed)).isFalse();
+    assertThat(survey(1, inALaterEpoch, entry(19)).isCoveredBy(printed)).isFalse();
+    assertThat(survey(1, entry(21), Position.START).isCoveredBy("0")).isFalse();
+  }
+
+  @Test
+  void thePrintedOptionCoversNoGreaterLossAfterTheSameEntry() {
+    String twoAbsent = survey(2, entry(19), entry(25)).consent();
+
+    assertThat(survey(1, entry(19), entry(25)).isCoveredBy(twoAbsent)).isFalse();
+    assertThat(survey(2, entry(19), entry(900)).isCoveredBy(twoAbsent)).isFalse();
   }
 
   @Test
