@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** The main figures of a report, as lines for a terminal. */
 final class Summaries {
   private static final List<String> KINDS =
-      List.of("update", "open", "close", "handoff", "reroute", "mark");
+      List.of("update", "open", "close", "handoff", "reroute", "resize", "mark");
   private static final List<String> SECTIONS =
       List.of(
           "book",

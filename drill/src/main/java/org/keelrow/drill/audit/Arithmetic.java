@@ -3,8 +3,6 @@ package org.keelrow.drill.audit;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
-import org.keelrow.drill.market.Deal;
-import org.keelrow.protocol.doc.Side;
 
 /** The sums of the protocol and the forward, written again from their descriptions. */
 final class Arithmetic {
@@ -27,13 +25,5 @@ final class Arithmetic {
     long sum = values.stream().mapToLong(Long::longValue).sum();
     long down = Math.floorDiv(sum, values.size());
     return 2 * (sum - down * values.size()) >= values.size() ? down + 1 : down;
-  }
-
-  /** What the first end gains at a price. Nobody loses more than its stake. */
-  static long gain(Deal deal, long price) {
-    long rise = Math.multiplyExact(price - deal.price(), deal.lots());
-    return Math.min(
-        deal.secondStake(),
-        Math.max(-deal.firstStake(), deal.buyer() == Side.FIRST ? rise : -rise));
   }
 }

@@ -40,7 +40,7 @@ public final class Audit implements Hooks {
             ledger, findings, (party, from, to) -> run.nodeOf(party).wasDownBetween(from, to));
     this.evidence =
         new Evidence(
-            run.market(), run.genesis(), run.network().id(), ledger, requests, new Misconduct());
+            run.market(), run.genesis(), run.network().id(), ledger, requests, requests.misconduct);
     this.old = new OldRecords(evidence, run.genesis().params().retention());
     this.exit = Exit.of(run.scenario()).map(timed -> new ExitClock(run, timed, ledger, children));
     run.recorder().add(ledger);

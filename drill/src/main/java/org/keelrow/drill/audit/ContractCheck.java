@@ -5,11 +5,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ForwardPosition;
+import org.keelrow.drill.market.Position;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
 
 /** Holds each end's contracts against what was confirmed. Any thread may use it. */
 final class ContractCheck {
@@ -17,6 +21,8 @@ final class ContractCheck {
   private final Consumer<Finding> found;
   private final Map<Hash, Hash> backing = new ConcurrentHashMap<>();
   private final Set<Hash> atSecondEnd = ConcurrentHashMap.newKeySet();
+
+  private final Set<Hash> frozen = ConcurrentHashMap.newKeySet();
 
   ContractCheck(Evidence evidence, Consumer<Finding> found) {
     this.evidence = evidence;
@@ -42,6 +48,16 @@ final class ContractCheck {
     }
     checkConfirmed(party, promise, state);
     checkAlive(party, promise, contract);
+    if (contract.getPhase() == Contract.Phase.LIVE) {
+      checkBacked(party, promise, contract);
+    } else if (contract.getPhase() == Contract.Phase.FROZEN && !evidence.misconduct().froze(id)) {
+      frozen.add(id);
+    }
+  }
+
+  /** How many are frozen, although neither end asked for that or cheated. */
+  int frozen() {
+    return frozen.size();
   }
 
   /**
@@ -76,8 +92,7 @@ final class ContractCheck {
 
   private void checkConfirmed(int party, Promise promise, ContractState state) {
     Status.Contract claimed = evidence.ledger().contract(promise.id);
-    long frozenAt =
-        claimed != null && claimed.window() == null ? claimed.shown().number() : Long.MAX_VALUE;
+    long frozenAt = frozenAt(claimed, promise);
     boolean undone =
         evidence.requests().cheatUndidItsOwnStep(promise, frozenAt, evidence.misconduct());
     if (frozenAt < promise.version && !undone) {
@@ -109,7 +124,9 @@ final class ContractCheck {
               position.getMark(),
               state.getVersion(),
               promise.possibleMarks(undone)));
-    } else if (promise.settledAt != null && !state.getSettled() && claimed == null) {
+    } else if (promise.settledAt != null
+        && !state.getSettled()
+        && (claimed == null || claimed.thawed())) {
       found.accept(
           Finding.of(
               Finding.Kind.CONFIRMED_LOST,
@@ -117,14 +134,38 @@ final class ContractCheck {
               "party %d does not have the settlement",
               party));
     }
-    if (position.getLots() != promise.deal.lots()
-        || position.getRealised() != 0
-        || position.getBuyerCollateral() + position.getSellerCollateral() != promise.deal.total()) {
+    if (!promise.possiblePositions(undone).contains(Position.shownAs(promise.deal, position))) {
       found.accept(
           Finding.of(
               Finding.Kind.WRONG,
               promise.id,
               "party %d has a position that nobody asked for",
+              party));
+    }
+  }
+
+  /** The version that stood in a freeze, unless a later one has been confirmed since its thaw. */
+  private static long frozenAt(Status.@Nullable Contract claimed, Promise promise) {
+    if (claimed == null || claimed.window() != null) {
+      return Long.MAX_VALUE;
+    }
+    ContractVersion shown = claimed.shown();
+    if (claimed.isFrozen()) {
+      return shown.number();
+    }
+    return promise.version < shown.number() ? shown.base() : Long.MAX_VALUE;
+  }
+
+  /** A lease may be too large until the move that follows an unwind, but never too small. */
+  private void checkBacked(int party, Promise promise, Contract contract) {
+    Amounts needed = Position.shownAs(promise.deal, contract.getState().getForward()).stakes();
+    if (contract.getStakes().getFirst() < needed.first()
+        || contract.getStakes().getSecond() < needed.second()) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.WRONG,
+              promise.id,
+              "party %d has too small a lease for its position",
               party));
     }
   }

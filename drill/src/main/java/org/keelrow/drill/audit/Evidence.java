@@ -52,7 +52,9 @@ record Evidence(
       prices = List.of(values.isEmpty() ? promise.deal.price() : Arithmetic.mean(values));
     }
     return Stream.concat(
-            prices.stream().map(price -> Arithmetic.gain(promise.deal, price)),
+            prices.stream()
+                .flatMap(
+                    price -> promise.positions.stream().map(position -> position.gainAt(price))),
             promise.gainsInDoubt())
         .toList();
   }

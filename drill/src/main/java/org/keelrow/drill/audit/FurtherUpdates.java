@@ -16,8 +16,21 @@ record FurtherUpdates(Run run, Evidence evidence, Findings findings) {
   /** About how many contracts with no history of trouble get one too. */
   private static final int SAMPLE = 10_000;
 
-  /** To every contract that was handed off or has had a request fail, and a sample of the rest. */
+  /**
+   * To every contract that was handed off, thawed or has had a request fail, and a sample of the
+   * rest.
+   */
   void send(LeaseBook book) {
+    run.awaitNone(
+        "waiting for thaws",
+        () ->
+            (int)
+                evidence
+                    .ledger()
+                    .frozen()
+                    .map(evidence.requests()::promise)
+                    .filter(promise -> promise != null && shouldBeLive(promise))
+                    .count());
     Set<Hash> handedOff =
         book.all().stream()
             .filter(lease -> evidence.ledger().lease(lease.address()) != null)
@@ -32,6 +45,7 @@ record FurtherUpdates(Run run, Evidence evidence, Findings findings) {
                         .filter(
                             promise ->
                                 promise.troubled
+                                    || !evidence.ledger().floors(promise.id).isEmpty()
                                     || handedOff.contains(promise.id)
                                     || promise.deal.number() % stride == 0)
                         .filter(this::shouldBeLive)

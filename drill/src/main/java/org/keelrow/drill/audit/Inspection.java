@@ -41,7 +41,9 @@ final class Inspection {
   private final Map<Integer, Long> renewalsByFirstEnd = new ConcurrentHashMap<>();
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
+  private final Set<Hash> stubbed = ConcurrentHashMap.newKeySet();
   private long readAt;
+  private int frozen;
 
   Inspection(
       Run run,
@@ -94,6 +96,7 @@ final class Inspection {
         traders,
         trader -> exports.contracts(trader, contract -> contracts.check(trader, contract)));
     contracts.checkNoneIsMissing(old);
+    frozen = contracts.frozen();
     LeaseCheck leases = new LeaseCheck(evidence, book, findings::add);
     book.all().parallelStream().forEach(lease -> leases.check(lease, contracts.isBacking(lease)));
     run.log("audit: reading statements");
@@ -129,6 +132,11 @@ final class Inspection {
         .put(
             "channels_closed",
             evidence.ledger().channels().stream().filter(Status.Channel::closed).count())
+        .put("stubs", stubbed.size())
+        .put("frozen", frozen)
+        .put(
+            "thawed",
+            evidence.requests().promises().stream().filter(this::wentOnAfterAThaw).count())
         .put("interest_cents", interest);
     Set<Object> stuck = findings.subjects(Finding.Kind.STUCK_INSTALL);
     long refunded = lockedButNeverArmed.stream().filter(lease -> !stuck.contains(lease)).count();
@@ -139,6 +147,11 @@ final class Inspection {
         .put("refunded", refunded)
         .put("completed_later", completed)
         .put("stuck", stuck.size());
+  }
+
+  private boolean wentOnAfterAThaw(Promise promise) {
+    return evidence.ledger().floors(promise.id).stream()
+        .anyMatch(floor -> floor.number() < promise.updatedIn);
   }
 
   LeaseBook book() {
@@ -223,6 +236,12 @@ final class Inspection {
       renewalsByFirstEnd.put(party, statement.renewed.stream().filter(drafted).count());
       statement.renewedLate.stream().filter(drafted).forEach(renewedLate::add);
     }
+    statement.lines.forEach(
+        (place, line) -> {
+          if (line.stubbed) {
+            stubbed.add(place.lease());
+          }
+        });
     for (Statement.Place place : statement.lines.keySet()) {
       if (book.find(place.lease(), party).filter(lease -> lease.term() == null).isPresent()) {
         lockedButNeverArmed.add(place.lease());

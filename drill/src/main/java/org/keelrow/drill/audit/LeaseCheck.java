@@ -59,7 +59,7 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     LeaseTerms terms = lease.terms();
     if (lease.firstEnd() != deal.first()
         || terms.parties().getLast() != deal.second()
-        || !terms.stakes().equals(new Amounts(deal.firstStake(), deal.secondStake()))) {
+        || promise.allStakes().noneMatch(terms.stakes()::equals)) {
       wrong(lease, "its ends or stakes are not those of its contract");
     }
     long latest =

@@ -18,6 +18,7 @@ import org.keelrow.drill.run.Observer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 
 /** The ledger as its blocks show it. Any thread may ask; the lock holds it at one height. */
 public final class LedgerRecord implements Observer {
@@ -28,6 +29,7 @@ public final class LedgerRecord implements Observer {
   private final Map<Hash, Status.Lease> leases = new ConcurrentHashMap<>();
   private final Map<Hash, Status.Contract> contracts = new ConcurrentHashMap<>();
   private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
+  private final Map<Hash, List<ContractVersion>> floors = new ConcurrentHashMap<>();
   private final DisputeLog disputes;
   private volatile long height = -1;
   private long lastBlockAt;
@@ -59,7 +61,13 @@ public final class LedgerRecord implements Observer {
         }
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> leases.put(lease.address(), lease);
-        case Status.Contract contract -> contracts.put(contract.address(), contract);
+        case Status.Contract contract -> {
+          if (!contract.equals(contracts.put(contract.address(), contract)) && contract.thawed()) {
+            floors
+                .computeIfAbsent(contract.address(), _ -> new CopyOnWriteArrayList<>())
+                .add(contract.shown());
+          }
+        }
         case Status.Rules _, Status.Time _ -> {}
         case Status.Fixing fixing ->
             fixings
@@ -91,6 +99,17 @@ public final class LedgerRecord implements Observer {
 
   public Status.@Nullable Contract contract(Hash address) {
     return contracts.get(address);
+  }
+
+  /** The version that each of a contract's thaws began with, in order. */
+  List<ContractVersion> floors(Hash contract) {
+    return floors.getOrDefault(contract, List.of());
+  }
+
+  Stream<Hash> frozen() {
+    return contracts.values().stream()
+        .filter(Status.Contract::isFrozen)
+        .map(Status.Contract::address);
   }
 
   Status.Balance balance(int account) {

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.market.Position;
 import org.keelrow.drill.run.Call;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 
 /** What the record says of one contract whose open was confirmed. Only the recorder changes it. */
 final class Promise {
@@ -25,6 +28,9 @@ final class Promise {
   /** The highest version that was confirmed to either end. */
   long version;
 
+  /** The highest of those that was an update's. */
+  long updatedIn;
+
   /** The gain of the settlement that was confirmed, and the height at which that was sent. */
   @Nullable Long settledAt;
 
@@ -32,6 +38,14 @@ final class Promise {
 
   /** Whether any update of it has failed. */
   boolean troubled;
+
+  /** What its unwinds and top-ups have left. There are several if one of them is in doubt. */
+  List<Position> positions;
+
+  private List<Position> positionsBefore = List.of();
+
+  /** The stakes that each earlier position called for, and so a lease of its may have. */
+  private List<Amounts> earlierStakes = List.of();
 
   /** When {@link #version} was confirmed. */
   long confirmedNanos;
@@ -55,9 +69,13 @@ final class Promise {
     this.askedAt = askedAt;
     this.openedAt = openedAt;
     this.marks = new long[] {deal.price()};
+    this.positions = List.of(Position.opened(deal));
   }
 
   void confirm(long number, Call call, long nanos) {
+    if (call.request().hasUpdate()) {
+      updatedIn = Math.max(updatedIn, number);
+    }
     if (number > version) {
       versionBefore = version;
       version = number;
@@ -84,8 +102,47 @@ final class Promise {
     }
   }
 
-  /** Notes a mark or settlement that may or may not have happened. */
+  /** The drill sends a contract one unwind or top-up at a time, so they come in order. */
+  void resize(Operation operation, boolean certain) {
+    earlierStakes = allStakes().toList();
+    positionsBefore = positions;
+    positions =
+        Stream.concat(
+                positions.stream().map(position -> position.after(operation)),
+                certain ? Stream.empty() : positions.stream())
+            .distinct()
+            .toList();
+  }
+
+  /** A top-up that failed may have got as far as a lease. */
+  void failToResize(Operation operation) {
+    earlierStakes =
+        Stream.concat(
+                earlierStakes.stream(),
+                positions.stream().map(position -> position.after(operation).stakes()))
+            .toList();
+  }
+
+  Stream<Amounts> allStakes() {
+    return Stream.concat(earlierStakes.stream(), positions.stream().map(Position::stakes));
+  }
+
+  /** A thaw has brought back the version before the latest. */
+  void undoLatest() {
+    positions = possiblePositions(true);
+    marks = possibleMarks(true).stream().mapToLong(Long::longValue).toArray();
+  }
+
+  static boolean isResize(Request request) {
+    return request.hasUpdate() && !request.getUpdate().getOperation().hasMark();
+  }
+
+  /** Notes an update or settlement that may or may not have happened. */
   void doubt(Request request) {
+    if (isResize(request)) {
+      resize(request.getUpdate().getOperation(), false);
+      return;
+    }
     if (inDoubt.isEmpty()) {
       inDoubt = new ArrayList<>();
     }
@@ -102,6 +159,10 @@ final class Promise {
                 .filter(Request::hasUpdate)
                 .map(request -> request.getUpdate().getOperation().getMark()))
         .toList();
+  }
+
+  List<Position> possiblePositions(boolean undone) {
+    return undone && latest != null && isResize(latest.request()) ? positionsBefore : positions;
   }
 
   Stream<Long> gainsInDoubt() {

@@ -17,6 +17,7 @@ import org.keelrow.drill.run.Call;
 import org.keelrow.drill.run.Observer;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 
 /** Keeps what the requests and replies promise. For the recorder's thread, or once that is idle. */
 final class RequestRecord implements Observer {
@@ -41,6 +42,7 @@ final class RequestRecord implements Observer {
   private final Map<Long, Sent> outstanding = new HashMap<>();
   private final Map<Integer, Promise> byDeal = new HashMap<>();
   private final Map<Hash, Promise> byId = new ConcurrentHashMap<>();
+  final Misconduct misconduct = new Misconduct();
   private long operations;
   private long openedAcrossFaults;
 
@@ -76,6 +78,8 @@ final class RequestRecord implements Observer {
         // No other failure can follow a try that took effect.
         if (result.getCode() == ErrorCode.TOO_OLD && outages.since(call.party(), call.dueNanos())) {
           promise.doubt(request);
+        } else if (Promise.isResize(request)) {
+          promise.failToResize(request.getUpdate().getOperation());
         }
       }
     }
@@ -151,6 +155,7 @@ final class RequestRecord implements Observer {
 
   private void confirmed(Promise promise, Sent sent, long number, long nanos) {
     Request request = sent.call().request();
+    checkThaws(promise, number);
     if (request.hasSettle()) {
       if (promise.settledAt != null && promise.settledAt != request.getSettle().getGain()) {
         findings.add(
@@ -169,9 +174,31 @@ final class RequestRecord implements Observer {
               "version %d was confirmed for a request sent after version %d was",
               number,
               sent.version()));
+    } else if (Promise.isResize(request)) {
+      promise.resize(request.getUpdate().getOperation(), true);
     } else if (request.hasUpdate()) {
       promise.confirmMark(number, request.getUpdate().getOperation().getMark());
     }
     promise.confirm(number, sent.call(), nanos);
+  }
+
+  /** A later confirmation would hide one that a freeze left out. */
+  private void checkThaws(Promise promise, long number) {
+    for (ContractVersion floor : ledger.floors(promise.id)) {
+      long below = number < floor.number() ? number : promise.version;
+      if (floor.base() < below && below < floor.number()) {
+        if (below != number && cheatUndidItsOwnStep(promise, floor.base(), misconduct)) {
+          promise.undoLatest();
+        } else {
+          findings.add(
+              Finding.of(
+                  Finding.Kind.STALE_WON,
+                  promise.id,
+                  "thawed from version %d, below the confirmed %d",
+                  floor.base(),
+                  below));
+        }
+      }
+    }
   }
 }

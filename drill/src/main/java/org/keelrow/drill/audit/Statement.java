@@ -36,10 +36,13 @@ final class Statement {
     boolean removed;
     boolean writtenOff;
 
+    /** Whether its stakes were repaid before its interest. */
+    boolean stubbed;
+
     /** The principal that a closed channel is said to have paid for it. */
     long paidOut;
 
-    /** When it was removed or paid. */
+    /** When its stakes were paid out. */
     Moment ended = Moment.NEVER;
   }
 
@@ -60,7 +63,7 @@ final class Statement {
       case PROXY_PAID -> {
         Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
         if (line != null) {
-          line.ended = Moment.of(event);
+          line.ended = line.stubbed ? line.ended : Moment.of(event);
           line.paidOut = event.getAmount();
           line.writtenOff = Set.of(Event.STALE, Event.UNPAID).contains(event.getText());
         }
@@ -95,8 +98,14 @@ final class Statement {
     Line line =
         lines.computeIfAbsent(new Place(Hash.parse(event.getSubject()), channel), _ -> new Line());
     line.change += event.getChange();
-    line.removed = event.getKind() == PartyEvent.Kind.UNLOCKED;
-    line.ended = line.removed ? Moment.of(event) : Moment.NEVER;
+    if (line.stubbed) {
+      line.removed = true;
+    } else {
+      boolean unlocks = event.getKind() == PartyEvent.Kind.UNLOCKED;
+      line.stubbed = unlocks && event.getText().equals(Event.STUB);
+      line.removed = unlocks && !line.stubbed;
+      line.ended = unlocks ? Moment.of(event) : Moment.NEVER;
+    }
     if (remembering) {
       formerChanges.computeIfAbsent(channel, _ -> new HashSet<>()).add(change(channel));
     }

@@ -58,7 +58,7 @@ public final class CashOut {
       done.run();
       return;
     }
-    long gain = deal.gainAt(run.market().indexes().price(deal.index(), prices));
+    long gain = contract.position.gainAt(run.market().indexes().price(deal.index(), prices));
     run.driver()
         .send(
             deal.first(),

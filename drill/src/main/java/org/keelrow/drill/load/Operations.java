@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.drill.market.Deal;
@@ -23,6 +24,7 @@ import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
 
 /** Draws, sends and counts the requests of one phase. For the driver's thread. */
 final class Operations {
@@ -41,7 +43,9 @@ final class Operations {
   private final Meter closes = new Meter();
   private final Meter handOffs = new Meter();
   private final Meter reroutes = new Meter();
+  private final Meter resizes = new Meter();
   private final Meter marks = new Meter();
+  private boolean unwindsNext;
 
   Operations(Run run, Scenario.Phase phase) {
     this.run = run;
@@ -107,7 +111,7 @@ final class Operations {
     }
     Deal deal = contract.deal();
     contracts.retire(contract);
-    Request.Builder command = Requests.settle(contract.id(), deal.gainAt(price(deal)));
+    Request.Builder command = Requests.settle(contract.id(), contract.position.gainAt(price(deal)));
     run.driver()
         .offer(
             eitherEnd(deal),
@@ -204,6 +208,42 @@ final class Operations {
             });
   }
 
+  void resize(long due) {
+    boolean unwinds = unwindsNext;
+    unwindsNext = !unwinds;
+    Contract contract =
+        draw(
+            resizes,
+            EVENLY,
+            drawn ->
+                !drawn.busy
+                    && !drawn.deal().sharesDeadline()
+                    && (!unwinds || drawn.position.lots() > 1));
+    if (contract == null) {
+      return;
+    }
+    Deal deal = contract.deal();
+    Side asker = random.nextBoolean() ? Side.FIRST : Side.SECOND;
+    Operation operation =
+        unwinds
+            ? Resizes.unwind(contract.position, price(deal))
+            : Resizes.topUp(contract.position, asker);
+    contract.busy = true;
+    run.driver()
+        .offer(
+            deal.end(asker),
+            Requests.update(contract.id(), operation),
+            deal,
+            due,
+            (result, at) -> {
+              contract.busy = false;
+              if (Requests.isDone(result)) {
+                contract.position = contract.position.after(operation);
+              }
+              conclude("a resize", resizes, contract, result, at - due, () -> resize(due));
+            });
+  }
+
   private boolean isUsable(Deal deal, List<Integer> hubs) {
     int left = deal.first();
     for (int hub : hubs) {
@@ -265,6 +305,7 @@ final class Operations {
     closes.report(entry.putObject("close"), phase.seconds());
     handOffs.report(entry.putObject("handoff"), phase.seconds());
     reroutes.report(entry.putObject("reroute"), phase.seconds());
+    resizes.report(entry.putObject("resize"), phase.seconds());
     marks.report(entry.putObject("mark"), phase.seconds());
     return entry;
   }

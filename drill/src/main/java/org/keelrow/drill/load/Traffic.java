@@ -47,7 +47,8 @@ public final class Traffic implements Driver.Source {
                 updates,
                 new Flow(arrivals("closes", phase.closes()), operations::close),
                 new Flow(arrivals("hand-offs", phase.handOffs()), operations::handOff),
-                new Flow(arrivals("re-routes", phase.reroutes()), operations::reroute));
+                new Flow(arrivals("re-routes", phase.reroutes()), operations::reroute),
+                new Flow(arrivals("resizes", phase.resizes()), operations::resize));
   }
 
   /** One for each phase. Added to the driver in this order, each waits for its turn. */

@@ -96,7 +96,12 @@ final class Hosting {
 
   private static double work(Scenario.Phase phase) {
     return phase.updates()
-        + UPDATES_AN_OPEN * (phase.opens() + phase.closes() + phase.handOffs() + phase.reroutes());
+        + UPDATES_AN_OPEN
+            * (phase.opens()
+                + phase.closes()
+                + phase.handOffs()
+                + phase.reroutes()
+                + phase.resizes());
   }
 
   private void placeHubs() {

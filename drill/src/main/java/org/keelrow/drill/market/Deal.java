@@ -35,10 +35,4 @@ public record Deal(
   public long total() {
     return firstStake + secondStake;
   }
-
-  /** What the first end gains if it is settled at this price. */
-  public long gainAt(long settlement) {
-    long buyers = (settlement - price) * lots;
-    return Math.clamp(buyer.pick(buyers, -buyers), -firstStake, secondStake);
-  }
 }

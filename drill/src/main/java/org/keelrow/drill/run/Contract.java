@@ -1,6 +1,7 @@
 package org.keelrow.drill.run;
 
 import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.market.Position;
 import org.keelrow.protocol.crypto.Hash;
 
 /** A deal that is open, as the driver believes it to be. Only the driver's thread changes it. */
@@ -12,7 +13,7 @@ public final class Contract {
   private final long cutOff;
   int rank = NOT_LIVE;
 
-  /** Whether a close, hand-off or re-route of the drill's is under way. */
+  /** Whether a close, hand-off, re-route or resize of the drill's is under way. */
   public boolean busy;
 
   /** Whether its present lease is known to be handed off. */
@@ -21,10 +22,14 @@ public final class Contract {
   /** Whether the drill has had it settled. */
   public boolean closed;
 
+  /** As its confirmed unwinds and top-ups have left it. */
+  public Position position;
+
   public Contract(Deal deal, Hash id, long cutOff) {
     this.deal = deal;
     this.id = id;
     this.cutOff = cutOff;
+    this.position = Position.opened(deal);
   }
 
   public Deal deal() {

@@ -74,11 +74,13 @@ public final class Requests {
   }
 
   public static Request.Builder mark(Hash contract, long price) {
+    return update(contract, Operation.newBuilder().setMark(price).build());
+  }
+
+  public static Request.Builder update(Hash contract, Operation operation) {
     return Request.newBuilder()
         .setUpdate(
-            UpdateContract.newBuilder()
-                .setContract(contract.toString())
-                .setOperation(Operation.newBuilder().setMark(price)));
+            UpdateContract.newBuilder().setContract(contract.toString()).setOperation(operation));
   }
 
   public static Request.Builder settle(Hash contract, long gain) {

@@ -81,6 +81,7 @@ public record Scenario(
       double closes,
       double handOffs,
       double reroutes,
+      double resizes,
       int markIndexes,
       boolean baseline) {}
 

@@ -197,7 +197,7 @@ public final class ScenarioFile {
     for (Section entry : file.sections("phase")) {
       entry.allowing(
           "name seconds updates_per_s update_skew opens_per_s opens_through_hub closes_per_s"
-              + " handoffs_per_s reroutes_per_s mark_indexes baseline");
+              + " handoffs_per_s reroutes_per_s resizes_per_s mark_indexes baseline");
       Phase phase =
           new Phase(
               entry.has("name") ? entry.text("name") : "peak",
@@ -209,6 +209,7 @@ public final class ScenarioFile {
               rate(entry, "closes_per_s"),
               rate(entry, "handoffs_per_s"),
               rate(entry, "reroutes_per_s"),
+              rate(entry, "resizes_per_s"),
               entry.count("mark_indexes", 0, book.indexes(), 0),
               entry.flag("baseline"));
       entry.require(

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.market.Position;
 import org.keelrow.protocol.doc.Side;
 
 class ArithmeticTest {
@@ -28,8 +29,8 @@ class ArithmeticTest {
   @Test
   void aLossStopsAtTheStake() {
     Deal selling = new Deal(0, 1, 2, List.of(0), 300, 500, Side.SECOND, 0, 10, 1000, 1, false);
-    assertThat(Arithmetic.gain(selling, 990)).isEqualTo(100);
-    assertThat(Arithmetic.gain(selling, 1100)).isEqualTo(-300);
-    assertThat(Arithmetic.gain(selling, 1)).isEqualTo(500);
+    assertThat(Position.opened(selling).gainAt(990)).isEqualTo(100);
+    assertThat(Position.opened(selling).gainAt(1100)).isEqualTo(-300);
+    assertThat(Position.opened(selling).gainAt(1)).isEqualTo(500);
   }
 }
