@@ -51,7 +51,7 @@ function headline(party, contract) {
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
     contract.phase === 'FROZEN' &&
-      note(`Your stake of ${dollars(contract.stakes[contract.end.toLowerCase()])} goes to a pot on the ledger. It is paid to your ledger account, with your gain or loss, at maturity or when both ends settle. `,
+      note(`Your stake of ${dollars(contract.stakes[contract.end.toLowerCase()])} goes to a pot on the ledger. It is paid to your ledger account, with your gain or loss, at maturity or when both ends settle. Unless an end chose to settle alone, the contract normally thaws once both are back. `,
         link('See where it is now', 'money', party)),
     !hasOpened(contract) ? note(isOver(contract) ? 'It never opened.' : 'It has not opened yet.')
     : forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),

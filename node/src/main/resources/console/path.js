@@ -76,14 +76,14 @@ function drawProxy(lease, hop, x) {
   const drawn = lease.pot?.hop === hop;
   const decided = lease.verdict !== 'NO_VERDICT';
   const [kind, state] = drawn ? ['drawn', 'handed off']
-    : held ? ['held', decided ? 'being repaid' : 'proxy']
+    : held ? ['held', held.stub ? 'interest only' : decided ? 'being repaid' : 'proxy']
     : !decided && lease.term === 0 ? ['gone', 'being installed']
     : isOwnHop ? ['gone', 'removed']
     : decided ? ['gone', 'not needed'] : ['', 'proxy'];
   return svg('g', { class: `proxy ${kind}` },
     svg('rect', { x: x - PROXY_WIDTH / 2, y: Y.path - 26, width: PROXY_WIDTH, height: 52, rx: 8 }),
     text(x, Y.path - 6, 'quiet', `${state} · channel ${lease.channels[hop]}`),
-    text(x, Y.path + 14, 'sum', dollars(totalOf(lease))));
+    text(x, Y.path + 14, 'sum', dollars(held?.stub ? BigInt(held.funded) - BigInt(held.paid) : totalOf(lease))));
 }
 
 function drawLedger(lease, at, width) {

@@ -32,7 +32,7 @@ final class Chain {
   /** More in one block's time means that something feeds on its own submissions. */
   private static final int MOST_SUBMISSIONS_A_BLOCK = 20_000;
 
-  static final RuleBook BOOK = StandardRules.BOOK.withUnfinishedEdition();
+  static final RuleBook BOOK = StandardRules.BOOK;
 
   final Ledger ledger;
   final Postings postings = new Postings(Long.MAX_VALUE);

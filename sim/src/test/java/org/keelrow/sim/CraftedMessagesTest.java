@@ -263,7 +263,7 @@ class CraftedMessagesTest {
   void aSettlementDoesNotFailWhileItsSignedReleaseCanLand() {
     Hash contract = scene.open(3 * LEASE);
     scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
-    world.run(2 * WINDOW);
+    world.run(5 * WINDOW + 3); // Bob releases nothing until the thaw that he offers has expired.
     List<Message> held = new ArrayList<>();
     world.wires.gates.add(
         letter ->

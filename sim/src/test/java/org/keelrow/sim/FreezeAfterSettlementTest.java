@@ -19,6 +19,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -90,6 +91,7 @@ class FreezeAfterSettlementTest {
   }
 
   private void freezeAt(ContractView stale) {
+    scene.world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Thawing));
     for (int end : List.of(ALICE, BOB)) {
       scene.world.host(end).answers = false;
       scene.world.host(end).keepers.watching = false;

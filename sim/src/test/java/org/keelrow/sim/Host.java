@@ -13,6 +13,7 @@ import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
@@ -207,6 +208,12 @@ final class Host {
   List<ContractView> contracts() {
     List<ContractView> all = new ArrayList<>();
     views().contracts(Hash.ZERO, all::add);
+    return all;
+  }
+
+  List<Event> events() {
+    List<Event> all = new ArrayList<>();
+    views().events(0, all::add);
     return all;
   }
 

@@ -186,14 +186,15 @@ class LyingKeeperTest {
 
   /** Bob dies as his acceptance of a payment leaves. */
   private ContractVersion acceptAndDie() {
+    ContractVersion payment = paying(3, Side.FIRST);
     world.wires.gates.add(
         letter -> {
-          if (letter.message() instanceof ContractMessage.Accept) {
+          if (letter.message() instanceof ContractMessage.Accept accept
+              && accept.version().equals(payment)) {
             bob.kill();
           }
           return true;
         });
-    ContractVersion payment = paying(3, Side.FIRST);
     propose(payment, new Step(Side.FIRST, 7, Step.Kind.APPLY, halfTheStake(), 0, Hash.ZERO));
     world.run(1);
     assertThat(world.archive.hasSigned(BOB, payment)).isTrue();

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -67,8 +66,11 @@ class OptionsTest {
     Clients.Request request = scene.clients.ask(ALICE, command);
     world.run(OPTION - 1);
     assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
-    world.run(WINDOW + 5);
-    assertThat(phase(contract)).isEqualTo(ContractView.Phase.FROZEN);
+    assertThat(
+            world.runUntil(
+                WINDOW + 5,
+                () -> phase(contract) == ContractView.Phase.FROZEN && request.hasEnded()))
+        .isTrue();
     assertThat(request.outcome).isInstanceOf(Reply.Failed.class);
     scene.audit();
   }
@@ -204,7 +206,6 @@ class OptionsTest {
   }
 
   @Test
-  @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
   void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {
     Hash contract = scene.open(LIFE);
     signAPaymentAsBobDies(contract);

@@ -21,13 +21,14 @@ final class Schedule {
     clients = new Clients(world);
   }
 
-  /** One in three begins under the released edition, and is upgraded while it trades. */
-  static Schedule underUnfinishedEdition(Plan plan, @Nullable Consumer<String> lines) {
+  /** One in three begins under edition 2, and is upgraded while it trades. */
+  static Schedule of(long seed, @Nullable Consumer<String> lines) {
+    Plan plan = Plan.of(seed);
     Dice dice = new Dice(plan.seed() + 2);
     if (dice.below(3) > 0) {
-      return new Schedule(plan, Chain.BOOK.latest(), lines);
+      return new Schedule(plan, lines);
     }
-    Schedule schedule = new Schedule(plan, lines);
+    Schedule schedule = new Schedule(plan, Chain.BOOK.latest().numbered(2), lines);
     World world = schedule.world;
     world.clock.at(
         dice.between(0, plan.blocks() * Clock.BLOCK),

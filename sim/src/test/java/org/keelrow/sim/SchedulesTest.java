@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Edition;
 
 class SchedulesTest {
   private static final int SEEDS = 1000;
@@ -29,39 +30,39 @@ class SchedulesTest {
   @ParameterizedTest
   @ValueSource(longs = {12608019, 20011445})
   void theCheatsReleasesDoNotMultiply(long seed) {
-    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    passes(seed);
   }
 
   /** Cheats hand over withheld renewals one by one, while a slow keeper answers their claims. */
   @Test
   void furtherAnswersDoNotCrowdOutFirstOnes() {
-    assertThatCode(new Schedule(Plan.of(108315), null)::run).doesNotThrowAnyException();
+    passes(108315);
   }
 
   /** Cheats claim 45 contracts in one block, at versions that cost them no bond. */
   @Test
   void staleClaimsOnContractsComeNoFasterThanASlowKeeperAnswers() {
-    assertThatCode(new Schedule(Plan.of(20191935), null)::run).doesNotThrowAnyException();
+    passes(20191935);
   }
 
   /** A cheat claims old versions of 52 contracts at once, after their pots have paid. */
   @Test
   void staleClaimsAfterThePotsPaidUndoNoStep() {
-    assertThatCode(new Schedule(Plan.of(20080035), null)::run).doesNotThrowAnyException();
+    passes(20080035);
   }
 
   /** An approval that no person gave is withdrawn, and its step comes after it has lapsed. */
   @ParameterizedTest
   @ValueSource(longs = {30172293, 30036219, 30042576, 30157936})
   void aWithdrawnApprovalStaysWithdrawn(long seed) {
-    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    passes(seed);
   }
 
   /** A lease catches up in the middle of a proposal, and has its channel claimed. */
   @ParameterizedTest
   @ValueSource(longs = {50100979, 50124879})
   void aPartyAcceptsNoVersionAfterItsClaim(long seed) {
-    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    passes(seed);
   }
 
   /**
@@ -69,31 +70,31 @@ class SchedulesTest {
    */
   @Test
   void theRationClosesNoChannelBetweenHonestHubs() {
-    assertThatCode(new Schedule(Plan.of(50020575), null)::run).doesNotThrowAnyException();
+    passes(50020575);
   }
 
   /** The last block has 208 statuses, which take a slow party longer than a block to take in. */
   @Test
   void theBooksAgreeOnceTheLastBlockIsTakenIn() {
-    assertThatCode(new Schedule(Plan.of(50030226), null)::run).doesNotThrowAnyException();
+    passes(50030226);
   }
 
   /** A fenced copy, or a cheat's party on an old disk, hears of another copy's withdrawal. */
   @ParameterizedTest
   @ValueSource(longs = {50120534, 50129218, 50177416})
   void onlyAnOutdatedCopyFindsItselfInDebt(long seed) {
-    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    passes(seed);
   }
 
   /** A cheat names a spare lease, and moves off it three blocks later, between two looks. */
   @Test
   void aLeaseThatBackedItsContractBrieflyIsIdleOnlyFromThen() {
-    assertThatCode(new Schedule(Plan.of(70057886), null)::run).doesNotThrowAnyException();
+    passes(70057886);
   }
 
   @Test
   void twoMonthsOfAStripThatAreAskedForInOneBlockHaveTheirOwnIds() {
-    assertThatCode(new Schedule(Plan.of(91038820), null)::run).doesNotThrowAnyException();
+    passes(91038820);
   }
 
   @Test
@@ -105,5 +106,13 @@ class SchedulesTest {
     assertThat(second).isEqualTo(first).hasSizeGreaterThan(200);
     assertThat(new Schedule(Plan.of(19), null).run()).isEqualTo(fingerprint);
     assertThat(new Schedule(Plan.of(29), null).run()).isNotEqualTo(fingerprint);
+  }
+
+  /** The seeds that once failed were found under edition 2, and take another course under 3. */
+  private static void passes(long seed) {
+    for (int edition = 2; edition <= Edition.LATEST; edition++) {
+      assertThatCode(new Schedule(Plan.of(seed), Chain.BOOK.latest().numbered(edition), null)::run)
+          .doesNotThrowAnyException();
+    }
   }
 }

@@ -41,9 +41,6 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--situations", description = "Count the schedules that reach each situation.")
   private boolean countsSituations;
 
-  @Option(names = "--unfinished", description = "Under the ledger's unfinished edition.")
-  private boolean unfinished;
-
   private final Map<Situation, Integer> situations = new ConcurrentSkipListMap<>();
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong run = new AtomicLong();
@@ -56,8 +53,7 @@ final class Simulate implements Callable<Integer> {
   }
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new Simulate(seed -> new Schedule(Plan.of(seed), null))).execute(args));
+    System.exit(new CommandLine(new Simulate(seed -> Schedule.of(seed, null))).execute(args));
   }
 
   @Override
@@ -71,11 +67,7 @@ final class Simulate implements Callable<Integer> {
       return 0;
     }
     if (traced != null) {
-      Plan plan = Plan.of(traced);
-      Schedule schedule =
-          unfinished
-              ? Schedule.underUnfinishedEdition(plan, System.out::println)
-              : new Schedule(plan, System.out::println);
+      Schedule schedule = Schedule.of(traced, System.out::println);
       System.out.println("fingerprint " + schedule.run());
       return 0;
     }
@@ -100,10 +92,7 @@ final class Simulate implements Callable<Integer> {
       if (kinds.contains(Long.toString(seed % 10))) {
         run.incrementAndGet();
         try {
-          Schedule schedule =
-              unfinished
-                  ? Schedule.underUnfinishedEdition(Plan.of(seed), null)
-                  : schedules.apply(seed);
+          Schedule schedule = schedules.apply(seed);
           schedule.run();
           if (countsSituations) {
             Stream.of(Situation.values())

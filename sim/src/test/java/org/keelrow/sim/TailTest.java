@@ -99,7 +99,7 @@ class TailTest {
     List<Integer> cheats = List.of(ALICE, DEAD);
     Scene scene = Scene.withCheats(cheats);
     World world = scene.world;
-    world.chain.ledger.adopt(Chain.BOOK.latest());
+
     for (int cheat : cheats) {
       world.host(cheat).keepers.watching = false;
       world.host(cheat).blinkers =

@@ -19,6 +19,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
@@ -70,7 +71,29 @@ class ThawTest {
         scene.clients.ask(ALICE, new Command.Reroute(contract, Route.via(List.of(SPARE_HUB)))));
     assertThat(unanswered.outcome).isInstanceOf(Reply.Failed.class);
     assertThat(scene.gain(BOB, contract)).isEqualTo(7 - 100);
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(world.host(end).events())
+          .filteredOn(event -> event.kind() == Event.Kind.CONTRACT_THAWED)
+          .extracting(Event::amount)
+          .containsExactly(status().shown().number());
+    }
     scene.audit();
+  }
+
+  @Test
+  void oneThatFrozeBeforeTheUpgradeThawsAfterIt() {
+    Scene old =
+        new Scene(1, false, world.plan.params(), List.of(), Chain.BOOK.latest().numbered(2));
+    Hash frozen = old.open(MATURITY);
+    ContractView held = old.view(BOB, frozen);
+    old.world.chain.submitNow(BOB, new Item.ClaimContract(held.terms(), held.signed()));
+    old.world.run(LEASE);
+    assertThat(old.view(ALICE, frozen).phase()).isEqualTo(ContractView.Phase.FROZEN);
+
+    old.world.chain.ledger.adopt(Chain.BOOK.latest());
+    old.world.run(4 * WINDOW);
+    old.done(old.pay(ALICE, frozen, 5));
+    old.audit();
   }
 
   @Test

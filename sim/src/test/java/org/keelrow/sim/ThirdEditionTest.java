@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.message.ChannelMessage;
 
-class UnfinishedEditionTest {
+class ThirdEditionTest {
   private static final int SEEDS = 200;
 
   @Test
@@ -14,16 +14,14 @@ class UnfinishedEditionTest {
     boolean[] stubs = {false};
     int thaws = 0;
     for (long seed = 0; seed < SEEDS; seed++) {
-      Schedule schedule = Schedule.underUnfinishedEdition(Plan.of(seed), null);
+      Schedule schedule = Schedule.of(seed, null);
       schedule.world.wires.readers.add(
           letter ->
               stubs[0] |=
                   letter.message() instanceof ChannelMessage.Propose(_, var proposal)
                       && schedule.world.plan.isHonest(letter.from())
                       && proposal.changes().stream().anyMatch(change -> change.proxy().isStub()));
-      assertThatCode(schedule::run)
-          .as("sim/run --unfinished --trace %d", seed)
-          .doesNotThrowAnyException();
+      assertThatCode(schedule::run).as("sim/run --trace %d", seed).doesNotThrowAnyException();
       thaws += schedule.world.chain.thaws;
     }
     assertThat(stubs[0]).isTrue();

@@ -24,9 +24,14 @@ class TornExitTest {
   private static final int DEAD = PATH.getFirst();
   private static final int NEXT = PATH.getLast();
 
+  /** {@link TailTest} has the shorter waits of edition 3. */
   private final Scene scene =
       new Scene(
-          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, 600, Params.AS_MANY_AS_FIT, 1, 500));
+          1,
+          false,
+          new Params(Plan.BLOCK_MS, 40, WINDOW, 600, Params.AS_MANY_AS_FIT, 1, 500),
+          List.of(),
+          Chain.BOOK.latest().numbered(2));
 
   @Test
   void aLeaseThatEveryoneHoldsIsHandedOffAtOnce() {

@@ -55,7 +55,7 @@ class KeptMachineTest extends OnAMachineTestBase {
   @ValueSource(strings = {"0.5.0", "0.6.0"})
   void allThatALaterReleaseStoredIsThereAndTradingGoesOn(String release) throws Exception {
     start(release);
-    awaitStatus(0, "edition 2");
+    awaitStatus(0, "edition 3");
 
     assertThat(keelrow("money --as miller").done()).contains("49 handed-off leases are not judged");
     String settle = "contract settle CROWD-1 --price 24.65 --request-id crowd --as miller";
@@ -209,7 +209,7 @@ class KeptMachineTest extends OnAMachineTestBase {
         .containsPattern("FFA-1004 .* retrying");
     importThePoolsRow();
 
-    assertThat(keelrow("replica upgrade").done()).contains("edition 2 with forward.2");
+    assertThat(keelrow("replica upgrade").done()).contains("edition 3 with forward.2");
     Path values =
         Files.writeString(
             folder.resolve("values.csv"),

@@ -73,7 +73,7 @@ class UpgradeTest {
       assertThat(problems(net, 0)).map(Problem::cause).contains("old_edition");
 
       assertThatThrownBy(net.client.upgrade()::get).hasMessageContaining("only the operator");
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 2,");
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 3,");
       requireNonNull(servers.remove(2)).close();
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 does not say");
       assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
@@ -94,7 +94,7 @@ class UpgradeTest {
       start(net, 2, LACKING);
       Await.until("it halts", () -> problems(net, 2).toString().contains("cause=halted"));
       assertThat(problems(net, 2).getFirst().detail())
-          .contains("the ledger follows " + FULL.latest(), "this program has only edition 2;");
+          .contains("the ledger follows " + FULL.latest(), "this program has only edition 3;");
       net.client.submit(net.tx(0, new Item.Transfer(10, 1, 10))).get();
       start(net, 2, FULL);
       try (LedgerClient mended = net.clientOf(2)) {

@@ -23,6 +23,9 @@ import org.keelrow.api.v1.UpdateContract;
 
 /** One contract's life, with both ends acting on it at once. */
 final class Deal {
+  /** Trading goes on if a frozen contract thaws within so many reads. */
+  private static final int READS_FOR_A_THAW = 15;
+
   static final long PRICE = 2_000_000;
   static final long STAKE = 1_000_000_000;
   private static final int PAYERS_AN_END = 2;
@@ -249,10 +252,11 @@ final class Deal {
   }
 
   private void watch(Client end, Random own) {
+    int frozenFor = 0;
     while (floor.pause(own, 300) && !over) {
-      if (end.contract(id)
-          .filter(seen -> seen.getPhaseValue() >= Contract.Phase.FROZEN_VALUE)
-          .isPresent()) {
+      int phase = end.contract(id).map(Contract::getPhaseValue).orElse(0);
+      frozenFor = phase == Contract.Phase.FROZEN_VALUE ? frozenFor + 1 : 0;
+      if (phase > Contract.Phase.FROZEN_VALUE || frozenFor > READS_FOR_A_THAW) {
         over = true;
       }
     }

@@ -40,11 +40,12 @@ final class Contracts {
             .map(History.Seen::value)
             .collect(Collectors.groupingBy(Contract::getId));
     Map<String, Long> stood = frozenAt(history);
+    Thaws thaws = new Thaws(history);
     List<Gain> gains = new ArrayList<>();
     for (Order open : history.done(Request::hasOpen)) {
       String id = open.contract();
       Contracts contract = new Contracts(verdict, open, new Replay(history, open));
-      contract.compare(stood.getOrDefault(id, Long.MAX_VALUE));
+      contract.compare(stood.getOrDefault(id, Long.MAX_VALUE), thaws);
       long gain = contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()));
       gains.add(new Gain(open.party(), id, gain));
       gains.add(new Gain(open.request().getOpen().getPeer(), id, -gain));
@@ -84,7 +85,7 @@ final class Contracts {
     return stood;
   }
 
-  private void compare(long stood) {
+  private void compare(long stood, Thaws thaws) {
     for (Order order : replay.done) {
       for (Entry entry : order.tries()) {
         if (entry.answer() instanceof Result result && result.hasState()) {
@@ -114,7 +115,7 @@ final class Contracts {
           other,
           "and as",
           state);
-      if (version > 0 && version <= stood) {
+      if (version > 0 && version <= stood && thaws.certain(id, version) == version) {
         Set<ContractState> expected = replay.allowedAt(version);
         verdict.that(
             Promise.EXACTLY_ONCE,

@@ -43,12 +43,13 @@ final class Reads {
       }
     }
     Map<String, Long> stood = Contracts.frozenAt(history);
+    Thaws thaws = new Thaws(history);
     for (History.Seen<Contract> seen : history.contracts) {
       Contract contract = seen.value();
       // A read gives the latest complete version, and a freeze may leave an unconfirmed one out.
       long version =
           Math.min(
-              contract.getState().getVersion(),
+              thaws.certain(contract.getId(), contract.getState().getVersion()),
               stood.getOrDefault(contract.getId(), Long.MAX_VALUE));
       read(seen, "version of " + contract.getId(), version);
       read(

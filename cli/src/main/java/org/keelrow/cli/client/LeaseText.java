@@ -46,6 +46,9 @@ final class LeaseText {
               + Words.path(lease.getPathList().subList(hop, hop + 2))
               + (lease.getPot().getUnjudged() ? "; its pot is not judged yet" : ""));
     }
+    if (lease.getLeft().getStub() || lease.getRight().getStub()) {
+      facts.row("Repaid", "the stakes; the interest waits for the verdict");
+    }
     if (lease.hasDispute()) {
       facts.row("Dispute", dispute(lease.getDispute(), times));
     }

@@ -40,7 +40,7 @@ import org.keelrow.rules.StandardRules;
 
 /** A short history in which every kind of item and answer gets into a block of its own. */
 final class EveryItem {
-  static final RuleBook BOOK = StandardRules.BOOK.withUnfinishedEdition();
+  static final RuleBook BOOK = StandardRules.BOOK;
 
   private static final int A = 0;
   private static final int HUB = 1;

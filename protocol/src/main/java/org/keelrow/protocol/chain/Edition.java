@@ -18,10 +18,7 @@ public record Edition(int number, List<String> contracts) implements Writable {
   public static final Edition FIRST = new Edition(1, List.of());
 
   /** The highest number that this program can follow. */
-  public static final int LATEST = 2;
-
-  /** Only the simulator and tests follow it; see {@code RuleBook.withUnfinishedEdition}. */
-  public static final int UNFINISHED = 3;
+  public static final int LATEST = 3;
 
   private static final int MAX_CONTRACTS = 256;
   private static final int MAX_NAME = 64;
@@ -40,6 +37,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
     return edition;
   }
 
+  /** The same kinds of contract under other rules of the ledger's own. */
+  public Edition numbered(int other) {
+    return new Edition(other, contracts);
+  }
+
   public boolean isFirst() {
     return number == 1;
   }
@@ -49,12 +51,12 @@ public record Edition(int number, List<String> contracts) implements Writable {
    * and a proxy can be repaid down to a stub.
    */
   public boolean hasTail() {
-    return number >= UNFINISHED;
+    return number >= 3;
   }
 
   /** Whether both ends can have a frozen contract go on. */
   public boolean hasThaws() {
-    return number >= UNFINISHED;
+    return number >= 3;
   }
 
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */

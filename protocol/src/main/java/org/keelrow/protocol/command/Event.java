@@ -44,6 +44,9 @@ public record Event(
   /** The text of a {@code PROXY_PAID} or {@code CHANNEL_CLOSED} that writes money off. */
   public static final String UNPAID = "the closed channel had too little left";
 
+  /** The text of an {@code UNLOCKED} that leaves a stub, whose removal is an {@code INTEREST}. */
+  public static final String STUB = "handed off; the interest waits for the verdict";
+
   /** Ends the text of a {@code HANDED_OFF} that was fast. */
   public static final String UNJUDGED = " (unjudged)";
 
@@ -101,7 +104,9 @@ public record Event(
      */
     RESIZE_DELAYED,
     /** A renewal that the first end offered has been passed over. Its booking has that term. */
-    RENEWAL_UNFINISHED;
+    RENEWAL_UNFINISHED,
+    /** A frozen contract goes on. The amount is the new number of the version that stood. */
+    CONTRACT_THAWED;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {

@@ -25,23 +25,6 @@ public final class RuleBook {
     latest = new Edition(Edition.LATEST, added.stream().map(ContractRules::name).toList());
   }
 
-  private RuleBook(RuleBook kinds, int edition) {
-    byName.putAll(kinds.byName);
-    latest = new Edition(edition, kinds.latest.contracts());
-  }
-
-  /**
-   * The same kinds, for a ledger that may also follow edition 3. With that, an open that a hub's
-   * death tore is refunded in one window and not two, and a torn renewal's principal at once.
-   *
-   * <p>It is off in every real process, since an edition can never change once a ledger has made a
-   * block under it, and this one still lacks its rules for ends that sleep. When it has them, raise
-   * {@link Edition#LATEST} and delete this. See journal/edition-3.md.
-   */
-  public RuleBook withUnfinishedEdition() {
-    return new RuleBook(this, Edition.UNFINISHED);
-  }
-
   /** The edition with everything that this program can do. */
   public Edition latest() {
     return latest;

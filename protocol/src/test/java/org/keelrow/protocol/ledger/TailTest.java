@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
@@ -25,13 +26,13 @@ import org.keelrow.protocol.rules.RuleBook;
 
 class TailTest {
   private static final Params PARAMS = Market.params(30, WINDOW, Params.AS_MANY_AS_FIT);
-  private static final RuleBook BOOK = Bet.BOOK.withUnfinishedEdition();
+  private static final RuleBook BOOK = Bet.BOOK;
 
-  private final Market m = new Market(PARAMS, Bet.BOOK.latest(), BOOK);
+  private final Market m = new Market(PARAMS, BOOK.latest().numbered(2), BOOK);
 
   @Test
-  void noOrdinaryProgramFollowsTheUnfinishedEdition() {
-    assertThatThrownBy(() -> new Market(PARAMS, BOOK.latest(), Bet.BOOK))
+  void noProgramFollowsALaterEditionThanItsOwn() {
+    assertThatThrownBy(() -> new Market(PARAMS, BOOK.latest().numbered(Edition.LATEST + 1), BOOK))
         .isInstanceOf(UnsupportedEdition.class);
   }
 

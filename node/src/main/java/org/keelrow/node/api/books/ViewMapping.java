@@ -85,10 +85,18 @@ public record ViewMapping(Host host, Names names) {
     addTerm(view, height, shown);
     addOutcome(view, shown);
     if (view.left() != null) {
-      shown.getLeftBuilder().setFunded(view.left().funded()).setPaid(view.left().paid());
+      shown
+          .getLeftBuilder()
+          .setFunded(view.left().funded())
+          .setPaid(view.left().paid())
+          .setStub(view.left().isStub());
     }
     if (view.right() != null) {
-      shown.getRightBuilder().setFunded(view.right().funded()).setPaid(view.right().paid());
+      shown
+          .getRightBuilder()
+          .setFunded(view.right().funded())
+          .setPaid(view.right().paid())
+          .setStub(view.right().isStub());
     }
     if (withDocuments) {
       shown

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
@@ -23,6 +24,12 @@ final class ContractThaws {
     Thaws thaws = contract.thaws;
     if (isOut(contract, c.height())) {
       contract.wakeBy(thaws.expiry() + 1);
+    }
+    if (contract.isFrozen()
+        && contract.phase() instanceof Phase.Live
+        && !c.directory.edition().hasThaws()) {
+      // Nothing else would wake it once the ledger has been upgraded.
+      contract.wakeBy(c.height() + c.margins.patience() - c.height() % c.margins.patience());
     }
     if (!mayThaw(c, contract)) {
       return;
@@ -73,6 +80,11 @@ final class ContractThaws {
   /** The ledger has thawed the contract, and this end had seen it frozen. */
   static void landed(ContractContext c, ContractState contract, ContractVersion floor) {
     contract.thaw(floor, c.height(), c.height() + c.params.lease() / 2);
+    c.book(
+        Event.Kind.CONTRACT_THAWED,
+        contract,
+        floor.number(),
+        "it goes on as it stood at version " + floor.base());
     if (contract.funding.has(floor.lease())) {
       c.port.send(new ContractToLease.Named(floor.lease()));
     }

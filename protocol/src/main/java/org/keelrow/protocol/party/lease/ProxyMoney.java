@@ -17,7 +17,6 @@ import org.keelrow.protocol.party.seam.Movement;
 
 /** The money that a lease's proxies lock and pay, and the events that tell the owner of it. */
 final class ProxyMoney {
-  private static final String HANDED_OFF = "handed off";
 
   private ProxyMoney() {}
 
@@ -103,7 +102,7 @@ final class ProxyMoney {
     Side side = lease.sideOn(hop);
     if (change.proxy().isStub() && change.pays() == null) {
       long principal = change.proxy().repaid() == side ? lease.terms.total() : 0;
-      Bookings.money(c, Event.Kind.UNLOCKED, lease, channel.id(), freed, 0, principal, HANDED_OFF);
+      Bookings.money(c, Event.Kind.UNLOCKED, lease, channel.id(), freed, 0, principal, Event.STUB);
     } else if (change.pays() != null && change.proxy().isStub()) {
       long interest = interestIn(change.pays(), Amounts.NONE, side);
       Bookings.money(c, Event.Kind.INTEREST, lease, channel.id(), freed, interest, 0, "");
@@ -136,7 +135,7 @@ final class ProxyMoney {
     return switch (verdict) {
       case Verdict.Voided _ -> "void";
       case Verdict.Closed _ -> "closed";
-      case Verdict.HandedOff _ -> HANDED_OFF;
+      case Verdict.HandedOff _ -> "handed off";
     };
   }
 }
