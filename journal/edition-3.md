@@ -1,14 +1,9 @@
 # Edition 3, in the simulator first
 
 Edition 3 is to shorten the tail of an exit, let a frozen contract thaw, and let ends sleep. An edition can never change once a ledger has made a block
-under it. So its rules go into the shipped classes as they are built, and no real process can follow it until all are there.
+under it. So its first rules went into the shipped classes behind a switch that only tests used.
 
-`Edition.LATEST` is still 2, and a replica refuses anything higher. `RuleBook.withUnfinishedEdition` is the switch, and only tests call it. We did not
-move the simulator's ordinary seeds to the new edition, since they are what guards the one that users run.
-
-    sim/run --unfinished --count 10000
-
-One such schedule in three begins under edition 2, and is upgraded while it trades. The 10,000 seeds from 130,000,000 pass. Under edition 2, the
+One schedule of the simulator in three begins under edition 2, and is upgraded while it trades. The 10,000 seeds from 130,000,000 pass. Under edition 2, the
 fingerprints of seeds 0 to 399 add up to the same with and without the code below.
 
 ## The tail of an exit
@@ -74,8 +69,17 @@ request would have been `DONE`. The record now keeps the range of numbers that e
 Twelve mutations break these rules, and `ThawTest` catches each. None has been found by a seed: we tried only `thaw-sign-unlanded`, on 1,500. Thawing
 after CLOSED and a keeper that answers only once have no mutation of their own.
 
-## What is missing
+## Switching it on
 
-- Ends that sleep, and bundles.
-- No event tells an owner of a thaw. The API, the drill and the promise check take a claimed contract with no window to be frozen.
-- The node's books and the drill's audit have never seen a stub, and the API does not show one as such.
+Making it the latest edition moved all of the simulator's 677 tests to it, and eight failed. None was a fault of the protocol. Five looked for a frozen
+contract after it had thawed, one for the longer wait of edition 2, and one killed an end at every acceptance, of which there was now a second. The last
+showed a real cost: after `settle-alone` the other end offers a thaw, and so signs no release for four windows.
+
+Reading the code found one gap. Nothing woke a contract that had frozen before the upgrade, so it would have slept until maturity. It now looks at the
+edition every six hours.
+
+| choice | why |
+|---|---|
+| A stub's `UNLOCKED` has a text of its own, and no new kind. | Programs that add up repayments keep working. The audit tells from the text that an `INTEREST` must follow. |
+| `CONTRACT_THAWED` gives the new number, and the old one only in words. | The promise check needs no more: a version is in doubt if it lies between the last confirmed one and that number. |
+| The audit looks for a confirmed version in a thaw's gap at the next confirmation. | It keeps only the highest confirmed version, so the first update after a thaw would hide the loss. |

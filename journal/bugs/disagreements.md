@@ -6,7 +6,7 @@ A model listed 21 places where the manual, the schema and the changelog disagree
 |---|---|
 | Whom you trust, and the brief's sizes (1, 2) | They stay. The four assumptions and the sizes that were run are stated. |
 | Answers "under any load" (3) | Open, as read-1.md. It was tried and not shown. |
-| A contract outlives any crash, but can freeze (4) | Open, as read-12-freeze.md. |
+| A contract outlives any crash, but can freeze (4) | It now thaws; see read-12-freeze.md. |
 | Promise 10's bounds (5) | The price is mended in the product (known-1.md, record-2.md). The longer waits for a change of path and at maturity stay in the manual, and read-2.md is open. |
 | Repeats (6) | A reused id and a mark that acted twice are mended (known-5.md, promise-1.md). An old mark can still get `TOO_OLD`. |
 | Page size, the choice of a path, and a hub's limits (7 to 9) | The product was right, and the schema and the help are mended. |

@@ -1,4 +1,4 @@
-# read-12: an honest end that is away for four minutes freezes its contract for good (narrowed, open)
+# read-12: an honest end that is away for four minutes froze its contract for good
 
 **Found by** a model that read 0.5.0's known limits. Another showed it on real processes, in one run with a pause of 265 s.
 
@@ -8,12 +8,13 @@
 **Cause.** Promise 10 says that a signed step is decided within five windows. Only a claim on the ledger decides it, and a claim freezes the contract.
 A payment was signed with no ping if the contract had been active in the last 20 s, so it could be signed for an end that had gone already.
 
-**What is fixed.** A payment is now signed only in the batch in which mail about its contract is read from the other end, and a ping brings such mail.
+**The first fix, in 0.6.0.** A payment is now signed only in the batch in which mail about its contract is read from the other end, and a ping brings such mail.
 So an end that has gone before a payment is asked for gets none signed, within what [path-1](path-1.md) and [path-3](path-3.md) leave open.
 `OptionsTest.aPaymentToAnEndThatHasJustGoneAwayFreezesNothing` is the earlier test of this bug, and now passes.
 
-**What is left.** An end that goes away between its last message and its answer to the signature, which is about one round trip and one save. A contract
-with an unbroken stream of payments is nearly always in that state. `OptionsTest.aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned` is expected to fail.
+**What that left.** An end that goes away between its last message and its answer to the signature, which is about one round trip and one save. A contract
+with an unbroken stream of payments is nearly always in that state. Under edition 3 it still freezes, but [thaws](../edition-3.md#a-contract-that-thaws) once
+that end is back. `OptionsTest.aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned` was expected to fail, and now passes.
 
 **Why no change to the party alone closes it.** Some end signs a version first. Take two histories in which the other end then says nothing. In one it
 is honest and away. In the other it has signed the version, and keeps it to show if the market moves its way. The signer sees the same in both, so it
