@@ -3,6 +3,8 @@ package org.keelrow.deploy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
@@ -126,8 +128,14 @@ public record Home(Path folder) {
   }
 
   public Fingerprint logId() {
+    return logKeys().getFirst();
+  }
+
+  private List<Fingerprint> logKeys() {
     try {
-      return Fingerprint.parse(PlainFiles.read(logIdFile()).strip());
+      return Stream.of(PlainFiles.read(logIdFile()).strip().split("/", 2))
+          .map(Fingerprint::parse)
+          .toList();
     } catch (ConfigException | IllegalArgumentException e) {
       throw new DeployException(
           logIdFile()
@@ -135,13 +143,15 @@ public record Home(Path folder) {
     }
   }
 
-  void noteLogId(Fingerprint log) {
-    TextFiles.write(logIdFile(), log.toString());
+  void noteLogKeys(List<Identity> keys) {
+    TextFiles.write(
+        logIdFile(),
+        keys.stream().map(key -> key.fingerprint().toString()).collect(Collectors.joining("/")));
   }
 
   /** What a node's keepers must be told. */
   public Served asServed() {
-    return new Served(endpoint().fingerprint(), logId(), config().keepers(), null);
+    return Served.withKeys(endpoint().fingerprint(), logKeys(), config().keepers());
   }
 
   /** The token that acts for every party that it hosts. */

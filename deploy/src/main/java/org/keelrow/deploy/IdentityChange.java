@@ -50,9 +50,9 @@ public final class IdentityChange {
   public static void make(Site site, Home node, Runnable begun) throws InterruptedException {
     ProcessConfig config = node.config();
     PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());
-    // This throws before the upgrade, while the old identity is the only key to the records.
-    node.noteLogId(keys.logKey().fingerprint());
     Identity identity = Identity.generate();
+    // This throws before the upgrade, while the old identity is the only key to the records.
+    List<Identity> logKeys = keys.logKeysUnder(identity);
     Network network = site.genesis().network();
     try (var transport = new Transport(identity, config.proxy(), 1);
         var ledger = new LedgerClient(transport, config.ledger(), network)) {
@@ -63,6 +63,7 @@ public final class IdentityChange {
           identity.fingerprint(),
           () -> {
             begun.run();
+            node.noteLogKeys(logKeys);
             PrivateFiles.write(config.identity(), identity.text() + Upgrade.NOT_A_LOG_KEY);
           });
     }

@@ -180,7 +180,7 @@ public final class Layout {
         keys.values().stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining())
             + PartyKeys.lineOf(logKey)
             + "\n");
-    home.noteLogId(logKey.fingerprint());
+    home.noteLogKeys(List.of(logKey));
     new NodeData(home.data()).beginLog(logKey.fingerprint());
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());

@@ -38,6 +38,7 @@ public record Rewiring(Site site) {
   private List<Home> addServed(Served node) {
     List<Home> keepers =
         keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
+    keepers.forEach(keeper -> served(keeper, node).ifPresent(known -> requireKeys(known, node)));
     for (Home keeper : keepers) {
       Integer quotaMb =
           node.quotaMb() != null
@@ -46,6 +47,14 @@ public record Rewiring(Site site) {
       put(keeper, node.withQuota(quotaMb));
     }
     return keepers;
+  }
+
+  private static void requireKeys(Served known, Served node) {
+    if (!node.logKeys().containsAll(known.logKeys())) {
+      throw new DeployException(
+          "That log has moved to a key which this line lacks, so nothing was changed. Use the node's"
+              + " latest line, made with the party.keys that it backed up after its upgrade.");
+    }
   }
 
   /** Gives a node here another list of keepers, and makes those that run here serve it. */

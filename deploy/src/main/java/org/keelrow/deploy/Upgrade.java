@@ -98,16 +98,21 @@ public record Upgrade(Site site, Consumer<String> report) {
     }
   }
 
-  /** The identity has sealed the records so far, so with that as the log's key none changes. */
+  /**
+   * The identity has sealed the records so far, so with that as the log's key none changes. The key
+   * that will replace it is made now, so that this backup of the file is the last one needed.
+   */
   private void moveSealingKey(Home node) {
     Path file = node.config().nodeSettings().keys();
     PartyKeys keys = PartyKeys.read(file);
     Identity logKey = logKey(node, keys);
     if (!keys.hasLogKey()) {
-      EncryptedText.append(file, PartyKeys.lineOf(logKey), EncryptedText.passphraseFile());
+      String lines = PartyKeys.linesOf(logKey, Identity.generate());
+      EncryptedText.append(file, lines, EncryptedText.passphraseFile());
+      keys = PartyKeys.read(file);
       report.accept(file + " now also holds the key to the node's records. Back it up again.");
     }
-    node.noteLogId(logKey.fingerprint());
+    node.noteLogKeys(keys.logKeysUnder(Identity.read(node.config().identity())));
   }
 
   private static Identity logKey(Home node, PartyKeys keys) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.CatchUp;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Acceptor;
+import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.quorum.Status;
+import org.keelrow.keeper.quorum.Witness;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
@@ -44,7 +48,7 @@ final class Peers implements AutoCloseable {
   private static final int MAX_CATCH_UPS = 3;
 
   /** One log, for as long as the config names it. */
-  final class ServedLog implements Acceptor.Host {
+  final class ServedLog implements Acceptor.Host, Witness {
     final Fingerprint id;
     final Replica replica;
     final Acceptor acceptor;
@@ -61,11 +65,26 @@ final class Peers implements AutoCloseable {
       replica = vault.replica(id);
       setsAside = damaged.setsOf(id);
       Fingerprint self = transport.identity().fingerprint();
-      acceptor = new Acceptor(self, random.nextLong(), replica, new Proofs(id), this);
+      acceptor = new Acceptor(self, random.nextLong(), replica, this, this);
     }
 
     String node() {
       return roster.name(id);
+    }
+
+    /** The config may name the log's second key at any time. */
+    Proofs proofs() {
+      return roster.proofs(id);
+    }
+
+    @Override
+    public boolean isGenuine(Promise promise) {
+      return proofs().isGenuine(promise);
+    }
+
+    @Override
+    public OptionalLong savedBefore(Entry entry) {
+      return proofs().knowing(replica.promise()).savedBefore(entry);
     }
 
     boolean hasPeer(Fingerprint keeper) {
@@ -126,7 +145,7 @@ final class Peers implements AutoCloseable {
 
     private void catchUp(Endpoint source) {
       try (Download peer = new Download(transport, source, id, patience)) {
-        new StoredLog(vault, loop, id, node()).catchUpFrom(peer).run();
+        new StoredLog(vault, loop, id, node()).catchUpFrom(peer, proofs()).run();
       } catch (IOException e) {
         WARNINGS.warn(
             "Catching up for node {} from keeper {} will be retried: {}",

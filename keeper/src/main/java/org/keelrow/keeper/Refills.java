@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import org.keelrow.keeper.client.CatchUp;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Connection;
@@ -40,16 +41,16 @@ final class Refills implements AutoCloseable {
     this.quotas = quotas;
   }
 
-  void onPart(Connection from, Fingerprint log, Message.Copy part) {
+  void onPart(Connection from, Proofs proofs, Message.Copy part) {
     UnderWay known = underWay.get(from.peer());
     if (known != null && known.connection().equals(from)) {
       known.download().onMessage(part);
     } else if (known != null || closed || part.part() != 0 || underWay.size() >= MOST_AT_ONCE) {
       from.close();
     } else {
-      Download download = new Download(from, log);
+      Download download = new Download(from, proofs.log());
       underWay.put(from.peer(), new UnderWay(from, download));
-      threads.execute(() -> take(from.peer(), log, download, part));
+      threads.execute(() -> take(from.peer(), proofs, download, part));
     }
   }
 
@@ -68,9 +69,10 @@ final class Refills implements AutoCloseable {
     threads.close();
   }
 
-  private void take(Fingerprint node, Fingerprint log, Download download, Message.Copy first) {
+  private void take(Fingerprint node, Proofs proofs, Download download, Message.Copy first) {
+    Fingerprint log = proofs.log();
     try {
-      CatchUp catchUp = new StoredLog(vault, loop, log, node.brief()).catchUpFrom(download);
+      CatchUp catchUp = new StoredLog(vault, loop, log, node.brief()).catchUpFrom(download, proofs);
       Seal seal = catchUp.sealOf(first);
       if (seal == null || !quotas.hasRoomFor(log, seal.state().bytes())) {
         throw new IOException("its records do not fit in its quota or on the disk");

@@ -81,7 +81,7 @@ final class Requests implements FrameHandler {
           from.close(); // On a new connection the node sends again what is missing.
         }
       }
-      case Message.Copy part when isNode -> refills.onPart(from, id, part);
+      case Message.Copy part when isNode -> refills.onPart(from, log.proofs(), part);
       case Message.Probe probe -> {
         Message.Summary summary = log.acceptor.onProbe(from.peer(), probe);
         if (summary != null) {

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 
@@ -29,6 +31,11 @@ record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs
 
   boolean isNodeOf(Fingerprint log, Fingerprint identity) {
     return log.equals(logs.get(identity));
+  }
+
+  Proofs proofs(Fingerprint log) {
+    Served node = byLog.get(log);
+    return new Proofs(node == null ? List.of(log) : node.logKeys(), Signatures.ECDSA);
   }
 
   @Nullable Integer quotaMb(Fingerprint log) {

@@ -26,8 +26,8 @@ record StoredLog(Vault vault, SyncLoop loop, Fingerprint log, String node) imple
   /** The other keeper is busy saving, so one full copy takes at most 50 MB a second from it. */
   private static final long COPY_NANOS_PER_BYTE = 20;
 
-  CatchUp catchUpFrom(Source source) {
-    return new CatchUp(this, new Proofs(log), source);
+  CatchUp catchUpFrom(Source source, Proofs proofs) {
+    return new CatchUp(this, proofs, source);
   }
 
   @Override

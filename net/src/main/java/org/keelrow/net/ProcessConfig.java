@@ -54,12 +54,14 @@ public record ProcessConfig(
    *
    * @param fingerprint of the node's TLS identity
    * @param log the id of its log, if that is not the same
+   * @param secondKey the key to which that log has moved from the one that is its id, if any
    * @param keepers whom to ask for the log, if the keeper has lost its own list of them
    * @param quotaMb the most disk that its records may take, if there is such a limit
    */
   public record Served(
       @JsonProperty(required = true) Fingerprint fingerprint,
       @Nullable Fingerprint log,
+      @JsonProperty("second_key") @Nullable Fingerprint secondKey,
       List<Endpoint> keepers,
       @JsonProperty("quota_mb") @Nullable Integer quotaMb) {
     public Served {
@@ -74,16 +76,34 @@ public record ProcessConfig(
       this(fingerprint, null, keepers, quotaMb);
     }
 
+    public Served(
+        Fingerprint fingerprint,
+        @Nullable Fingerprint log,
+        List<Endpoint> keepers,
+        @Nullable Integer quotaMb) {
+      this(fingerprint, log, null, keepers, quotaMb);
+    }
+
+    /** From the fingerprints of one or two keys of its log. */
+    public static Served withKeys(
+        Fingerprint node, List<Fingerprint> keys, List<Endpoint> keepers) {
+      return new Served(node, keys.getFirst(), keys.size() > 1 ? keys.get(1) : null, keepers, null);
+    }
+
+    public List<Fingerprint> logKeys() {
+      return secondKey == null ? List.of(logId()) : List.of(logId(), secondKey);
+    }
+
     public Fingerprint logId() {
       return log == null ? fingerprint : log;
     }
 
     public Served withKeepers(List<Endpoint> others) {
-      return new Served(fingerprint, log, others, quotaMb);
+      return new Served(fingerprint, log, secondKey, others, quotaMb);
     }
 
     public Served withQuota(@Nullable Integer megabytes) {
-      return new Served(fingerprint, log, keepers, megabytes);
+      return new Served(fingerprint, log, secondKey, keepers, megabytes);
     }
   }
 

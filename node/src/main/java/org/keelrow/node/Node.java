@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.seen.SeenBlocks;
@@ -115,8 +116,8 @@ public final class Node implements Host, AutoCloseable {
     Policy policy = NodeFiles.policy(config.nodeSettings().policy());
     PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());
     Map<Blob, Signer> signers = keys.signers();
-    this.logKey = new LogKey(keys.logKey());
     Identity identity = Identity.read(config.identity());
+    this.logKey = new LogKey(keys.logKeysUnder(identity), Signatures.ECDSA);
 
     this.data = new NodeData(config.data());
     this.cache = new RocksCache(data.records());

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
@@ -20,10 +19,11 @@ import org.keelrow.protocol.crypto.Signer;
 /** A node's keys file: a signing key for each party, and the key that seals and signs its log. */
 public final class PartyKeys {
   private static final String LOG = "log ";
+  private static final String SECOND = "log-2 ";
 
   private final Path file;
   private final Map<Blob, Signer> signers = new HashMap<>();
-  private @Nullable Identity logKey;
+  private final Map<String, Identity> logKeys = new HashMap<>();
 
   private PartyKeys(Path file) {
     this.file = file;
@@ -44,8 +44,8 @@ public final class PartyKeys {
     for (int i = 0; i < lines.size(); i++) {
       if (isSigningKey(lines.get(i))) {
         keys.addSigner(i + 1, lines.get(i));
-      } else if (lines.get(i).startsWith(LOG)) {
-        keys.setLogKey(i + 1, lines.get(i).substring(LOG.length()));
+      } else if (isLogKey(lines.get(i))) {
+        keys.addLogKey(i + 1, lines.get(i));
       }
     }
     return keys;
@@ -53,7 +53,12 @@ public final class PartyKeys {
 
   /** The line of the file that holds this key of a log. */
   public static String lineOf(Identity logKey) {
-    return LOG + Base64.getEncoder().encodeToString(logKey.text().getBytes(US_ASCII));
+    return line(LOG, logKey);
+  }
+
+  /** The lines for a log whose first key is the node's identity too. */
+  public static String linesOf(Identity first, Identity second) {
+    return line(LOG, first) + "\n" + line(SECOND, second);
   }
 
   /** By public key. */
@@ -62,11 +67,12 @@ public final class PartyKeys {
   }
 
   public boolean hasLogKey() {
-    return logKey != null;
+    return logKeys.containsKey(LOG);
   }
 
   /** Throws {@link ConfigException} if the file has none. */
   public Identity logKey() {
+    Identity logKey = logKeys.get(LOG);
     if (logKey == null) {
       throw new ConfigException(
           file,
@@ -74,6 +80,18 @@ public final class PartyKeys {
               + " from the backup. If it is of 0.6.0 or earlier, run 'keelrow upgrade'");
     }
     return logKey;
+  }
+
+  /** The log's keys that are in use. The second is, once the first is not the node's identity. */
+  public List<Identity> logKeysUnder(Identity identity) {
+    Identity second = logKeys.get(SECOND);
+    return second == null || identity.fingerprint().equals(logKey().fingerprint())
+        ? List.of(logKey())
+        : List.of(logKey(), second);
+  }
+
+  private static String line(String name, Identity key) {
+    return name + Base64.getEncoder().encodeToString(key.text().getBytes(US_ASCII));
   }
 
   private void addSigner(int number, String line) {
@@ -84,19 +102,25 @@ public final class PartyKeys {
     signers.put(signer.publicKey(), signer);
   }
 
-  private void setLogKey(int number, String base64) {
-    if (logKey != null) {
+  private void addLogKey(int number, String line) {
+    String name = line.startsWith(LOG) ? LOG : SECOND;
+    if (logKeys.containsKey(name)) {
       throw new ConfigException(
           file, "line " + number + " is a second key of a log, and a node has one");
     }
     try {
-      logKey = Identity.parse(new String(Base64.getDecoder().decode(base64), US_ASCII));
+      byte[] text = Base64.getDecoder().decode(line.substring(name.length()));
+      logKeys.put(name, Identity.parse(new String(text, US_ASCII)));
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file, "line " + number + " is not the key of a log");
     }
   }
 
   private static boolean isSigningKey(String line) {
-    return !line.isEmpty() && !line.startsWith("#") && !line.startsWith(LOG);
+    return !line.isEmpty() && !line.startsWith("#") && !isLogKey(line);
+  }
+
+  private static boolean isLogKey(String line) {
+    return line.startsWith(LOG) || line.startsWith(SECOND);
   }
 }

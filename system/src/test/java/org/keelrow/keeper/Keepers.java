@@ -34,6 +34,7 @@ import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Address;
@@ -70,6 +71,7 @@ public final class Keepers implements AutoCloseable {
   private final List<Thread> starts = new ArrayList<>();
   private final Set<Fingerprint> begun = ConcurrentHashMap.newKeySet();
   private int quotaMb = 100_000;
+  private List<Served> servedInstead = List.of();
 
   Keepers(Path folder) throws IOException {
     this(folder, SMALL);
@@ -170,6 +172,12 @@ public final class Keepers implements AutoCloseable {
     running.values().forEach(server -> server.serve(nodes));
   }
 
+  /** Also after a restart. */
+  void serveFromNowOn(Served only) {
+    servedInstead = List.of(only);
+    serve(servedInstead);
+  }
+
   boolean isCurrent(int keeper) {
     return get(keeper).isCurrent(node.fingerprint());
   }
@@ -215,7 +223,7 @@ public final class Keepers implements AutoCloseable {
     try (Transport transport = new Transport(node, null, 1);
         Download peer = new Download(transport, endpoints.get(from), node.fingerprint())) {
       new StoredLog(server.vault(), server.loop(), node.fingerprint(), "node")
-          .catchUpFrom(peer)
+          .catchUpFrom(peer, new LogKey(node).proofs())
           .run();
     }
   }
@@ -388,6 +396,9 @@ public final class Keepers implements AutoCloseable {
   }
 
   List<Served> served() {
+    if (!servedInstead.isEmpty()) {
+      return servedInstead;
+    }
     return Stream.of(node, otherNode)
         .map(each -> new Served(each.fingerprint(), null, endpoints(), quotaMb))
         .toList();

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
   private static final String NODE =
-      "As 'keelrow join' printed it: its fingerprint, a slash, and the id of its log";
+      "As 'keelrow join' printed it: its fingerprint, a slash, and those of its log's keys";
 
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin Screen screen) {
@@ -86,13 +86,13 @@ public final class KeeperCommands {
   private static Served named(String name, List<Served> known) {
     List<Fingerprint> parts;
     try {
-      parts = Stream.of(name.split("/", 2)).map(Fingerprint::parse).toList();
+      parts = Stream.of(name.split("/", 3)).map(Fingerprint::parse).toList();
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
     Fingerprint node = parts.getFirst();
-    return parts.size() == 2
-        ? new Served(node, parts.getLast(), List.of(), null)
+    return parts.size() > 1
+        ? Served.withKeys(node, parts.subList(1, parts.size()), List.of())
         : known.stream()
             .filter(one -> one.fingerprint().equals(node))
             .findAny()
@@ -178,7 +178,7 @@ public final class KeeperCommands {
     return "keelrow keeper serve "
         + node.fingerprint()
         + "/"
-        + node.logId()
+        + node.logKeys().stream().map(Fingerprint::toString).collect(joining("/"))
         + " --keepers "
         + node.keepers().stream().map(Cards::of).collect(joining(","));
   }

@@ -75,7 +75,9 @@ public final class CatchUp {
 
   public CatchUp(Disk disk, Proofs proofs, Source peer) {
     this.disk = disk;
-    this.proofs = proofs.knowing(disk.call(replica -> replica.promise()));
+    Proofs known = proofs.knowing(disk.call(replica -> replica.promise()));
+    // A blank keeper has no later state that would outrank a forged one.
+    this.proofs = disk.call(Replica::isBlank) ? known.withoutReplacedKey() : known;
     this.peer = peer;
   }
 

@@ -9,6 +9,7 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.seal.Sealer;
@@ -47,6 +48,12 @@ public final class Restore {
     }
     byte[] stored = cache.watermark();
     at = Watermark.decode(key.id(), stored);
+    if (key.firstEpoch() < Position.FIRST_REKEYED_EPOCH
+        && (at.position().isRekeyed() || cache.lastEpoch() >= Position.FIRST_REKEYED_EPOCH)) {
+      throw new StartRefused(
+          "this node has run under a later identity.pem and party.keys than it has now. Nothing was"
+              + " changed. Restore those files");
+    }
     if (stored == null) {
       cache.clear(); // It may hold part of a copy that was never proven.
     } else if (at.position().isSealed()) {
@@ -100,6 +107,19 @@ public final class Restore {
     at = next;
   }
 
+  /**
+   * Moves the cache to the log's second key. That is like an epoch's first entry which rewrites
+   * every record, so keepers can take it only as a full copy.
+   */
+  void reseal(Junction junction) {
+    LOG.info("Sealing this node's records under its second key, which is done once");
+    List<Write> writes = List.of(junction.write());
+    Sealer sealer = Sealer.brief(key, cache);
+    StateDigest digest = sealer.digestOfStore().add(sealer.seal(writes).change());
+    Position next = new Position(junction.epoch(), junction.from().seq() + 1);
+    reach(new Watermark(key.id(), next, at.origin(), digest, at.members(), false), writes);
+  }
+
   /** Sets the cache's records aside, unless the copy is known to have all that they were. */
   void replace(Cache.Staged copy, Watermark next, boolean continues) throws IOException {
     copy.replaceCache(
@@ -123,7 +143,10 @@ public final class Restore {
               + ", so it may be another node's disk. Nothing was changed. Restore the right keys or"
               + " disk. To go on from the keepers' records, move this node's data away, and keep it");
     }
-    if (!Sealer.brief(key, cache).digestOfStore().total().equals(at.digest().total())) {
+    if (!Sealer.brief(key.at(reached().epoch()), cache)
+        .digestOfStore()
+        .total()
+        .equals(at.digest().total())) {
       setAsideDamaged();
     }
   }
@@ -141,14 +164,15 @@ public final class Restore {
 
   /** Returns false if the cache is not what its watermark says, and has been set aside. */
   private boolean apply(List<Entry> entries) throws IOException {
-    Sealer sealer = Sealer.brief(key, cache);
+    LogKey under = entries.isEmpty() ? key : key.at(entries.getFirst().epoch());
+    Sealer sealer = Sealer.brief(under, cache);
     StateDigest digest = at.digest().copy();
     Watermark next = at;
     List<Write> writes = new ArrayList<>();
     for (Entry entry : entries) {
       Source.requireNext(next.position(), entry);
       Seal seal = sealOf(entry);
-      List<Write> opened = open(Writes.decode(entry.writes()));
+      List<Write> opened = open(under, Writes.decode(entry.writes()));
       if (!digest.add(sealer.seal(opened).change()).total().equals(seal.state())) {
         setAsideDamaged();
         return false;
@@ -162,11 +186,13 @@ public final class Restore {
 
   private void copy(Source keeper, Copy first) throws IOException, InterruptedException {
     Seal seal = key.proofs().sealOf(first);
+    LogKey under = key.at(first.position().epoch());
     if (reached().equals(Position.START)) {
       try {
         reach(
             watermarkOf(
-                seal, key.proofs().readCopy(keeper, first, part -> cache.apply(open(part), null))),
+                seal,
+                key.proofs().readCopy(keeper, first, part -> cache.apply(open(under, part), null))),
             List.of());
       } catch (IOException | Malformed e) {
         cache.clear();
@@ -187,7 +213,7 @@ public final class Restore {
                   first,
                   part -> {
                     lineage.see(part);
-                    staged.add(open(part));
+                    staged.add(open(under, part));
                   });
       Watermark copied = watermarkOf(seal, digest);
       List<Entry> entries = keeper.entriesAfter(first, reached().next());
@@ -199,7 +225,10 @@ public final class Restore {
       if (sealed) {
         trace(lineage, keeper, first, entries);
       }
-      requireSameLog(origin, sealed && lineage.isForked());
+      // What was only read under a replaced key may be a thief's, and must not stop the start.
+      if (at.saved() || reached().isRekeyed() || !first.position().isRekeyed()) {
+        requireSameLog(origin, sealed && lineage.isForked());
+      }
       replace(staged, copied, sealed && lineage.continues());
       if (!entries.isEmpty() && !apply(entries)) {
         throw new IOException("the copy changed on this node's disk");
@@ -253,10 +282,10 @@ public final class Restore {
     return seal;
   }
 
-  private List<Write> open(List<Write> sealed) {
+  private static List<Write> open(LogKey under, List<Write> sealed) {
     return sealed.stream()
         .filter(write -> !Seal.isKey(write.key()))
-        .map(key.cipher()::open)
+        .map(under.cipher()::open)
         .toList();
   }
 }

@@ -32,7 +32,7 @@ public final class Start {
   private static final Logger LOG = LoggerFactory.getLogger(Start.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
 
-  /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
+  /** Epochs count milliseconds from here, in 2023, and have room until 2058. */
   private static final long ERA_MILLIS = 1_700_000_000_000L;
 
   static final int EPOCH_RANDOM_BITS = 20;
@@ -192,6 +192,12 @@ public final class Start {
       cache.sync();
       cache.noteLastSave(note.with(junction).encode());
     }
+    if (draft.position().isRekeyed()
+        && draft.previous().isSealed()
+        && !draft.previous().isRekeyed()) {
+      restore.reseal(junction); // The next step fences again, and refills the keepers with that.
+      return;
+    }
     List<Write> writes =
         draft.previous().equals(Position.START) ? List.of() : List.of(junction.write());
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
@@ -234,8 +240,8 @@ public final class Start {
    * single keeper before it died. The random bits keep two copies from choosing the same one.
    */
   private Promise promiseAbove(long floor) {
-    long least = Math.max(Math.max(floor, cache.lastEpoch()), Position.FIRST_SEALED_EPOCH);
-    long byClock = (Position.FIRST_SEALED_EPOCH >> EPOCH_RANDOM_BITS) + host.millis() - ERA_MILLIS;
+    long least = Math.max(Math.max(floor, cache.lastEpoch()), key.firstEpoch());
+    long byClock = (key.firstEpoch() >> EPOCH_RANDOM_BITS) + host.millis() - ERA_MILLIS;
     long epoch =
         Math.max((least >> EPOCH_RANDOM_BITS) + 1, byClock) << EPOCH_RANDOM_BITS
             | host.random(1 << EPOCH_RANDOM_BITS);

@@ -126,6 +126,11 @@ public final class Adoption {
   private Verdict withoutGrace() {
     Membership members = disk.members();
     Position end = disk.end();
+    // A thief with the replaced key could have made up this log, and its list of keepers.
+    boolean rekeys = !end.isRekeyed() && isUnderSecondKey();
+    if (rekeys && !new Membership(wanted).isQuorum(followers.that(each -> each.isReachedBy(end)))) {
+      return Verdict.AWAIT_QUORUM;
+    }
     boolean hasLastSave =
         !disk.saved().isAfter(end)
             && followers.all().stream().anyMatch(each -> each.reaches(disk.saved()));
@@ -138,11 +143,24 @@ public final class Adoption {
     }
     Membership holders = members.isNone() ? firstMembers() : members;
     boolean intact = hasLastSave && holders.isHalf(followers.that(Follower::hasFiles));
-    if (intact && !members.isNone() && disk.lost().isEmpty()) {
+    if (intact && !lacksSecondKeyCopies() && !members.isNone() && disk.lost().isEmpty()) {
       return Verdict.AWAIT_QUORUM; // They catch up with each other.
     }
     boolean isFinal = disk.isFinal() && (disk.sawLoss() || !countsOnFilesAside());
     return intact || isFinal ? Verdict.REINSTATE : Verdict.REFUSE;
+  }
+
+  /** Blank keepers copy nothing that is under a replaced key, so they may need the node. */
+  private boolean lacksSecondKeyCopies() {
+    return isUnderSecondKey()
+        && followers.all().stream()
+            .anyMatch(each -> each.hasFiles() && !each.state.head().isRekeyed());
+  }
+
+  /** A follower's state is only ever of this start's own epoch. */
+  private boolean isUnderSecondKey() {
+    return followers.all().stream()
+        .anyMatch(each -> each.state.promise().epoch() >= Position.FIRST_REKEYED_EPOCH);
   }
 
   /** Nothing proves a log of release 0.4, so one keeper alone cannot give a new node a past. */

@@ -12,6 +12,9 @@ public record Position(long epoch, long seq) implements Comparable<Position> {
   /** Epochs from here on have sealed records and signed entries. Release 0.4 stayed below it. */
   public static final long FIRST_SEALED_EPOCH = 1L << 61;
 
+  /** Epochs from here on are under a log's second key, so its first can sign nothing later. */
+  public static final long FIRST_REKEYED_EPOCH = 3L << 60;
+
   /** In a {@link Message.Fetch}, stands for whichever entry the keeper has with this number. */
   public static Position anyAt(long seq) {
     return new Position(0, seq);
@@ -24,6 +27,10 @@ public record Position(long epoch, long seq) implements Comparable<Position> {
 
   public boolean isSealed() {
     return epoch >= FIRST_SEALED_EPOCH;
+  }
+
+  public boolean isRekeyed() {
+    return epoch >= FIRST_REKEYED_EPOCH;
   }
 
   public boolean isAfter(Position other) {

@@ -18,21 +18,26 @@ import org.keelrow.protocol.store.Write;
 /** Signs a node's epochs, entries and copies, for {@link Proofs} to check. For any thread. */
 public final class Notary {
   private final Function<byte[], Blob> key;
-  private final byte[] certificate;
+  private final byte[] certificates;
 
-  Notary(Identity identity, Signatures signatures) {
-    this.key = signatures.signing(identity);
+  /** It signs with the last of the log's keys. */
+  Notary(List<Identity> keys, Signatures signatures) {
+    this.key = signatures.signing(keys.getLast());
     try {
-      this.certificate = identity.certificate().getEncoded();
+      Out out = new Out();
+      for (Identity each : keys) {
+        out.bytes(each.certificate().getEncoded());
+      }
+      this.certificates = out.toBytes();
     } catch (CertificateEncodingException e) {
       throw new IllegalArgumentException("the certificate cannot be encoded", e);
     }
   }
 
-  /** The proof carries the certificate, of which keepers know only the fingerprint. */
+  /** The proof carries the certificates, of which keepers know only the fingerprints. */
   public Promise promise(long epoch) {
     Blob signature = key.apply(Purpose.ofEpoch(epoch));
-    return new Promise(epoch, new Blob(new Out().bytes(certificate).put(signature).toBytes()));
+    return new Promise(epoch, new Blob(new Out().raw(certificates).put(signature).toBytes()));
   }
 
   /** The writes of an entry: these sealed ones, then the seal of the state after. */

@@ -2,10 +2,12 @@ package org.keelrow.keeper.seal;
 
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
@@ -28,38 +30,53 @@ public final class Proofs implements Witness {
     void accept(List<Write> records) throws IOException, InterruptedException;
   }
 
-  private final Fingerprint log;
+  private final List<Fingerprint> named;
   private final Signatures signatures;
-  private final @Nullable BiPredicate<byte[], Blob> key;
+  private final List<BiPredicate<byte[], Blob>> keys;
 
-  /** Can check only promises, until it is {@link #knowing} one. */
-  public Proofs(Fingerprint log) {
-    this(log, Signatures.ECDSA);
+  /**
+   * Can check only promises, until it is {@link #knowing} one.
+   *
+   * @param named the log's first key, which is its id, and its second if that is in use
+   */
+  public Proofs(List<Fingerprint> named, Signatures signatures) {
+    this(named, signatures, List.of());
   }
 
   public Proofs(Fingerprint log, Signatures signatures) {
-    this(log, signatures, null);
+    this(List.of(log), signatures);
   }
 
-  private Proofs(Fingerprint log, Signatures signatures, @Nullable BiPredicate<byte[], Blob> key) {
-    this.log = log;
+  private Proofs(
+      List<Fingerprint> named, Signatures signatures, List<BiPredicate<byte[], Blob>> keys) {
+    this.named = named;
     this.signatures = signatures;
-    this.key = key;
+    this.keys = keys;
   }
 
-  /** Proofs that can check seals too, by the public key in a promise of the node. */
+  /** Proofs that can check seals too, by the public keys in a promise of the node. */
   public Proofs knowing(Promise promise) {
-    return new Proofs(log, signatures, keyOf(promise));
+    return new Proofs(named, signatures, keysOf(promise));
+  }
+
+  /** Proofs that believe no seal under a key that has been replaced, since it may have leaked. */
+  public Proofs withoutReplacedKey() {
+    if (named.size() == 1) {
+      return this;
+    }
+    BiPredicate<byte[], Blob> never = (_, _) -> false;
+    return new Proofs(
+        named, signatures, Stream.concat(Stream.of(never), keys.stream().skip(1)).toList());
   }
 
   public Fingerprint log() {
-    return log;
+    return named.getFirst();
   }
 
   /** An epoch from before sealing needs no proof, since it is below every sealed one. */
   @Override
   public boolean isGenuine(Promise promise) {
-    return promise.epoch() < Position.FIRST_SEALED_EPOCH || keyOf(promise) != null;
+    return promise.epoch() < Position.FIRST_SEALED_EPOCH || !keysOf(promise).isEmpty();
   }
 
   @Override
@@ -137,24 +154,32 @@ public final class Proofs implements Witness {
   }
 
   private boolean isSigned(Seal seal) {
-    return key != null && key.test(Purpose.SEAL.of(seal.body()), seal.signature());
+    int key = keyNumberOf(seal.epoch());
+    return key < keys.size() && keys.get(key).test(Purpose.SEAL.of(seal.body()), seal.signature());
   }
 
-  private @Nullable BiPredicate<byte[], Blob> keyOf(Promise promise) {
-    if (promise.proof().size() == 0) {
-      return null;
+  /** The log's keys up to that of this epoch, or none if the promise is forged. */
+  private List<BiPredicate<byte[], Blob>> keysOf(Promise promise) {
+    int last = keyNumberOf(promise.epoch());
+    if (promise.proof().size() == 0 || last >= named.size()) {
+      return List.of();
     }
     try {
       In in = new In(promise.proof().bytes());
-      byte[] certificate = in.bytes(promise.proof().size());
-      Blob signature = in.rest(rest -> Blob.read(rest, Signatures.MAX_BYTES));
-      if (!log.matches(Hash.of(certificate).encode())) {
-        return null;
+      List<BiPredicate<byte[], Blob>> found = new ArrayList<>();
+      for (Fingerprint key : named.subList(0, last + 1)) {
+        byte[] certificate = in.bytes(promise.proof().size());
+        Malformed.unless(key.matches(Hash.of(certificate).encode()), "it names another key");
+        found.add(signatures.checking(certificate));
       }
-      BiPredicate<byte[], Blob> named = signatures.checking(certificate);
-      return named.test(Purpose.ofEpoch(promise.epoch()), signature) ? named : null;
+      Blob signature = in.rest(rest -> Blob.read(rest, Signatures.MAX_BYTES));
+      return found.getLast().test(Purpose.ofEpoch(promise.epoch()), signature) ? found : List.of();
     } catch (CertificateException | Malformed | IllegalArgumentException forged) {
-      return null;
+      return List.of();
     }
+  }
+
+  private static int keyNumberOf(long epoch) {
+    return epoch < Position.FIRST_REKEYED_EPOCH ? 0 : 1;
   }
 }

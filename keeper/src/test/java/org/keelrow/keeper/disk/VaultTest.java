@@ -27,6 +27,7 @@ import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -307,7 +308,7 @@ class VaultTest {
   static void send(Vault vault, long epoch, Position adopted, long saved, List<Entry> entries) {
     Replica replica = vault.replica(NODE);
     replica.promise(Promise.unproven(epoch));
-    new Acceptor(NODE, 1, replica, new Proofs(NODE), new Alone())
+    new Acceptor(NODE, 1, replica, new Proofs(NODE, Signatures.ECDSA), new Alone())
         .onAppend(new Message.Append(1, epoch, adopted, adopted.seq() + 1, saved, false, entries));
   }
 
