@@ -42,3 +42,4 @@ A change that 0.6.0 left half done is refused, since its files cannot say for ce
 
 **What was given up.** The log's key cannot be changed. For a converted node it is the old `identity.pem`, so a thief who has that can be shut out at
 the keepers, but could still read a copy of the records that a keeper gave him. What he saved before he was shut out stays in the log.
+That was too much to give up, and [a second key](bugs/log-key-1.md) has since taken most of it back.

@@ -21,7 +21,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-replicas-start](a-replicas-start.md): A changed number of seats (runner-4), a comma in the path, and another user's file.
 - [archive-1](archive-1.md): A member could fill the replicas' disks for no fee, with failing transactions or ever higher answers.
 - [converting-a-machine](converting-a-machine.md): The upgrade trusted the folder that it was given.
-- [log-key-1](log-key-1.md): The key of a log cannot be changed. It came with 0.7.0, and is open.
+- [log-key-1](log-key-1.md): An upgraded node's old identity stayed the key to its records after it was replaced.
 - [clients-on-real-links](clients-on-real-links.md): Slow links, certificates, gateways, restarts and IPv6.
 
 ## Bugs of 0.5.0, and of the fixes to it

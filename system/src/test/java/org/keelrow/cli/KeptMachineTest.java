@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
+import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.formats.Kept;
@@ -84,6 +85,33 @@ class KeptMachineTest extends OnAMachineTestBase {
 
     assertThat(keelrow("keys new-identity hubs").failed(1)).contains("keelrow upgrade");
     assertThat(identity).hasContent(before);
+  }
+
+  @Test
+  void aNewIdentityMovesTheRecordsToAKeyThatTheUpgradesBackupHas() throws Exception {
+    Kept.unpack("/machine-0.6.0.zip", folder);
+    moveToFreePorts();
+    keelrow("keys decrypt west-desks --passphrase-file " + folder.resolve("passphrase")).done();
+    keelrow("upgrade").done();
+    Home node = new Site(folder).home("east-desks");
+    String backup = Files.readString(node.keysFile());
+    keelrow("up").done();
+    keelrow("contract mark LIVE 25.10 --as shipowner").done();
+
+    String steps = keelrow("keys new-identity east-desks").done();
+    String serve = steps.replaceFirst("(?s).*keelrow (keeper serve [^\n]*).*", "$1");
+    keelrow(serve).done();
+    for (int start = 0; start < 2; start++) {
+      takeAway(node);
+      Folders.delete(node.data());
+      bringBack(node);
+      awaitOutput("contract show LIVE --as shipowner", 0, "$25.10");
+    }
+
+    assertThat(node.keysFile()).hasContent(backup);
+    assertThat(new NodeRecovery(node, List.of()).survey().reachable().isRekeyed()).isTrue();
+    String withoutSecondKey = serve.replaceFirst("/\\w+ ", " ");
+    assertThat(keelrow(withoutSecondKey).failed(1)).contains("has moved to a key");
   }
 
   /** Its files are put back to what an interruption after each of its writes would leave. */

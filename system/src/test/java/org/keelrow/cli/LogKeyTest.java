@@ -6,25 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.deploy.Folders;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.node.PartyKeys;
 
 /** The key of a converted node's log is its old identity, and its old backups of keys lack it. */
 class LogKeyTest extends OnOneNodeTestBase {
-  @Test
-  @ExpectedToFail(
-      value = "log-key-1: the key of a log cannot be changed",
-      withExceptions = AssertionError.class)
-  void aLeakedKeyOfTheLogCanBeReplaced() {
-    Fingerprint leaked = node().logId();
-
-    keelrow("keys new-identity alice");
-
-    assertThat(PartyKeys.read(node().keysFile()).logKey().fingerprint()).isNotEqualTo(leaked);
-  }
-
   @Test
   void aNodeLeavesAThiefsSavesBehindWithItsOldKeepers() throws Exception {
     String own = save();
