@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
@@ -25,6 +24,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.CreditMessage;
@@ -90,13 +90,12 @@ class BlackHoleTest {
   }
 
   @Test
-  @ExpectedToFail("quote-1: a quote knows only of pings, and not of leases that ran out of time")
   void itFailsOnlyTheFirstOpenAtTheQuotedPrice() {
     fundItsChannels();
 
     openAtTheQuotedPrice();
 
-    assertThat(openAtTheQuotedPrice().isDone()).isTrue();
+    scene.done(openAtTheQuotedPrice());
   }
 
   @Test
@@ -152,9 +151,19 @@ class BlackHoleTest {
   /** It searches as the API's quote does when all hubs answer. */
   private Clients.Request openAtTheQuotedPrice() {
     Amounts stakes = new Amounts(STAKE, STAKE);
-    Directory directory = world.chain.directory;
+    Directory directory = new Directory(Stamps.SCHEME);
+    directory.apply(world.chain.ledger.snapshot(List.of()));
+    Summary summary = scene.summary(ALICE);
     long price =
-        Paths.cheapest(directory, ALICE, BOB, stakes, Long.MAX_VALUE, _ -> false).stream()
+        Paths.cheapest(
+                directory,
+                ALICE,
+                BOB,
+                stakes,
+                Long.MAX_VALUE,
+                _ -> false,
+                hub -> summary.doubts(hub, BOB))
+            .stream()
             .mapToLong(hub -> requireNonNull(directory.offer(hub)).ratePpm())
             .sum();
     var terms = new BalanceTerms(stakes, world.height() + LEASE).toBlob();

@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -39,6 +44,37 @@ class DeadHubTest {
     Clients.Request later = open(Route.ANY);
     world.run(1);
     assertThat(later.isDone()).isTrue();
+  }
+
+  @Test
+  void anOpenThatIsHeldToItsPriceHearsAsSoonWhatTheWayRoundCosts() {
+    long price = requireNonNull(world.chain.directory.offer(cheapest)).ratePpm() - 1;
+    Profile listed = requireNonNull(world.chain.directory.listing(cheapest)).profile();
+    var offer = new Profile.Offer(price, 1, In.MAX_CENTS);
+    scene.done(
+        scene.clients.ask(
+            cheapest,
+            new Command.Publish(
+                new Profile(listed.name(), listed.address(), listed.node(), offer))));
+    world.host(cheapest).kill();
+    var terms = new BalanceTerms(new Amounts(STAKE / 100, STAKE / 100), world.height() + 400);
+    var held =
+        new Command.Open(
+            Scene.BOB,
+            BalanceRules.NAME,
+            terms.toBlob(),
+            "",
+            Route.ANY,
+            Ask.Scope.USUAL.heldToQuote(price));
+
+    for (int blocks : List.of(2 * SOON, 1)) {
+      Clients.Request open = scene.clients.ask(ALICE, held);
+      long asked = world.height();
+      Reply.Failed failed = (Reply.Failed) requireNonNull(scene.ended(open).outcome);
+      assertThat(world.height() - asked).isLessThanOrEqualTo(blocks);
+      assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW);
+      assertThat(failed.detail()).contains("does not answer");
+    }
   }
 
   @Test

@@ -40,6 +40,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Stall;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
@@ -61,6 +62,7 @@ public final class ScriptedHost implements Host {
   public final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   public volatile Set<Integer> hosted = Set.of(ALICE, BOB);
   public volatile Set<Integer> silent = Set.of();
+  public volatile Map<Integer, Stall> stalls = Map.of();
   public volatile boolean viewsClosed;
   public volatile State state = State.SERVING;
   public volatile boolean latest = true;
@@ -145,7 +147,8 @@ public final class ScriptedHost implements Host {
             0,
             0,
             0,
-            null)
+            null,
+            stalls)
         : Reply.Done.with(1);
   }
 

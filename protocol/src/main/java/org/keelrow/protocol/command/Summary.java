@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Profile;
@@ -27,6 +28,7 @@ import org.keelrow.protocol.chain.Status;
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
  * @param potBonds its bonds on those of them that it handed off
  * @param withdrawnOffer the last that it withdrew, even if it has since published another
+ * @param stalls by hub
  */
 public record Summary(
     long height,
@@ -54,5 +56,12 @@ public record Summary(
     long inPots,
     int unjudgedPots,
     long potBonds,
-    Profile.@Nullable Offer withdrawnOffer)
-    implements Reply {}
+    Profile.@Nullable Offer withdrawnOffer,
+    Map<Integer, Stall> stalls)
+    implements Reply {
+  /** Whether its opens with this other end now prefer to go round the hub. */
+  public boolean doubts(int hub, int otherEnd) {
+    Stall stall = stalls.get(hub);
+    return stall != null && stall.countsFor(otherEnd, height);
+  }
+}

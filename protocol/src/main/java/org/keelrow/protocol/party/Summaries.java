@@ -110,6 +110,7 @@ final class Summaries {
         leases.inPots(),
         leases.unjudgedPots(),
         leases.potBonds(),
-        c.self.withdrawnOffer());
+        c.self.withdrawnOffer(),
+        machines.contracts.stalls());
   }
 }

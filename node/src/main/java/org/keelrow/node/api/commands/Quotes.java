@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
@@ -65,7 +67,7 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
         StripRules.isStripOrForward(open.rules()) ? StripTerms.of(open.params()) : null;
     long lentFor = forward == null ? life : averageLife(forward, summary.height());
     long maxRatePpm = summary.policy().trading().maxRatePpm();
-    QuotedPath path = path(account, open, stakes, maxRatePpm);
+    QuotedPath path = path(account, open, summary);
     for (int hub : path.hubs()) {
       long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
       Quote.Hub.Builder line =
@@ -92,7 +94,12 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
               + " does not answer"
               + (path.hubs().contains(hub) ? ", so the open may fail" : ", and is left out"));
     }
-    if (heldTo < priceNow && !path.silent().isEmpty()) {
+    for (int hub : passedOver(account, open, summary, path)) {
+      warnings.add(
+          names.nameOf(hub)
+              + " is left out, since a lease through it has lately run out of time; name it with --via to try it again");
+    }
+    if (heldTo < priceNow && !warnings.isEmpty()) {
       warnings.add(
           "a cheaper quote still holds your open, so name this price with --accept-rate or"
               + " accept_rate_ppm");
@@ -117,7 +124,7 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
             .orElseThrow();
   }
 
-  private QuotedPath path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
+  private QuotedPath path(int account, Command.Open open, Summary summary) {
     List<Integer> via = open.route().via();
     if (!via.isEmpty()) {
       requireChannels(account, open, via);
@@ -128,10 +135,32 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
             host,
             account,
             silent ->
-                Paths.cheapest(
-                    host.directory(), account, open.peer(), stakes, maxRatePpm, silent::contains));
+                cheapest(account, open, summary, silent, hub -> summary.doubts(hub, open.peer())));
     Refusal.NO_PATH.unless(!path.hubs().isEmpty(), "no path of hubs can carry this contract");
     return path;
+  }
+
+  private List<Integer> cheapest(
+      int account, Command.Open open, Summary summary, Set<Integer> silent, IntPredicate doubted) {
+    return Paths.cheapest(
+        host.directory(),
+        account,
+        open.peer(),
+        TermsMapping.stakesOf(open),
+        summary.policy().trading().maxRatePpm(),
+        silent::contains,
+        doubted);
+  }
+
+  /** The hubs that the quote would name, had no lease through them run out of time. */
+  private List<Integer> passedOver(
+      int account, Command.Open open, Summary summary, QuotedPath path) {
+    if (summary.stalls().isEmpty() || !open.route().via().isEmpty()) {
+      return List.of();
+    }
+    return cheapest(account, open, summary, path.silent(), _ -> false).stream()
+        .filter(hub -> summary.doubts(hub, open.peer()) && !path.hubs().contains(hub))
+        .toList();
   }
 
   private void requireChannels(int account, Command.Open open, List<Integer> hubs) {

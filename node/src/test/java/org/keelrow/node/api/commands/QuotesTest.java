@@ -8,6 +8,7 @@ import static org.keelrow.node.api.ScriptedHost.BOB;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Stall;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -73,6 +75,17 @@ class QuotesTest {
     assertThat(quote().getWarning()).isEqualTo("cheap does not answer, and is left out");
     assertThat(heldTo()).isEqualTo(80_000);
     host.silent = Set.of();
+    assertThat(quote().getWarning()).isEmpty();
+    assertThat(heldTo()).isEqualTo(70_000);
+  }
+
+  @Test
+  void andRoundOneThatLetALeaseWithThatEndRunOutOfTime() {
+    host.stalls = Map.of(CHEAP, new Stall(CHEAP, BOB, 100, 0));
+    assertThat(quote().getWarning()).startsWith("cheap is left out, since a lease");
+    assertThat(heldTo()).isEqualTo(80_000);
+
+    host.stalls = Map.of(CHEAP, new Stall(CHEAP, DEAR, 100, 0));
     assertThat(quote().getWarning()).isEmpty();
     assertThat(heldTo()).isEqualTo(70_000);
   }

@@ -12,6 +12,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Stall;
 import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ContractMessage;
@@ -274,6 +275,10 @@ public final class ContractMachine extends Machine<ContractState> {
   public int peerOf(Hash address) {
     ContractState contract = c.contracts.get(address);
     return contract == null ? -1 : contract.peer();
+  }
+
+  public Map<Integer, Stall> stalls() {
+    return c.pathFailures.stalls();
   }
 
   public int live() {

@@ -118,14 +118,18 @@ final class ContractMoves {
     }
   }
 
-  /** Gives up a lease that waits for a silent hub, if the next try would have none. */
+  /**
+   * Gives up a lease that waits for a silent hub, if the next try would have none. An open also
+   * does so if the way round is too dear, so that its owner hears at once what that would cost.
+   */
   private static void goRoundSilentHub(
       ContractContext c, ContractState contract, Ask move, LeaseFacts lease) {
+    long limit = contract.isOpened() ? HubPrices.limit(c, contract, move.step()) : Long.MAX_VALUE;
     for (int hub : lease.hubs()) {
       if (c.credit.isSilent(hub)
           && move.route().via().isEmpty()
           && contract.routing.attempts() < MOST_ATTEMPTS
-          && MovePaths.answering(c, contract, move.step(), lease.terms().stakes()).isPresent()) {
+          && MovePaths.answering(c, contract, limit, lease.terms().stakes()).isPresent()) {
         c.port.send(new ContractToLease.HubSilent(lease.address(), hub));
         return;
       }
@@ -273,14 +277,14 @@ final class ContractMoves {
     if (!chosen) {
       if (failed != null) {
         c.pathFailures.failed(c.height(), c.margins.window(), failed);
-        if (failed.hubs().stream().anyMatch(c.credit::isSilent)) {
+        if (hasSilent(c, failed.hubs())) {
           c.pathFailures.clear(failed);
         }
       } else if (contract.routing.attempts() == 0) {
         c.pathFailures.forget(contract.address);
       }
       hubs =
-          MovePaths.answering(c, contract, move.step(), stakes)
+          MovePaths.answering(c, contract, limit, stakes)
               .or(
                   () ->
                       MovePaths.find(c, contract, stakes, risen)
@@ -288,6 +292,10 @@ final class ContractMoves {
                           .findFirst())
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
               .orElseGet(() -> MovePaths.lastResort(c, contract, stakes));
+      if (!contract.isOpened()
+          && (hasSilent(c, hubs) || (failed != null && hasSilent(c, failed.hubs())))) {
+        requireWayRoundIsAffordable(c, contract, limit, stakes);
+      }
     }
     List<List<Integer>> again =
         hubs.isEmpty()
@@ -350,6 +358,24 @@ final class ContractMoves {
       // From here on the lease may arm and earn interest, however the request ends.
       c.requests.uses.sink(
           move.step().id(), StepCost.interestOfSpareLease(stakes.total(), price, c.params));
+    }
+  }
+
+  private static boolean hasSilent(ContractContext c, List<Integer> hubs) {
+    return hubs.stream().anyMatch(c.credit::isSilent);
+  }
+
+  /** With no way round a silent hub at any price, an open waits for it. */
+  private static void requireWayRoundIsAffordable(
+      ContractContext c, ContractState contract, long limit, Amounts stakes) {
+    if (MovePaths.answering(c, contract, limit, stakes).isEmpty()) {
+      MovePaths.answering(c, contract, Long.MAX_VALUE, stakes)
+          .ifPresent(
+              dearer ->
+                  HubPrices.require(
+                      c.publishedRate(dearer),
+                      limit,
+                      "a hub of the cheapest path does not answer; without it "));
     }
   }
 

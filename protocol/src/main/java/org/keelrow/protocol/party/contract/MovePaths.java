@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.seam.ChannelFacts;
@@ -56,10 +55,9 @@ final class MovePaths {
         .filter(hubs -> !hubs.isEmpty());
   }
 
-  /** The best path within the move's price on which no hub is known to be silent. */
+  /** The best path within a price on which no hub is known to be silent. */
   static Optional<List<Integer>> answering(
-      ContractContext c, ContractState contract, Step move, Amounts stakes) {
-    long limit = HubPrices.limit(c, contract, move);
+      ContractContext c, ContractState contract, long limit, Amounts stakes) {
     return find(
             c,
             contract,

@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.keelrow.protocol.command.Stall;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.party.seam.LeaseFacts;
@@ -29,21 +30,6 @@ final class PathFailures {
   private record Failure(
       Hash lease, List<Integer> hubs, int blamed, boolean mayPass, long height) {}
 
-  /**
-   * A lease through a hub ran out of time. Its other end may have been to blame, so that counts
-   * only for contracts with that end, until it has happened with a second.
-   */
-  private record Silence(int peer, long until, long forAllUntil) {
-    Silence then(Silence next, long height) {
-      boolean second = next.peer != peer && height < until;
-      return new Silence(next.peer, next.until, second ? next.until : forAllUntil);
-    }
-
-    boolean countsFor(int otherEnd, long height) {
-      return height < (otherEnd == peer ? until : forAllUntil);
-    }
-  }
-
   private record Doubts(List<Failure> failures, IntPredicate wasSilent, boolean trustDeposits)
       implements Paths.Doubts {
     @Override
@@ -63,7 +49,11 @@ final class PathFailures {
   /** Oldest first. */
   private final SequencedMap<Hash, List<Failure>> byContract = new LinkedHashMap<>();
 
-  private final Map<Integer, Silence> silences = new HashMap<>();
+  private final Map<Integer, Stall> stalls = new HashMap<>();
+
+  Map<Integer, Stall> stalls() {
+    return Map.copyOf(stalls);
+  }
 
   /** The hub that is said to have declined the lease, or -1. */
   static int blamedFor(LeaseFacts failed) {
@@ -87,9 +77,10 @@ final class PathFailures {
       byContract.putLast(lease.terms().contract(), failures);
       if (isSilence(lease)) {
         long until = height + (long) WINDOWS_FOR_A_SILENCE * window;
-        Silence silence = new Silence(lease.terms().parties().getLast(), until, 0);
+        int peer = lease.terms().parties().getLast();
         for (int hub : lease.hubs()) {
-          silences.merge(hub, silence, (last, next) -> last.then(next, height));
+          stalls.merge(
+              hub, new Stall(hub, peer, until, 0), (last, next) -> last.then(next, height));
         }
       }
     }
@@ -97,7 +88,7 @@ final class PathFailures {
 
   /** A lease has armed, or one of its hubs is known to be down, which clears the others. */
   void clear(LeaseFacts lease) {
-    lease.hubs().forEach(silences::remove);
+    lease.hubs().forEach(stalls::remove);
   }
 
   /** The contract's next move starts afresh. */
@@ -117,8 +108,8 @@ final class PathFailures {
       Function<Paths.Doubts, List<Integer>> search) {
     IntPredicate wasSilent =
         hub -> {
-          Silence silence = silences.get(hub);
-          return silence != null && silence.countsFor(peer, height);
+          Stall stall = stalls.get(hub);
+          return stall != null && stall.countsFor(peer, height);
         };
     List<Failure> failures = of(height, window, contract);
     return Stream.of(

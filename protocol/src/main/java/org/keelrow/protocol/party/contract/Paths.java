@@ -54,10 +54,27 @@ public final class Paths {
 
   private Paths() {}
 
-  /** The hubs of the cheapest path that seems able to carry the stakes, or an empty list. */
+  /**
+   * The hubs of the cheapest path that seems able to carry the stakes, or an empty list. It has a
+   * doubted hub only if it must.
+   */
   public static List<Integer> cheapest(
-      Directory directory, int from, int to, Amounts stakes, long maxRatePpm, IntPredicate avoid) {
-    return cheapest(directory, from, to, stakes, maxRatePpm, avoid, _ -> true, (_, _) -> 0);
+      Directory directory,
+      int from,
+      int to,
+      Amounts stakes,
+      long maxRatePpm,
+      IntPredicate avoid,
+      IntPredicate doubted) {
+    return cheapest(
+        directory,
+        from,
+        to,
+        stakes,
+        maxRatePpm,
+        avoid,
+        _ -> true,
+        (_, hub) -> doubted.test(hub) ? 1 : 0);
   }
 
   /** The same for a party that knows which first hubs it has room with, and what has failed. */

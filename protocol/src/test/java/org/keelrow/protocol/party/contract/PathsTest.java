@@ -40,23 +40,29 @@ class PathsTest {
 
   @Test
   void takesTheLowestSumOfRates() {
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(100, 0), 100_000, _ -> false))
+    assertThat(
+            Paths.cheapest(directory, 0, 1, new Amounts(100, 0), 100_000, _ -> false, _ -> false))
         .containsExactly(3, 4);
   }
 
   @Test
   void goesAroundASmallChannelOrAnAvoidedHub() {
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false))
+    assertThat(
+            Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false, _ -> false))
         .containsExactly(2);
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(100, 0), 100_000, hub -> hub == 4))
+    assertThat(
+            Paths.cheapest(
+                directory, 0, 1, new Amounts(100, 0), 100_000, hub -> hub == 4, _ -> false))
         .containsExactly(2);
   }
 
   @Test
   void findsNothingBeyondTheOffersOrTheHighestRate() {
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(5001, 0), 100_000, _ -> false))
+    assertThat(
+            Paths.cheapest(directory, 0, 1, new Amounts(5001, 0), 100_000, _ -> false, _ -> false))
         .isEmpty();
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false)).isEmpty();
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false, _ -> false))
+        .isEmpty();
   }
 
   /** Hub 10 is cheapest as the sixth of a chain, and hub 11 can then not be the seventh. */
@@ -70,7 +76,7 @@ class PathsTest {
     channel(11, 1, 9000);
     channel(3, 10, 9000);
     directory.apply(new Block(1, true, List.of(), statuses));
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false))
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false, _ -> false))
         .containsExactly(3, 10, 11);
   }
 
@@ -83,8 +89,10 @@ class PathsTest {
     directory.apply(new Block(1, true, List.of(), statuses));
     Amounts stakes = new Amounts(501, 0);
 
-    assertThat(Paths.cheapest(directory, 0, 1, stakes, 100_000, _ -> false)).containsExactly(2);
-    assertThat(Paths.cheapest(directory, 0, 1, stakes, 80_000, _ -> false)).containsExactly(3, 5);
+    assertThat(Paths.cheapest(directory, 0, 1, stakes, 100_000, _ -> false, _ -> false))
+        .containsExactly(2);
+    assertThat(Paths.cheapest(directory, 0, 1, stakes, 80_000, _ -> false, _ -> false))
+        .containsExactly(3, 5);
   }
 
   /** Hub 5 is free, and trader 1 has paid it in their channel. */
@@ -103,7 +111,8 @@ class PathsTest {
     channel(0, 5, 9000);
     channel(5, 1, new Amounts(in, traders), new Amounts(out, 0));
     directory.apply(new Block(1, true, List.of(), statuses));
-    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false))
+    assertThat(
+            Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false, _ -> false))
         .containsExactly(chosen);
   }
 
