@@ -1,18 +1,18 @@
 package org.keelrow.keeper;
 
 import org.keelrow.keeper.Peers.ServedLog;
-import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Scrape;
 
 /** The metrics of a keeper's backup service. */
-record Figures(Vault vault, SyncLoop loop, Peers peers, Quotas quotas) {
+record Figures(SyncLoop loop, Peers peers, Quotas quotas) {
   void addTo(Scrape scrape) {
     scrape.gauge("keeper.disk.free.bytes", "Free on the data folder's disk", quotas.freeBytes());
     Roster roster = peers.roster();
     for (Fingerprint log : roster.byLog().keySet()) {
       String[] label = {"node", roster.name(log)};
-      scrape.gauge("keeper.node.bytes", "Disk that a node's records take", vault.bytes(log), label);
+      scrape.gauge(
+          "keeper.node.bytes", "Disk that a node's records take", quotas.bytes(log), label);
     }
     loop.call(
         () -> {

@@ -55,6 +55,7 @@ public final class KeeperMain implements AutoCloseable {
                 .watch(server.problems()::holdups)
                 .watch(watch::problem)
                 .watch(server.problems()::quota)
+                .watch(server.histories()::problem)
                 .watch(damage::problem),
             scrape -> {
               server.report(scrape);

@@ -19,6 +19,8 @@ public final class KeeperServer implements AutoCloseable {
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
+  private final Histories histories;
+  private final HistoryCalls calls;
   private final Quotas quotas;
   private final Refills refills;
   private final SealCheck sealCheck;
@@ -42,18 +44,18 @@ public final class KeeperServer implements AutoCloseable {
     loop = new SyncLoop(vault, transport.identity());
     peers = new Peers(transport, vault, loop, damaged);
     peers.use(roster);
-    quotas = new Quotas(vault, loop, peers::roster, data);
+    histories = new Histories(transport, data, vault, loop, peers);
+    quotas = new Quotas(vault, histories::bytes, loop, peers::roster, data);
     refills = new Refills(vault, loop, quotas);
-    listener =
-        loop.transport()
-            .listen(
-                listen, peers::admits, new Requests(vault, loop, peers, uploads, refills, quotas));
+    calls = new HistoryCalls(histories, new Requests(vault, loop, peers, uploads, refills, quotas));
+    listener = loop.transport().listen(listen, peers::admits, calls);
     loop.start(
         () -> {
           peers.tick();
           vault.tick();
         });
     sealCheck = new SealCheck(vault, loop);
+    histories.start(quotas);
   }
 
   public Endpoint endpoint() {
@@ -74,7 +76,9 @@ public final class KeeperServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     sealCheck.close();
+    histories.close();
     listener.close();
+    calls.close();
     quotas.close();
     refills.close();
     peers.close();
@@ -88,8 +92,12 @@ public final class KeeperServer implements AutoCloseable {
     return new LogProblems(loop, peers, quotas);
   }
 
+  Histories histories() {
+    return histories;
+  }
+
   void report(Scrape scrape) {
-    new Figures(vault, loop, peers, quotas).addTo(scrape);
+    new Figures(loop, peers, quotas).addTo(scrape);
   }
 
   void takeBackReadableFiles() throws IOException, InterruptedException {

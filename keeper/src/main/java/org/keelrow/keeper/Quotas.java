@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Fingerprint;
@@ -35,6 +36,7 @@ final class Quotas implements AutoCloseable {
   record Excess(boolean refused, String reason) {}
 
   private final Vault vault;
+  private final ToLongFunction<Fingerprint> historyBytes;
   private final SyncLoop loop;
   private final Supplier<Roster> roster;
   private final File data;
@@ -44,8 +46,14 @@ final class Quotas implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("quotas").factory());
 
-  Quotas(Vault vault, SyncLoop loop, Supplier<Roster> roster, Path data) {
+  Quotas(
+      Vault vault,
+      ToLongFunction<Fingerprint> historyBytes,
+      SyncLoop loop,
+      Supplier<Roster> roster,
+      Path data) {
     this.vault = vault;
+    this.historyBytes = historyBytes;
     this.loop = loop;
     this.roster = roster;
     this.data = data.toFile();
@@ -93,6 +101,17 @@ final class Quotas implements AutoCloseable {
     return excess == null || !excess.refused();
   }
 
+  /** The same for so many bytes beside all that it has. */
+  boolean hasRoomForMore(Fingerprint node, long bytes) {
+    Excess excess = judge(bytes(node) + bytes, roster.get().quotaMb(node), freeBytes() - bytes);
+    return excess == null || !excess.refused();
+  }
+
+  /** What a node's records and history take. From any thread. */
+  long bytes(Fingerprint node) {
+    return vault.bytes(node) + historyBytes.applyAsLong(node);
+  }
+
   long freeBytes() {
     return data.getUsableSpace();
   }
@@ -106,7 +125,7 @@ final class Quotas implements AutoCloseable {
     Roster now = roster.get();
     long free = freeBytes();
     for (Fingerprint node : now.byLog().keySet()) {
-      long held = vault.bytes(node);
+      long held = bytes(node);
       Integer quotaMb = now.quotaMb(node);
       loop.execute(() -> apply(node, judge(held, quotaMb, free), room(held, quotaMb, free)));
     }

@@ -235,6 +235,12 @@ public final class Vault implements AutoCloseable {
     return values;
   }
 
+  /** One of a node's committed records, as it was a moment ago. Any thread may call it. */
+  public byte @Nullable [] committedValue(Fingerprint node, byte[] key) {
+    Shelf shelf = shelves.get(node);
+    return shelf == null ? null : writeBehind.get(shelf.space(), key);
+  }
+
   /** The seal of a node's committed records, if they have one. */
   public @Nullable Seal seal(Fingerprint node) {
     return seal(shelf(node).space());

@@ -50,7 +50,9 @@ public final class Records {
     INSTALMENT,
     TOKEN_USE,
     BOOKMARK,
-    NEIGHBOUR_COSTS
+    NEIGHBOUR_COSTS,
+    SEGMENT,
+    AUDIT
   }
 
   private Records() {}
@@ -110,12 +112,17 @@ public final class Records {
     };
   }
 
-  /** Whether a watchtower may look this key up. Keepers are shown no other key. */
+  /** Whether a watchtower may look this key up. */
   public static boolean mayHoldAnswer(byte[] key) {
     int kind = key[Integer.BYTES];
     return kind == Kind.CHANNEL.ordinal()
         || kind == Kind.LEASE.ordinal()
         || kind == Kind.CONTRACT.ordinal();
+  }
+
+  /** Whether it is of a record that lists a segment of history. Keepers can read all of those. */
+  public static boolean listsASegment(byte[] key) {
+    return key[Integer.BYTES] == Kind.SEGMENT.ordinal();
   }
 
   /** How much of a value {@link #answer} reads, which is all that keepers are shown of it. */

@@ -30,7 +30,7 @@ public final class RecordCodecs {
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
       case NEIGHBOUR_COSTS -> LeaseCodec.recodeCosts(value);
-      case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK ->
+      case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK, SEGMENT, AUDIT ->
           throw new IllegalArgumentException("only a host has it written");
     };
   }

@@ -1,0 +1,115 @@
+package org.keelrow.keeper.history;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
+
+/**
+ * A log's keepers as holders. Each is dialled when it is first asked, on a connection of its own.
+ */
+public final class RemoteHolders implements AutoCloseable {
+  private static final long WAIT_MS = 5000;
+
+  /** A keeper gets one second more for each 250 kB. */
+  private static final long BYTES_PER_MS = 250;
+
+  private static final long POLL_MS = 50;
+
+  private final Transport transport;
+  private final Fingerprint log;
+  private final Map<Fingerprint, Remote> holders = new LinkedHashMap<>();
+
+  public RemoteHolders(Transport transport, Fingerprint log, List<Endpoint> keepers) {
+    this.transport = transport;
+    this.log = log;
+    keepers.forEach(keeper -> holders.putIfAbsent(keeper.fingerprint(), new Remote(keeper)));
+  }
+
+  /** A round between them and this disk. An interrupt fails every call to them. */
+  public Copies and(Holder.Local own) {
+    return new Copies(own, holders, System::nanoTime);
+  }
+
+  @Override
+  public void close() {
+    holders.values().stream().flatMap(one -> Stream.ofNullable(one.link)).forEach(Link::close);
+  }
+
+  private final class Remote implements Holder, FrameHandler {
+    private final Endpoint keeper;
+    private final BlockingQueue<byte[]> replies = new ArrayBlockingQueue<>(1);
+    private @Nullable Link link;
+    private volatile boolean closed;
+
+    Remote(Endpoint keeper) {
+      this.keeper = keeper;
+    }
+
+    @Override
+    public Set<SegmentName> names() throws IOException {
+      try {
+        return SegmentCall.namesIn(call(new SegmentCall.Names(), 0));
+      } catch (Malformed e) {
+        throw new IOException(e);
+      }
+    }
+
+    @Override
+    public byte @Nullable [] read(SegmentName name, int offset, int length) throws IOException {
+      try {
+        return SegmentCall.bytesIn(call(new SegmentCall.Read(name, offset, length), length));
+      } catch (Malformed e) {
+        throw new IOException(e);
+      }
+    }
+
+    @Override
+    public void put(long number, byte[] segment) throws IOException {
+      var _ = call(new SegmentCall.Put(number, new Blob(segment)), segment.length);
+    }
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      if (!replies.offer(frame)) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      closed = true;
+    }
+
+    private byte[] call(SegmentCall.Verb verb, int bytes) throws IOException {
+      link = link == null ? transport.connectOnDemand(keeper, this) : link;
+      link.send(new SegmentCall(log, verb).encode());
+      try {
+        long left = WAIT_MS + bytes / BYTES_PER_MS;
+        for (; left > 0 && !closed && link.failure() == null; left -= POLL_MS) {
+          byte[] reply = replies.poll(POLL_MS, TimeUnit.MILLISECONDS);
+          if (reply != null) {
+            return reply;
+          }
+        }
+      } catch (InterruptedException closing) {
+        Thread.currentThread().interrupt();
+      }
+      throw new IOException("keeper " + keeper + " refuses, or does not answer");
+    }
+  }
+}

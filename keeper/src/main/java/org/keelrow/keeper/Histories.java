@@ -1,0 +1,190 @@
+package org.keelrow.keeper;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.history.Copies;
+import org.keelrow.keeper.history.RemoteHolders;
+import org.keelrow.keeper.history.Segment;
+import org.keelrow.keeper.history.SegmentCall;
+import org.keelrow.keeper.history.SegmentFiles;
+import org.keelrow.keeper.history.SegmentName;
+import org.keelrow.keeper.history.SegmentScrubber;
+import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
+import org.keelrow.protocol.codec.Malformed;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the segments of each served log, and fetches from the log's other keepers those that its
+ * records list and its disk lacks. None of this holds up a vote.
+ */
+final class Histories implements AutoCloseable {
+  private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Histories.class));
+  private static final Duration GLANCE = Duration.ofSeconds(2);
+  private static final int GLANCES_A_ROUND = 30;
+
+  /** The other keepers are busy saving, so it takes at most 50 MB a second from them. */
+  private static final long NANOS_PER_BYTE = 20;
+
+  /** What the smallest file takes. */
+  private static final int BLOCK_BYTES = 4096;
+
+  private final Transport transport;
+  private final Path folder;
+  private final Vault vault;
+  private final SyncLoop loop;
+  private final Peers peers;
+  private final Map<Fingerprint, OfLog> logs = new ConcurrentHashMap<>();
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history").factory());
+
+  private final class OfLog {
+    final Fingerprint id;
+    final SegmentFiles files;
+    final SegmentScrubber scrubber;
+    final AtomicLong bytes = new AtomicLong();
+    volatile int missing;
+    int listed;
+    int glances;
+
+    OfLog(Fingerprint id) {
+      this.id = id;
+      files = new SegmentFiles(folder.resolve(id.toString()));
+      scrubber = new SegmentScrubber(files);
+    }
+
+    void glance() throws IOException, InterruptedException {
+      boolean due = glances++ % GLANCES_A_ROUND == 0;
+      if (!scrubber.step() || due || missing > 0 || committed(listed + 1L) != null) {
+        List<Segment> all = Segment.all(this::committed);
+        listed = all.size();
+        Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
+        Set<SegmentName> held = files.names();
+        bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
+        fetch(Segment.filesOf(all).stream().filter(name -> !held.contains(name)).toList());
+      }
+    }
+
+    private void fetch(List<SegmentName> lacking) throws IOException, InterruptedException {
+      int left = lacking.size();
+      missing = left;
+      try (var others = new RemoteHolders(transport, id, loop.call(() -> keepersOf(id)))) {
+        Copies copies = others.and(files);
+        for (SegmentName name : lacking) {
+          if (room.test(id, name.size()) && copies.fetch(name)) {
+            missing = --left;
+            bytes.addAndGet(name.size());
+            Thread.sleep(Duration.ofNanos(name.size() * NANOS_PER_BYTE));
+          }
+        }
+      }
+    }
+
+    /** On the loop. A copy may be of a state that never was saved. */
+    private Optional<Segment> saved(long number) {
+      return vault.saved(id).equals(vault.replica(id).committed())
+          ? Optional.ofNullable(committed(number))
+          : Optional.empty();
+    }
+
+    private @Nullable Segment committed(long number) {
+      try {
+        return Segment.in(vault.committedValue(id, Segment.key(number)));
+      } catch (Malformed e) {
+        return null; // A node can write anything, and must not stop a keeper that others need.
+      }
+    }
+  }
+
+  private volatile BiPredicate<Fingerprint, Integer> room = (_, _) -> false;
+
+  Histories(Transport transport, Path data, Vault vault, SyncLoop loop, Peers peers) {
+    this.transport = transport;
+    this.folder = data.resolve("history");
+    this.vault = vault;
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  /** The loop must be running. */
+  void start(Quotas quotas) {
+    room = quotas::hasRoomForMore;
+    thread.execute(this::run);
+  }
+
+  /** The disk that a log's segments take. From any thread. */
+  long bytes(Fingerprint log) {
+    return of(log).bytes.get();
+  }
+
+  /** Blocks. Only a node adds to its history, and only its keepers also read it. */
+  byte[] answer(Fingerprint from, SegmentCall call) throws IOException {
+    Fingerprint log = call.log();
+    boolean isNode = peers.roster().isNodeOf(log, from);
+    if (call.verb() instanceof SegmentCall.Put put) {
+      if (!isNode || !room.test(log, put.segment().size())) {
+        throw new IOException(isNode ? "the node has stored too much" : "it is not the node");
+      }
+      of(log).bytes.addAndGet(Math.max(BLOCK_BYTES, put.segment().size()));
+    } else if (!isNode && !new Membership(loop.call(() -> keepersOf(log))).includes(from)) {
+      throw new IOException("it is neither the node nor one of its keepers");
+    }
+    return call.answer(of(log).files);
+  }
+
+  @Nullable Problem problem() {
+    int missing = peers.roster().byLog().keySet().stream().mapToInt(log -> of(log).missing).sum();
+    return missing == 0
+        ? null
+        : Problem.warning(
+            "history_missing", "has yet to get " + missing + " segments of its nodes' history");
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    thread.close();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        for (Fingerprint log : peers.roster().byLog().keySet()) {
+          try {
+            of(log).glance();
+          } catch (IOException e) {
+            WARNINGS.warn("Cannot keep the history of log {}: {}", log.brief(), e.toString());
+          }
+        }
+        Thread.sleep(GLANCE);
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private OfLog of(Fingerprint log) {
+    return logs.computeIfAbsent(log, OfLog::new);
+  }
+
+  /** On the loop. */
+  private List<Endpoint> keepersOf(Fingerprint log) {
+    return peers.log(log) instanceof Peers.ServedLog served ? served.acceptor.peers() : List.of();
+  }
+}
