@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -17,6 +16,7 @@ import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.archive.Recording;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.cold.DiskColdStore;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.history.Step;
@@ -39,6 +39,7 @@ import org.keelrow.protocol.ledger.Checked;
 import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.ledger.Postings;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.RuleBook;
 import org.slf4j.Logger;
@@ -63,6 +64,8 @@ final class Chain implements Machine<Chain.Applied> {
   private final Feed feed;
   private final Ticker ticker;
   private final Archive archive;
+  private final DiskColdStore cold;
+  private final int coldSegmentRows;
   private final Consumer<Block> onBlock;
 
   /** Fair, so that a run of readers cannot hold up a block. */
@@ -82,18 +85,24 @@ final class Chain implements Machine<Chain.Applied> {
       Feed feed,
       Ticker ticker,
       Archive archive,
+      DiskColdStore cold,
+      int coldSegmentRows,
       Consumer<Block> onBlock) {
+    this.cold = cold;
+    this.coldSegmentRows = coldSegmentRows;
     this.onBlock = onBlock;
     this.archive = archive;
     this.book = book;
     this.genesis = genesis;
     this.feed = feed;
     this.ticker = ticker;
-    this.ledger = new Ledger(genesis, Ed25519.SCHEME, book);
+    this.ledger = new Ledger(genesis, Ed25519.SCHEME, book, cold);
   }
 
   @Override
   public Applied apply(byte[] entry) {
+    // A replica has not caught up while its disk lacks part of the state.
+    cold.awaitOpen();
     Out outcome = new Out();
     List<Receipt> receipts = List.of();
     switch (In.decode(entry, Entry::read)) {
@@ -194,9 +203,20 @@ final class Chain implements Machine<Chain.Applied> {
               results,
               Postings.in(block, ledger::inClosedChannels)));
       outcome.put(history.head().hash()).count(history.lastBlockEnd());
+      // Not in an earlier release's log, which replicas replay from different snapshots.
+      moveFinished();
       if (archive.isStateDue(from, history.lastBlockEnd(), ledger.imageBytes())) {
         archive.keepState(history.head(), history.lastBlockEnd(), locked(Ledger::image));
       }
+    }
+  }
+
+  private void moveFinished() {
+    lock.lock();
+    try {
+      ledger.moveFinished(coldSegmentRows);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -264,12 +284,8 @@ final class Chain implements Machine<Chain.Applied> {
     }
   }
 
-  Block snapshot(@Nullable IntSet accounts) {
-    return locked(state -> state.snapshot(accounts == null ? everyone(state) : accounts));
-  }
-
-  private static Collection<Integer> everyone(Ledger state) {
-    return IntStream.range(0, state.accounts()).boxed().toList();
+  StatusSnapshot snapshot(@Nullable IntSet accounts) {
+    return locked(state -> state.statusSnapshot(accounts));
   }
 
   @Override
@@ -294,6 +310,7 @@ final class Chain implements Machine<Chain.Applied> {
 
       @Override
       public void beforePurge() throws IOException {
+        cold.sync();
         if (tip != null) {
           archive.save(tip);
         }
@@ -308,7 +325,7 @@ final class Chain implements Machine<Chain.Applied> {
 
   @Override
   public void restore(Iterator<byte[]> chunks) {
-    ledger = Ledger.read(genesis, Ed25519.SCHEME, book, chunks);
+    ledger = Ledger.read(genesis, Ed25519.SCHEME, book, cold, chunks);
     Recording history =
         chunks.hasNext() ? In.decode(chunks.next(), in -> Recording.read(in, archive)) : null;
     if (history != null) {

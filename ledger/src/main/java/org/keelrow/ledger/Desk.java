@@ -19,6 +19,7 @@ import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.ReplicaState.Role;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
+import org.keelrow.ledger.cold.DiskColdStore;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.feed.Snapshots;
 import org.keelrow.ledger.feed.Subscription;
@@ -35,6 +36,7 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.rules.Refusal;
@@ -46,6 +48,7 @@ final class Desk implements AutoCloseable {
   private final Intake intake;
   private final Chain chain;
   private final Archive archive;
+  private final DiskColdStore cold;
   private final Feed feed;
   private final Upgrades upgrades;
   private final Supplier<Seats> seats;
@@ -64,6 +67,7 @@ final class Desk implements AutoCloseable {
       Intake in,
       Chain chain,
       Archive archive,
+      DiskColdStore cold,
       Feed feed,
       Upgrades upgrades,
       Supplier<Seats> seats) {
@@ -74,6 +78,7 @@ final class Desk implements AutoCloseable {
     this.intake = in;
     this.chain = chain;
     this.archive = archive;
+    this.cold = cold;
     this.feed = feed;
     this.snapshots = new Snapshots(chain::snapshot);
     // However many clients probe, they share a few entries a second. Each block waits for one.
@@ -96,6 +101,8 @@ final class Desk implements AutoCloseable {
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
       case Request.AskPostings asked -> postings(asked);
+      case Request.AskArchive(ArchiveQuery.Finished wanted) ->
+          cold.piece(wanted, false).thenApply(Blob::new);
       case Request.AskArchive(ArchiveQuery query) -> archive.answer(query);
       case Request.AskSizes _ ->
           read(ledger -> new BlockSizes(ledger.height(), ledger.recentBytes()));
@@ -112,7 +119,12 @@ final class Desk implements AutoCloseable {
   }
 
   CompletableFuture<byte[]> serveReplica(byte[] call) {
-    return Call.of(call) == Call.ARCHIVE ? archive.serve(Call.body(call)) : log.serve(call);
+    return switch (Call.of(call)) {
+      case ARCHIVE -> archive.serve(Call.body(call));
+      case FINISHED ->
+          cold.piece((ArchiveQuery.Finished) In.decode(Call.body(call), ArchiveQuery::read), true);
+      default -> log.serve(call);
+    };
   }
 
   CompletableFuture<ReplicaState> probe() {

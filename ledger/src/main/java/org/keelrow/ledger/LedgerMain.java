@@ -6,6 +6,7 @@ import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.protocol.crypto.SignatureLibrary;
+import org.rocksdb.RocksDB;
 
 /** Runs one replica of the ledger from a config file. */
 public final class LedgerMain {
@@ -19,6 +20,8 @@ public final class LedgerMain {
 
   private static AutoCloseable start(Path file, ProcessConfig config) {
     SignatureLibrary.assertHealthy();
+    // Or a host that cannot load it would fail only when the first records leave the heap.
+    RocksDB.loadLibrary();
     try {
       var server = new LedgerServer(config);
       // So that a replica can be replaced with no restart.

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.cold.DiskColdStore;
+import org.keelrow.ledger.cold.SegmentSource;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.raft.Loops;
@@ -45,6 +47,7 @@ public final class LedgerServer implements AutoCloseable {
   private final ReplicaLinks links;
   private final Feed feed = new Feed();
   private final Archive archive;
+  private final DiskColdStore cold;
   private final Chain chain;
   private final ReplicatedLog<Chain.Applied> log;
   private final Desk desk;
@@ -80,8 +83,18 @@ public final class LedgerServer implements AutoCloseable {
     try {
       Path archived = config.data().resolve("archive");
       FileAccess.require(config.data(), archived);
+      this.cold = new DiskColdStore(config.data().resolve("finished"), SegmentSource.among(links));
       this.archive = new Archive(archived, archiving, links, attestor);
-      this.chain = new Chain(genesis, book, feed, ticker, archive, quotas::onBlock);
+      this.chain =
+          new Chain(
+              genesis,
+              book,
+              feed,
+              ticker,
+              archive,
+              cold,
+              archiving.coldSegmentRows(),
+              quotas::onBlock);
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
     } catch (IOException e) {
@@ -99,12 +112,14 @@ public final class LedgerServer implements AutoCloseable {
             intake,
             chain,
             archive,
+            cold,
             feed,
             new Upgrades(links, log, chain),
             links::seats);
     var figures = new Figures(chain, intake, archive);
     problems
         .watch(this::problem)
+        .watch(cold::problem)
         .watch(log::slowness)
         .watch(this::oldEdition)
         .watch(archive::problem);
@@ -125,6 +140,7 @@ public final class LedgerServer implements AutoCloseable {
       loops.repeat("relay-" + seat, () -> links.collectFrom(seat, desk::serveReplica));
     }
     loops.repeat("health", this::checkHealth);
+    loops.repeat("cold-scrub", cold::scrubNext);
     archive.start();
   }
 
@@ -156,11 +172,21 @@ public final class LedgerServer implements AutoCloseable {
       throw new IllegalStateException("the replicated log has stopped after the error above");
     }
     archive.checkHealth();
+    cold.checkHealth();
     links.logChanges();
     if (led != log.leads()) {
       led = !led;
       LOG.info("{} at height {}", led ? "Leading" : "No longer leading", feed.height());
     }
+  }
+
+  /** For a benchmark, which cannot wait for the beat or for signatures to be checked. */
+  ReplicatedLog<Chain.Applied> log() {
+    return log;
+  }
+
+  Chain chain() {
+    return chain;
   }
 
   /** Takes a new list of replicas, of the same length and with this one in the same place. */
@@ -174,7 +200,9 @@ public final class LedgerServer implements AutoCloseable {
     monitor.close();
     transport.close();
     desk.close();
+    cold.stopCopying();
     log.close();
+    cold.close();
     archive.close();
   }
 }

@@ -14,6 +14,7 @@ public sealed interface ArchiveQuery extends Writable {
       case 2 -> new StateRecords(in.count(), Hash.read(in), in.count());
       case 3 -> new Steps(in.count());
       case 4 -> new Attest(in.count(), Hash.read(in), in.count());
+      case 5 -> new Finished(Hash.read(in), in.id());
       default -> throw new Malformed("unknown question about the archive");
     };
   }
@@ -31,6 +32,14 @@ public sealed interface ArchiveQuery extends Writable {
     @Override
     public void write(Out out) {
       out.u8(2).count(segment).put(state).count(offset);
+    }
+  }
+
+  /** Up to 1 MiB of a segment of finished leases and contracts. Replicas ask each other too. */
+  record Finished(Hash segment, int offset) implements ArchiveQuery {
+    @Override
+    public void write(Out out) {
+      out.u8(5).put(segment).count(offset);
     }
   }
 

@@ -50,6 +50,11 @@ public final class Archive implements Recording.Sink, AutoCloseable {
       return new Settings(
           days == null ? null : Duration.ofDays(days), 16 << 20, 1 << 30, InstantSource.system());
     }
+
+    /** How many finished leases and contracts leave the heap together. */
+    public int coldSegmentRows() {
+      return segmentBytes >> 10;
+    }
   }
 
   private record DueState(ChainHead head, long offset, long epochMs, Image image) {}

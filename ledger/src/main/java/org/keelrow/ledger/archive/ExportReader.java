@@ -31,6 +31,8 @@ record ExportReader(
           Refusal.OVERLOADED.unless(!records.isEmpty(), "this replica's copy is damaged");
           yield out -> out.list(records).count(offset + RecordFrames.size(records));
         }
+        case ArchiveQuery.Finished _ ->
+            throw new IllegalArgumentException("the cold store has those");
         case ArchiveQuery.Steps(long offset) -> steps(offset);
         case ArchiveQuery.Attest(long segment, Hash state, long height) -> {
           Refusal.INVALID.unless(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Request.Follow;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /**
  * Encodes followers' snapshots, for one thread. The public statuses are most of each, and when a
@@ -19,7 +20,8 @@ final class SnapshotEncoder {
   private List<byte[]> directory = List.of();
 
   /** For a follower of these accounts, or of all. */
-  Parts encode(Block snapshot, @Nullable IntSet accounts) {
+  Parts encode(StatusSnapshot whole, @Nullable IntSet accounts) {
+    Block snapshot = whole.head();
     Block header = new Block(snapshot.height(), true, snapshot.byLane(), List.of());
     boolean ownOnly = accounts != null && accounts.contains(Follow.WITHOUT_DIRECTORY);
     List<Status> own =
@@ -31,8 +33,8 @@ final class SnapshotEncoder {
                         : !status.isPublic())
             .toList();
     List<byte[]> shared = ownOnly ? List.of() : directoryOf(snapshot);
-    return new Parts(
-        header, Stream.concat(shared.stream(), own.stream().map(Status::encode)).iterator());
+    Stream<byte[]> rest = Stream.concat(own.stream(), whole.records().get()).map(Status::encode);
+    return new Parts(header, Stream.concat(shared.stream(), rest).iterator());
   }
 
   private List<byte[]> directoryOf(Block snapshot) {

@@ -1,6 +1,7 @@
 package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,31 +9,83 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.raft.Background;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.share.FairQueue;
-import org.keelrow.protocol.chain.Block;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /** Takes followers' snapshots one at a time, and bounds how many are held while being sent. */
 public final class Snapshots implements AutoCloseable {
   private static final int MAX_HELD = 16;
 
-  private static final long SENDING_LIMIT_S = 60;
+  private static final Duration SENDING_LIMIT = Duration.ofSeconds(60);
+
+  /** Each byte that is sent adds so much to that limit, since a hub's grows with its age. */
+  private static final int NANOS_A_BYTE = 500;
 
   /** The state at this moment, for a follower of some accounts or, with null, of all. */
   @FunctionalInterface
   public interface Source {
-    Block snapshot(@Nullable IntSet accounts);
+    StatusSnapshot snapshot(@Nullable IntSet accounts);
   }
 
-  private record Wanted(Client client, Runnable take, CompletableFuture<Void> done) {}
+  /** One follower's snapshot. */
+  final class Sending {
+    private final Client client;
+    private final @Nullable IntSet accounts;
+    private final AtomicLong extraNanos = new AtomicLong();
+    final CompletableFuture<Parts> taken = new CompletableFuture<>();
+
+    /** To be completed once it is sent or unwanted. It fails if sending takes too long. */
+    final CompletableFuture<Void> done = new CompletableFuture<>();
+
+    private Sending(Client client, @Nullable IntSet accounts) {
+      this.client = client;
+      this.accounts = accounts;
+    }
+
+    /** Cuts the next part on the snapshots' thread, since that may read the disk. */
+    CompletableFuture<BlockPart> nextPart() {
+      return taken.thenCompose(parts -> Background.call(thread, () -> cut(parts)));
+    }
+
+    private BlockPart cut(Parts parts) {
+      BlockPart part = parts.next();
+      extraNanos.addAndGet((long) part.statuses().length * NANOS_A_BYTE);
+      return part;
+    }
+
+    private void begin() {
+      limitTo(SENDING_LIMIT.toNanos());
+      done.whenComplete((_, _) -> release(client));
+      if (!done.isDone()) {
+        taken.complete(encoder.encode(source.snapshot(accounts), accounts));
+      }
+    }
+
+    private void limitTo(long nanos) {
+      done.copy()
+          .orTimeout(nanos, TimeUnit.NANOSECONDS)
+          .whenComplete(
+              (_, late) -> {
+                long extra = extraNanos.getAndSet(0);
+                if (extra > 0 && !done.isDone()) {
+                  limitTo(extra);
+                } else if (late != null) {
+                  done.completeExceptionally(late);
+                }
+              });
+    }
+  }
 
   private final Source source;
   private final SnapshotEncoder encoder = new SnapshotEncoder();
 
   // Guarded by this.
-  private final FairQueue<Wanted> waiting = new FairQueue<>(_ -> 1);
+  private final FairQueue<Sending> waiting = new FairQueue<>(_ -> 1);
   private final List<Object> hostsHolding = new ArrayList<>();
 
   private final ExecutorService thread =
@@ -42,23 +95,16 @@ public final class Snapshots implements AutoCloseable {
     this.source = source;
   }
 
-  /**
-   * Takes a snapshot when there is room.
-   *
-   * @param done to be completed once it is sent or unwanted; fails if sending takes too long
-   */
-  synchronized void take(
-      Client client,
-      @Nullable IntSet accounts,
-      CompletableFuture<Void> done,
-      Consumer<Parts> taken) {
-    Runnable take = () -> taken.accept(encoder.encode(source.snapshot(accounts), accounts));
-    waiting.add(client, new Wanted(client, take, done));
+  /** Takes a snapshot when there is room. */
+  synchronized Sending take(Client client, @Nullable IntSet accounts) {
+    var sending = new Sending(client, accounts);
+    waiting.add(client, sending);
     startNext();
+    return sending;
   }
 
   private synchronized void startNext() {
-    Wanted next;
+    Sending next;
     while ((next = waiting.poll(this::mayGo)) != null) {
       if (!next.done.isDone()) {
         start(next);
@@ -67,23 +113,14 @@ public final class Snapshots implements AutoCloseable {
   }
 
   /** A host gets another place only while it holds fewer than are free. */
-  private boolean mayGo(Wanted wanted) {
+  private boolean mayGo(Sending wanted) {
     int held = Collections.frequency(hostsHolding, wanted.client.host());
     return wanted.done.isDone() || (!thread.isShutdown() && held < MAX_HELD - hostsHolding.size());
   }
 
-  private void start(Wanted wanted) {
+  private void start(Sending wanted) {
     hostsHolding.add(wanted.client.host());
-    thread.execute(
-        () -> {
-          wanted
-              .done
-              .orTimeout(SENDING_LIMIT_S, TimeUnit.SECONDS)
-              .whenComplete((_, _) -> release(wanted.client));
-          if (!wanted.done.isDone()) {
-            wanted.take.run();
-          }
-        });
+    thread.execute(wanted::begin);
   }
 
   private synchronized void release(Client client) {

@@ -2,7 +2,6 @@ package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
@@ -24,7 +23,12 @@ public final class Subscription implements AutoCloseable {
   private long sent;
 
   private @Nullable Parts sending;
-  private CompletableFuture<Void> snapshotSent = CompletableFuture.completedFuture(null);
+  private Snapshots.@Nullable Sending snapshot;
+
+  /** That snapshot's next part, once it has been cut. */
+  private @Nullable BlockPart snapshotPart;
+
+  private boolean closed;
 
   /** Starts to send. The replica must have every block that the follower has. */
   public Subscription(
@@ -49,62 +53,80 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void pump() {
-    if (sending != null && !sending.header().snapshot() && feed.at(sent + 1) == null) {
+    if (sending != null && feed.at(sent + 1) == null) {
       // Each follower that stopped reading would otherwise keep a block of its own alive.
       connection.close();
       return;
     }
-    while (connection.isWritable()) {
-      if (sending == null) {
-        sending = nextBlock();
-        if (sending == null) {
-          return;
-        }
+    while (!closed && connection.isWritable()) {
+      BlockPart part = snapshot == null ? nextOfBlock() : nextOf(snapshot);
+      if (part == null) {
+        return;
       }
-      if (sending.header().height() > feed.height()) {
-        return; // A snapshot is taken from a state that may not be agreed yet.
-      }
-      BlockPart part = sending.next();
       connection.send(framing.apply(part));
       if (part.last()) {
         sent = part.height();
         sending = null;
-        snapshotSent.complete(null);
+        endSnapshot();
       }
     }
   }
 
-  private @Nullable Parts nextBlock() {
-    if (!snapshotSent.isDone() || sent >= feed.height()) {
+  private @Nullable BlockPart nextOfBlock() {
+    if (sending == null && sent < feed.height()) {
+      EncodedBlock next = feed.at(sent + 1);
+      if (next == null) {
+        snapshot = snapshots.take(Client.on(connection), accounts);
+        snapshot.done.exceptionally(this::giveUp);
+        askForPart(snapshot);
+      } else {
+        sending = next.partsFor(accounts);
+      }
+    }
+    return sending == null ? null : sending.next();
+  }
+
+  private @Nullable BlockPart nextOf(Snapshots.Sending taken) {
+    BlockPart part = snapshotPart;
+    // A snapshot is taken from a state that may not be agreed yet.
+    if (part == null || part.height() > feed.height()) {
       return null;
     }
-    EncodedBlock next = feed.at(sent + 1);
-    if (next != null) {
-      return next.partsFor(accounts);
+    snapshotPart = null;
+    if (!part.last()) {
+      askForPart(taken);
     }
-    snapshotSent = new CompletableFuture<>();
-    snapshotSent.exceptionally(this::giveUp);
-    snapshots.take(
-        Client.on(connection),
-        accounts,
-        snapshotSent,
-        taken -> connection.execute(() -> send(taken)));
-    return null;
+    return part;
   }
 
-  private void send(Parts snapshot) {
-    sending = snapshot;
-    pump();
+  private void askForPart(Snapshots.Sending taken) {
+    taken
+        .nextPart()
+        .thenAcceptAsync(
+            part -> {
+              snapshotPart = part;
+              pump();
+            },
+            connection::execute)
+        .exceptionally(this::giveUp);
   }
 
-  private @Nullable Void giveUp(Throwable tooSlow) {
+  private void endSnapshot() {
+    if (snapshot != null) {
+      snapshot.done.complete(null);
+      snapshot = null;
+    }
+  }
+
+  private @Nullable Void giveUp(Throwable cause) {
     connection.close();
     return null;
   }
 
   @Override
   public void close() {
+    closed = true;
     feed.remove(this);
-    snapshotSent.complete(null);
+    endSnapshot();
   }
 }

@@ -25,6 +25,8 @@ public final class ExportFile {
     GENESIS,
     /** The head of the chain, and then the chunks of the ledger's image. */
     STATE,
+    /** The files of the segments that the image lists, in pieces. A short piece ends each. */
+    FINISHED,
     STEP
   }
 

@@ -3,6 +3,7 @@ package org.keelrow.ledger.proof;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.archive.SavedState;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.cold.SegmentSource;
 import org.keelrow.ledger.history.Attestation;
 import org.keelrow.ledger.history.Step;
 import org.keelrow.ledger.proof.ExportFile.Part;
@@ -24,6 +26,7 @@ import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -61,7 +64,9 @@ public record Exporter(LedgerClient ledger, List<Endpoint> replicas, Genesis gen
       file.add(
           Part.GENESIS, Arrays.copyOfRange(whole, at, Math.min(whole.length, at + PIECE_BYTES)));
     }
-    copyState(state, file);
+    for (Hash segment : copyState(state, file)) {
+      copySegment(segment, file);
+    }
     copySteps(state.offset(), last, file);
     return new Range(state.height() + 1, last);
   }
@@ -99,14 +104,31 @@ public record Exporter(LedgerClient ledger, List<Endpoint> replicas, Genesis gen
     throw Refusal.NOT_READY.because("no majority of the replicas has signed block " + last);
   }
 
-  private void copyState(SavedState state, ExportFile.Writer file) throws IOException {
+  /** Returns the segments of finished records that the state lists. */
+  private List<Hash> copyState(SavedState state, ExportFile.Writer file) throws IOException {
+    List<Hash> segments = new ArrayList<>();
+    boolean isHead = true;
     for (long at = SavedState.BODY; at < state.bytes(); ) {
       Page page = await(ask(new ArchiveQuery.StateRecords(state.segment(), state.hash(), at)));
       for (Blob record : page.records) {
         file.add(Part.STATE, record.bytes());
+        segments.addAll(isHead ? List.of() : Image.segmentsIn(record.bytes()));
+        isHead = false;
       }
       at = page.next;
     }
+    return segments;
+  }
+
+  private void copySegment(Hash segment, ExportFile.Writer file) throws IOException {
+    byte[] piece;
+    int at = 0;
+    do {
+      var query = new ArchiveQuery.Finished(segment, at);
+      piece = await(ledger.askArchive(query, in -> in.bytes(SegmentSource.PIECE_BYTES)));
+      file.add(Part.FINISHED, piece);
+      at += piece.length;
+    } while (piece.length == SegmentSource.PIECE_BYTES);
   }
 
   private void copySteps(long offset, long last, ExportFile.Writer file) throws IOException {

@@ -28,6 +28,7 @@ import org.keelrow.protocol.rules.Refused;
 /** Makes each block again from what was submitted, by the ledger's own rules, and compares it. */
 final class Replay {
   private static final int SIGNED_BLOCKS_KEPT = 64;
+  private static final int COLD_SEGMENT_ROWS = 16_384;
 
   private final Ledger ledger;
   private final SignatureChecks signatures;
@@ -149,6 +150,7 @@ final class Replay {
     BlockHeader header = head.next(end.ration(), end.packsHandOffs(), end.epochMs(), end.results());
     require(header.hash().equals(end.hash()), "its hash is not that of its content");
     head = head.after(header);
+    ledger.moveFinished(COLD_SEGMENT_ROWS);
     for (Witness witness : witnesses) {
       witness.compare(head.height(), head.hash(), block);
     }

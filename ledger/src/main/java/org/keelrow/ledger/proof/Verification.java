@@ -4,22 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.cold.DiskColdStore;
+import org.keelrow.ledger.cold.SegmentSource;
 import org.keelrow.ledger.history.Attestation;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.proof.ExportFile.Part;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.ledger.UnsupportedEdition;
 import org.keelrow.protocol.rules.RuleBook;
@@ -38,11 +45,16 @@ public final class Verification {
   public record Report(
       Trust trust, long first, long last, Hash hash, long submissions, List<Fingerprint> signers) {}
 
+  private static final int MOST_SEGMENT_BYTES = 64 << 20;
+
   private final ExportFile.Reader file;
   private final RuleBook rules;
   private final SignatureChecks signatures;
+  private final DiskColdStore cold;
 
-  private Verification(ExportFile.Reader file, RuleBook rules, SignatureChecks signatures) {
+  private Verification(
+      ExportFile.Reader file, RuleBook rules, SignatureChecks signatures, DiskColdStore cold) {
+    this.cold = cold;
     this.file = file;
     this.rules = rules;
     this.signatures = signatures;
@@ -57,9 +69,12 @@ public final class Verification {
       throws WrongExport {
     var signatures = new SignatureChecks(Ed25519.SCHEME);
     Report report = null;
-    try (signatures) {
+    Path scratch = scratchFolder();
+    try (signatures;
+        var cold = new DiskColdStore(scratch, List.of())) {
       report =
-          new Verification(new ExportFile.Reader(export), rules, signatures).run(trust, witnesses);
+          new Verification(new ExportFile.Reader(export), rules, signatures, cold)
+              .run(trust, witnesses);
     } catch (IOException | Malformed e) {
       signatures.fail(
           new WrongExport("The file is damaged, or is no export: " + e.getMessage() + "."));
@@ -68,12 +83,22 @@ public final class Verification {
           new WrongExport(Long.MAX_VALUE, "It cannot be replayed, since " + e.getMessage() + "."));
     } catch (WrongExport e) {
       signatures.fail(e);
+    } finally {
+      PlainFiles.deleteTree(scratch);
     }
     WrongExport first = signatures.fault();
     if (first != null) {
       throw first;
     }
     return requireNonNull(report);
+  }
+
+  private static Path scratchFolder() {
+    try {
+      return Files.createTempDirectory("keelrow-verify");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make a temporary folder: " + e.getMessage(), e);
+    }
   }
 
   private Report run(@Nullable Trust given, List<Witness> witnesses)
@@ -151,11 +176,17 @@ public final class Verification {
       hash = hash.extend(record);
     }
     ChainHead head = In.decode(records.remove(), ChainHead::read);
+    for (byte[] chunk : records) {
+      for (Hash segment : Image.segmentsIn(chunk)) {
+        receive(segment);
+      }
+    }
     Ledger ledger =
         Ledger.read(
             genesis,
             signatures,
             rules,
+            cold,
             Stream.generate(records::poll).takeWhile(Objects::nonNull).iterator());
     var fresh = new Ledger(genesis, signatures, rules);
     if (ledger.height() != head.height()
@@ -164,6 +195,21 @@ public final class Verification {
       throw new WrongExport("The state that it starts from cannot have come from its genesis.");
     }
     return new Replay(head, ledger, signatures, witnesses);
+  }
+
+  private void receive(Hash segment) throws IOException, WrongExport {
+    Out whole = new Out();
+    byte[] piece;
+    do {
+      piece = required(Part.FINISHED);
+      whole.raw(piece);
+    } while (piece.length == SegmentSource.PIECE_BYTES && whole.size() < MOST_SEGMENT_BYTES);
+    byte[] bytes = whole.toBytes();
+    if (!Hash.of(bytes).equals(segment)) {
+      throw new WrongExport(
+          "Its finished leases and contracts are not those that the replicas signed.");
+    }
+    cold.receive(segment, bytes);
   }
 
   private static Hash hashAtGenesis(Ledger fresh) {

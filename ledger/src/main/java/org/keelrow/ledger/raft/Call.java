@@ -15,7 +15,9 @@ public enum Call {
   /** An entry's index; the reply is a {@link Digests.Report}. */
   DIGEST,
   /** A read of the ledger's archive, which the log does not serve. */
-  ARCHIVE;
+  ARCHIVE,
+  /** The same, for a piece of the cold store. */
+  FINISHED;
 
   public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);

@@ -65,7 +65,8 @@ final class PeerService {
       case SNAPSHOT ->
           inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
-      case DIGEST, ARCHIVE -> throw new IllegalArgumentException("that is no business of Ratis");
+      case DIGEST, ARCHIVE, FINISHED ->
+          throw new IllegalArgumentException("that is no business of Ratis");
     };
   }
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 
 class SnapshotEncoderTest {
   private final SnapshotEncoder encoder = new SnapshotEncoder();
@@ -20,7 +22,8 @@ class SnapshotEncoderTest {
 
   private Parts encode(long height, int account) {
     List<Integer> byLane = Collections.nCopies(Lane.values().length, 0);
-    return encoder.encode(new Block(height, true, byLane, statuses(height, account)), null);
+    var head = new Block(height, true, byLane, statuses(height, account));
+    return encoder.encode(new StatusSnapshot(head, Stream::empty), null);
   }
 
   private static List<Status> read(Parts parts) {

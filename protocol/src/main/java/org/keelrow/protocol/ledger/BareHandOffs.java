@@ -18,6 +18,10 @@ final class BareHandOffs {
     }
   }
 
+  static boolean showsNothing(Item item) {
+    return item instanceof Item.HandOff handOff && handOff.version() == null;
+  }
+
   static void refuseIf(boolean found) {
     Malformed.unless(
         !found,

@@ -10,7 +10,6 @@ import org.keelrow.protocol.chain.Prices;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -23,12 +22,22 @@ final class Contracts {
   /** A claimed contract, and the highest version shown unless that is version 0 or a floor. */
   record Held(
       ContractTerms terms, Status.Contract status, @Nullable Cosigned<ContractVersion> signed)
-      implements Writable {
+      implements Table.Value {
     static Held read(In in) {
       return new Held(
           ContractTerms.read(in),
           Status.read(in, Status.Contract.class),
           in.maybe(i -> Cosigned.read(i, ContractVersion::read)));
+    }
+
+    @Override
+    public boolean isFinished() {
+      return status.window() == null;
+    }
+
+    @Override
+    public Held withoutSignatures() {
+      return new Held(terms, status, null);
     }
 
     @Override
@@ -41,9 +50,11 @@ final class Contracts {
   private final Accounts accounts;
   private final Disputes disputes;
   private final Changes changes;
-  private final Table<Held> table = new Table<>(Held::status, "the contract has not been claimed");
+  private final Table<Held> table;
 
-  Contracts(Params params, Accounts accounts, Disputes disputes, Changes changes) {
+  Contracts(
+      Params params, Accounts accounts, Disputes disputes, Changes changes, ColdRecords cold) {
+    this.table = new Table<>(Table.Kind.CONTRACT, Held::read, cold);
     this.params = params;
     this.accounts = accounts;
     this.disputes = disputes;

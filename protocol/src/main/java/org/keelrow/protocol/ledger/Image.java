@@ -6,6 +6,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -14,8 +17,9 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
- * The ledger's whole state at one moment. Taking one copies only references; writing it may run on
- * any thread while blocks go on. Replicas in the same state write the same bytes.
+ * The ledger's whole state at one moment, with the cold store's segments by name. Taking one copies
+ * only references; writing it may run on any thread while blocks go on. Replicas in the same state
+ * write the same bytes.
  */
 public final class Image {
   public static final int FORMAT = 1;
@@ -32,14 +36,16 @@ public final class Image {
     DISPUTE,
     TRANSACTION,
     BACKLOG,
-    END
+    END,
+    SEGMENT
   }
 
   private final Writable head;
   private final List<Status> accounts = new ArrayList<>();
   private final List<Channels.Held> channels;
-  private final List<Leases.Held> leases;
-  private final List<Contracts.Held> contracts;
+  private final List<Hash> segments;
+  private final Supplier<Stream<ColdStore.Row>> leases;
+  private final Supplier<Stream<ColdStore.Row>> contracts;
   private final List<Dispute> disputes;
   private final List<TxQueue.Stored> transactions;
   private final List<TxQueue.Backlog> backlogs;
@@ -54,8 +60,9 @@ public final class Image {
     }
     accounts.addAll(state.accounts.directory().fixings().all());
     channels = state.channels.all();
-    leases = new ArrayList<>(state.leases.table().all());
-    contracts = new ArrayList<>(state.contracts.table().all());
+    segments = state.cold.segments();
+    leases = state.leases.table().copy();
+    contracts = state.contracts.table().copy();
     disputes = new ArrayList<>(state.disputes.all());
     transactions = queue.stored();
     backlogs = queue.backlogs();
@@ -66,8 +73,9 @@ public final class Image {
     write(chunks, Part.HEAD, List.of(head));
     write(chunks, Part.ACCOUNT, accounts);
     write(chunks, Part.CHANNEL, channels);
-    write(chunks, Part.LEASE, sorted(leases, held -> held.status().address()));
-    write(chunks, Part.CONTRACT, sorted(contracts, held -> held.status().address()));
+    write(chunks, Part.SEGMENT, segments);
+    write(chunks, Part.LEASE, values(leases.get()));
+    write(chunks, Part.CONTRACT, values(contracts.get()));
     write(chunks, Part.DISPUTE, sorted(disputes, Dispute::key));
     write(chunks, Part.TRANSACTION, transactions);
     write(chunks, Part.BACKLOG, backlogs);
@@ -81,23 +89,30 @@ public final class Image {
     Malformed.unless(Hash.read(head).equals(network), "an image of another network's ledger");
     long height = head.count();
     queue.restoreArrivals(head.count());
+    List<Hash> segments = new ArrayList<>();
+    List<Item> showingNothing = new ArrayList<>();
     while (true) {
       In in = next(chunks);
       Part part = in.choice(Part.values());
       if (part == Part.END) {
         state.requireSupport(state.edition());
+        state.cold.restore(segments);
+        if (segments.isEmpty()) {
+          BareHandOffs.refuseAmong(showingNothing, state.leases);
+        }
         return height;
       }
       while (!in.isDone()) {
         switch (part) {
           case ACCOUNT -> state.accounts.restore(Status.read(in));
           case CHANNEL -> state.channels.restore(Channels.Held.read(in));
+          case SEGMENT -> segments.add(Hash.read(in));
           case LEASE -> state.leases.restore(Leases.Held.read(in));
           case CONTRACT -> state.contracts.restore(Contracts.Held.read(in));
           case DISPUTE -> state.disputes.restore(Dispute.read(in));
           case TRANSACTION -> {
             TxQueue.Stored tx = TxQueue.Stored.read(in);
-            BareHandOffs.refuseAmong(tx.items(), state.leases);
+            tx.items().stream().filter(BareHandOffs::showsNothing).forEach(showingNothing::add);
             queue.restore(tx);
           }
           case BACKLOG -> queue.restore(TxQueue.Backlog.read(in));
@@ -105,6 +120,24 @@ public final class Image {
         }
       }
     }
+  }
+
+  /** The segments of the cold store that one of an image's chunks lists. */
+  public static List<Hash> segmentsIn(byte[] chunk) {
+    List<Hash> segments = new ArrayList<>();
+    In in = new In(chunk).format(FORMAT);
+    if (in.choice(Part.values()) == Part.SEGMENT) {
+      while (!in.isDone()) {
+        segments.add(Hash.read(in));
+      }
+    }
+    return segments;
+  }
+
+  private static List<Writable> values(Stream<ColdStore.Row> rows) {
+    return rows.sorted(Comparator.comparing(ColdStore.Row::address))
+        .<Writable>map(row -> out -> out.raw(row.value()))
+        .toList();
   }
 
   private static In next(Iterator<byte[]> chunks) {

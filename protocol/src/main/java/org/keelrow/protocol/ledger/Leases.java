@@ -10,7 +10,6 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -27,7 +26,7 @@ final class Leases {
    * @param proof the highest version shown, signed; encoded, because that halves its memory. Empty
    *     if a brief hand-off showed it
    */
-  record Held(LeaseTerms terms, Status.Lease status, Blob proof) implements Writable {
+  record Held(LeaseTerms terms, Status.Lease status, Blob proof) implements Table.Value {
     static Held read(In in) {
       return new Held(
           LeaseTerms.read(in),
@@ -39,7 +38,18 @@ final class Leases {
       return proof.size() == 0 ? null : In.decode(proof.bytes(), SignedLease::read);
     }
 
-    long inPot() {
+    @Override
+    public boolean isFinished() {
+      return status.window() == null && inPot() == 0;
+    }
+
+    @Override
+    public Held withoutSignatures() {
+      return new Held(terms, status, Blob.EMPTY);
+    }
+
+    @Override
+    public long inPot() {
       return status.pot() != null && status.potPaid() == null ? terms.total() : 0;
     }
 
@@ -54,9 +64,16 @@ final class Leases {
   private final Channels channels;
   private final Disputes disputes;
   private final Changes changes;
-  private final Table<Held> table = new Table<>(Held::status, "the lease is not on the ledger");
+  private final Table<Held> table;
 
-  Leases(Params params, Accounts accounts, Channels channels, Disputes disputes, Changes changes) {
+  Leases(
+      Params params,
+      Accounts accounts,
+      Channels channels,
+      Disputes disputes,
+      Changes changes,
+      ColdRecords cold) {
+    this.table = new Table<>(Table.Kind.LEASE, Held::read, cold);
     this.params = params;
     this.accounts = accounts;
     this.channels = channels;

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,13 +53,18 @@ public final class Ledger {
 
   /** The ledger at height 0. A genesis that breaks the ledger's rules is {@link Malformed}. */
   public Ledger(Genesis genesis, Scheme scheme, RuleBook rules) {
-    this(genesis.network(), scheme, rules);
+    this(genesis, scheme, rules, ColdStore.NONE);
+  }
+
+  /** The same, with a place to which {@link #moveFinished} can move records. */
+  public Ledger(Genesis genesis, Scheme scheme, RuleBook rules, ColdStore store) {
+    this(genesis.network(), scheme, rules, store);
     state.start(genesis);
   }
 
-  private Ledger(Network network, Scheme scheme, RuleBook rules) {
+  private Ledger(Network network, Scheme scheme, RuleBook rules, ColdStore store) {
     this.network = network;
-    state = new State(network.params(), scheme, rules);
+    state = new State(network.params(), scheme, rules, store);
     answers = new Answers(state);
     queue = new TxQueue(network.params(), state.accounts::weight);
     admission = new Admission(network, scheme, state, answers, queue);
@@ -65,7 +73,13 @@ public final class Ledger {
   /** Reads the chunks that {@link Image#write} gave, in order. */
   public static Ledger read(
       Genesis genesis, Scheme scheme, RuleBook rules, Iterator<byte[]> chunks) {
-    Ledger ledger = new Ledger(genesis.network(), scheme, rules);
+    return read(genesis, scheme, rules, ColdStore.NONE, chunks);
+  }
+
+  /** The same, for an image that may list segments of this store. */
+  public static Ledger read(
+      Genesis genesis, Scheme scheme, RuleBook rules, ColdStore store, Iterator<byte[]> chunks) {
+    Ledger ledger = new Ledger(genesis.network(), scheme, rules, store);
     ledger.height = Image.read(chunks, ledger.network.id(), ledger.state, ledger.queue);
     return ledger;
   }
@@ -173,6 +187,14 @@ public final class Ledger {
     return new Block(next, false, byLane, state.changes.drain());
   }
 
+  /**
+   * Moves the finished leases and contracts to the cold store, if there are so many. No block
+   * depends on that, but images do, so replicas that compare theirs make the same calls.
+   */
+  public void moveFinished(int segmentRows) {
+    state.cold.takeFrom(List.of(state.leases.table(), state.contracts.table()), segmentRows);
+  }
+
   /** A block's time, which is a forecast if it is yet to be made. */
   public OptionalLong timeOf(long block) {
     return state.accounts.directory().times().of(block, state.params.blockMs());
@@ -185,8 +207,15 @@ public final class Ledger {
 
   /** The public statuses, and all that concern these accounts. Unknown accounts add nothing. */
   public Block snapshot(Collection<Integer> accounts) {
-    return new Block(
-        height, true, Collections.nCopies(Lane.values().length, 0), state.statuses(accounts));
+    return statusSnapshot(new IntLinkedOpenHashSet(accounts)).toBlock();
+  }
+
+  /** The same for these accounts or for all, with the long part of the work left for later. */
+  public StatusSnapshot statusSnapshot(@Nullable IntSet accounts) {
+    List<Status> head = state.statuses(accounts == null ? IntSets.fromTo(0, accounts()) : accounts);
+    return new StatusSnapshot(
+        new Block(height, true, Collections.nCopies(Lane.values().length, 0), head),
+        state.records(accounts));
   }
 
   /** A copy of the whole state, queue included, that shares its immutable values. */
@@ -199,12 +228,12 @@ public final class Ledger {
     long objects =
         (long) accounts()
             + state.channels.count()
-            + state.leases.table().all().size()
-            + state.contracts.table().all().size();
+            + state.leases.table().onHeap()
+            + state.contracts.table().onHeap();
     return queue.bytes() + IMAGE_BYTES_AN_OBJECT * objects;
   }
 
-  /** Where all the money is. It visits every account, channel and lease. */
+  /** Where all the money is. It visits every account and channel. */
   public Totals totals() {
     return state.totals();
   }
@@ -277,14 +306,18 @@ public final class Ledger {
   }
 
   /**
-   * The highest version shown, with its signatures; null if none, or if a brief hand-off showed it.
+   * The highest version shown, with its signatures; null if none, if a brief hand-off showed it, or
+   * once the lease has been in the cold store.
    */
   public @Nullable SignedLease signedLease(Hash address) {
     Leases.Held held = state.leases.find(address);
     return held == null ? null : held.signed();
   }
 
-  /** The highest version shown, with its signatures; null if none, or only version 0, was shown. */
+  /**
+   * The highest version shown, with its signatures; null if none, or only version 0, was shown, or
+   * once the contract is in the cold store.
+   */
   public @Nullable Cosigned<ContractVersion> signedContract(Hash address) {
     Contracts.Held held = state.contracts.find(address);
     return held == null ? null : held.signed();

@@ -1,9 +1,15 @@
 package org.keelrow.protocol.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
@@ -13,6 +19,7 @@ import org.keelrow.protocol.chain.Prices;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.rules.RuleBook;
 
@@ -24,13 +31,14 @@ final class State {
   final WindowBudget budget;
   final Disputes disputes;
   final Channels channels;
+  final ColdRecords cold;
   final Leases leases;
   final Contracts contracts;
   private final Payouts payouts;
   private final Scheme scheme;
   private final RuleBook rules;
 
-  State(Params params, Scheme scheme, RuleBook rules) {
+  State(Params params, Scheme scheme, RuleBook rules, ColdStore store) {
     this.params = params;
     this.scheme = scheme;
     this.rules = rules;
@@ -38,8 +46,9 @@ final class State {
     budget = new WindowBudget(params);
     disputes = new Disputes(params, accounts, budget);
     channels = new Channels(accounts, disputes, changes);
-    leases = new Leases(params, accounts, channels, disputes, changes);
-    contracts = new Contracts(params, accounts, disputes, changes);
+    cold = new ColdRecords(store);
+    leases = new Leases(params, accounts, channels, disputes, changes, cold);
+    contracts = new Contracts(params, accounts, disputes, changes, cold);
     payouts = new Payouts(rules, accounts, channels, leases, contracts);
   }
 
@@ -159,15 +168,41 @@ final class State {
     };
   }
 
+  /** The public statuses, and these accounts' balances. */
   List<Status> statuses(Collection<Integer> wanted) {
     List<Status> statuses = new ArrayList<>(calendar());
     statuses.addAll(accounts.listings());
     channels.all().forEach(held -> statuses.add(held.status()));
     statuses.addAll(accounts.directory().fixings().all());
     wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
-    leases.table().concerning(wanted).forEach(statuses::add);
-    contracts.table().concerning(wanted).forEach(statuses::add);
     return statuses;
+  }
+
+  /** The leases and contracts of these accounts, or of all, as they are now. */
+  Supplier<Stream<Status>> records(@Nullable IntSet wanted) {
+    Supplier<Stream<ColdStore.Row>> allLeases = leases.table().copy();
+    Supplier<Stream<ColdStore.Row>> allContracts = contracts.table().copy();
+    Supplier<Stream<ColdStore.Row>> finished = cold.concerning(wanted);
+    return () -> {
+      List<ColdStore.Row> ownLeases = allLeases.get().filter(row -> row.concerns(wanted)).toList();
+      List<ColdStore.Row> ownContracts =
+          allContracts.get().filter(row -> row.concerns(wanted)).toList();
+      Set<Hash> onHeap = new ObjectOpenHashSet<>(ownLeases.size() + ownContracts.size());
+      ownLeases.forEach(row -> onHeap.add(row.address()));
+      ownContracts.forEach(row -> onHeap.add(row.address()));
+      return Stream.concat(
+          Stream.<Status>concat(
+              ownLeases.stream().map(row -> leases.table().decode(row).status()),
+              ownContracts.stream().map(row -> contracts.table().decode(row).status())),
+          finished.get().filter(row -> !onHeap.contains(row.address())).map(this::coldStatus));
+    };
+  }
+
+  private Status coldStatus(ColdStore.Row row) {
+    Leases.Held lease = leases.table().decodeCold(row.value());
+    return lease == null
+        ? Objects.requireNonNull(contracts.table().decodeCold(row.value())).status()
+        : lease.status();
   }
 
   Totals totals() {
@@ -176,7 +211,7 @@ final class State {
         balances.stream().mapToLong(Status.Balance::free).sum(),
         balances.stream().mapToLong(Status.Balance::bonded).sum(),
         channels.all().stream().mapToLong(held -> held.status().holds()).sum(),
-        leases.table().all().stream().mapToLong(Leases.Held::inPot).sum(),
+        leases.table().inPots(),
         balances.stream().mapToLong(Status.Balance::feesPaid).sum(),
         balances.stream().mapToLong(Status.Balance::bondsLost).sum());
   }

@@ -5,6 +5,7 @@ import static org.keelrow.protocol.ledger.Market.WINDOW;
 import static org.keelrow.protocol.ledger.Market.chunks;
 import static org.keelrow.protocol.ledger.Market.params;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +62,31 @@ class ConservationTest {
     }
     assertThat(verdicts).isNotEmpty();
     assertThat(chunks(replica.image())).containsExactlyElementsOf(chunks(m.ledger.image()));
+  }
+
+  @Property(tries = 100, seed = "2")
+  void aLedgerThatMovesFinishedRecordsOffTheHeapMakesTheSameBlocks(@ForAll long seed) {
+    Random random = new Random(seed);
+    Market m = new Market(params(1 + random.nextInt(5), WINDOW, 1 + random.nextInt(3)));
+    Colluders colluders = new Colluders(m, random);
+    var store = new HeapColdStore();
+    Ledger replica = new Ledger(m.genesis, m.scheme, Bet.BOOK, store);
+    for (int height = 0; height < 50; height++) {
+      for (Checked checked : check(m, colluders)) {
+        assertThat(replica.offer(checked)).isEqualTo(m.ledger.offer(checked));
+      }
+      StatusSnapshot earlier = replica.statusSnapshot(IntSet.of(height % 9));
+      List<Status> expected = m.ledger.snapshot(List.of(height % 9)).statuses();
+      assertThat(replica.nextBlock()).isEqualTo(m.block());
+      replica.moveFinished(1 + random.nextInt(2));
+      assertThat(earlier.toBlock().statuses()).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(replica.totals()).isEqualTo(m.ledger.totals());
+      if (random.nextInt(5) == 0) {
+        replica =
+            Ledger.read(m.genesis, m.scheme, Bet.BOOK, store, chunks(replica.image()).iterator());
+      }
+    }
+    assertThat(store.isEmpty()).isFalse();
   }
 
   /** All are checked before any is offered, as at several replicas at once. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,6 +24,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /** Followers that stop reading. */
 @Execution(CONCURRENT)
@@ -38,7 +40,8 @@ class StalledFollowerTest {
     var served = new CompletableFuture<Connection>();
     var stalled = new CompletableFuture<Boolean>();
     try (var transport = new Transport(Identity.generate(), null, 2);
-        var snapshots = new Snapshots(_ -> block(0, List.of()))) {
+        var snapshots =
+            new Snapshots(_ -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
       var replica =
           transport.listen(
               Address.loopback(0),
@@ -77,11 +80,13 @@ class StalledFollowerTest {
   void oneAddressHoldsEightSnapshotsAtMostAndDelaysNoOther() throws Exception {
     BlockingQueue<String> taken = new LinkedBlockingQueue<>();
     List<CompletableFuture<Void>> unsent = new ArrayList<>();
-    try (var snapshots = new Snapshots(_ -> block(0, List.of()))) {
+    try (var snapshots =
+        new Snapshots(_ -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
       for (int i = 0; i <= 100; i++) {
         String host = i < 100 ? "greedy" : "other";
-        unsent.add(new CompletableFuture<>());
-        snapshots.take(new Client(host, i), null, unsent.getLast(), _ -> taken.add(host));
+        Snapshots.Sending sending = snapshots.take(new Client(host, i), null);
+        unsent.add(sending.done);
+        sending.taken.thenRun(() -> taken.add(host));
       }
       for (int i = 0; i < 8; i++) {
         assertThat(taken.poll(60, SECONDS)).isEqualTo("greedy");
