@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Genesis;
@@ -27,6 +28,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Thaw;
@@ -55,6 +57,7 @@ final class Archive {
   private final Hash network;
   private final Set<Signature> signatures = new HashSet<>();
   private final Map<Hash, Set<LeaseVersion>> leaseVersions = new HashMap<>();
+  private final Map<Hash, Set<Mandate>> mandates = new HashMap<>();
   private final Map<Integer, Set<ChannelVersion>> channelVersions = new HashMap<>();
   private final Map<Hash, Set<ContractVersion>> contractVersions = new HashMap<>();
 
@@ -99,8 +102,32 @@ final class Archive {
     return hasSigned(account, document.digest(network));
   }
 
+  /** An end has signed every mandated term that one of its mandates allows. */
   boolean hasSigned(int account, Hash lease, LeaseVersion version) {
-    return hasSigned(account, version.digest(network, lease));
+    return signsByMandate(account, lease, version) && version instanceof LeaseVersion.Active term
+        ? mandatesOf(account, lease, term)
+            .anyMatch(
+                mandate ->
+                    mandate.earliest() <= term.deadline() && term.deadline() <= mandate.last())
+        : hasSigned(account, version.digest(network, lease));
+  }
+
+  boolean signsByMandate(int account, Hash lease, LeaseVersion version) {
+    LeaseTerms terms = version.mandated() ? leases.get(lease) : null;
+    return terms != null
+        && (terms.parties().getFirst() == account || terms.parties().getLast() == account);
+  }
+
+  /** An end's mandates that go with a term, whatever its deadline. */
+  Stream<Mandate> mandatesOf(int end, Hash lease, LeaseVersion.Active term) {
+    int position = terms(lease).parties().indexOf(end);
+    return mandatesOf(lease).stream()
+        .filter(
+            mandate -> hasSigned(end, SignedLease.digest(network, lease, term, position, mandate)));
+  }
+
+  private Set<Mandate> mandatesOf(Hash lease) {
+    return mandates.computeIfAbsent(lease, _ -> new LinkedHashSet<>());
   }
 
   void note(Message message) {
@@ -130,6 +157,10 @@ final class Archive {
       case LeaseMessage.Offer m -> note(note(m.terms()), new SignedLease(m.draft(), List.of()));
       case LeaseMessage.Signatures m -> note(note(m.terms()), m.signed());
       case LeaseMessage.Complete m -> note(note(m.terms()), m.signed());
+      case LeaseMessage.Mandating m -> {
+        mandatesOf(m.lease()).add(m.signed().mandate());
+        signatures.add(m.signed().signature());
+      }
       case LeaseMessage.Releasing m -> note(m.release(), m.signature());
       default -> {}
     }
@@ -182,6 +213,7 @@ final class Archive {
     if (signed != null) {
       versionsOfLease(lease).add(signed.version());
       signatures.addAll(signed.signatures());
+      mandatesOf(lease).addAll(signed.mandates());
     }
   }
 

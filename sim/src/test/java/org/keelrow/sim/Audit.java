@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -246,9 +247,22 @@ final class Audit {
           account,
           archive.versionsOfLease(lease),
           LeaseVersion::rank,
-          v -> archive.hasSigned(account, lease, v));
+          v -> !archive.signsByMandate(account, lease, v) && archive.hasSigned(account, lease, v));
+      checkOnePricePerMandate(account, lease);
       checkDeadlinesGrow(account, lease);
     }
+  }
+
+  private void checkOnePricePerMandate(int account, Hash lease) {
+    Set<LeaseVersion.Active> prices = new LinkedHashSet<>();
+    for (LeaseVersion version : archive.versionsOfLease(lease)) {
+      if (version instanceof LeaseVersion.Active term
+          && archive.terms(lease).parties().getFirst() == account
+          && archive.hasSigned(account, lease, term)) {
+        prices.add(term.endingAt(term.from()));
+      }
+    }
+    once(account, prices, LeaseVersion.Active::number, _ -> true);
   }
 
   private void checkDeadlinesGrow(int account, Hash lease) {

@@ -41,6 +41,7 @@ final class Cheats {
   private final Informers informers;
   private final TailCheats tail;
   private final ThawCheats thaws;
+  private final MandateCheats mandates;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -79,6 +80,7 @@ final class Cheats {
     informers = new Informers(world, loot, claims, forgeries);
     tail = new TailCheats(world, loot, claims, forgeries);
     thaws = new ThawCheats(world, loot, claims, forgeries);
+    mandates = new MandateCheats(world, loot, claims, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -123,6 +125,7 @@ final class Cheats {
     }
     informers.onBlock();
     thaws.onBlock(block);
+    soon(mandates::onBlock);
     soon(switchedAsks::step);
     soon(claims.fast::handOffLate);
     if (forgePercent > 0) {

@@ -11,6 +11,7 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.store.Write;
 
 /** The signatures of one party that a keeper could read before they were saved. */
@@ -72,7 +73,18 @@ final class EarlySignatures {
     return switch (answer) {
       case Answer.OnChannel(var signed) -> signed.body().digest(network);
       case Answer.OnContract(var signed) -> signed.body().digest(network);
-      case Answer.OnLease(var lease, var signed, _) -> signed.version().digest(network, lease);
+      case Answer.OnLease(var lease, var signed, _) -> {
+        if (!world.archive.signsByMandate(account, lease, signed.version())) {
+          yield signed.version().digest(network, lease);
+        }
+        int position = world.archive.terms(lease).parties().indexOf(account);
+        yield SignedLease.digest(
+            network,
+            lease,
+            signed.version(),
+            position,
+            signed.mandates().get(Math.min(position, 1)));
+      }
     };
   }
 }

@@ -64,6 +64,9 @@ final class Faults {
       if (host.quorum != null) {
         strikeKeepers(host, host.quorum);
       }
+      if (world.plan.hasSleepers() && host.account < world.plan.traders() && dice.percent(80)) {
+        sleep(host);
+      }
     }
   }
 
@@ -82,6 +85,14 @@ final class Faults {
       host.stopTwin();
       host.start();
     }
+  }
+
+  /** Its keepers run elsewhere, and stay awake. */
+  private void sleep(Host host) {
+    long end = world.plan.blocks() * Clock.BLOCK;
+    long from = dice.between(0, end / 2);
+    world.clock.at(from, host::kill);
+    world.clock.at(dice.between((from + end) / 2, end - 1), host::start);
   }
 
   /** Often their node dies with them, so that it starts from what they have left. */

@@ -146,7 +146,8 @@ final class Forgeries {
     List<LeaseVersion.Loan> loans =
         Collections.nCopies(terms.hubs(), new LeaseVersion.Loan(0, 120_000));
     LeaseVersion term =
-        new LeaseVersion.Active(1, now, now + (long) dice.oneOf(1, 4, 4) * world.window(), loans);
+        new LeaseVersion.Active(
+            1, now, now + (long) dice.oneOf(1, 4, 4) * world.window(), loans, dice.percent(50));
     push(terms, term);
     IntStream.rangeClosed(0, terms.hubs())
         .forEach(hop -> world.clock.after(20, () -> changeProxy(terms, hop)));
@@ -202,7 +203,8 @@ final class Forgeries {
     int number =
         Math.max(1, last.map(LeaseVersion.Active::number).orElse(0) + dice.oneOf(0, 1, 1, 1));
 
-    return new LeaseVersion.Active(number, now, now + length, loans);
+    return new LeaseVersion.Active(
+        number, now, now + length, loans, last.filter(LeaseVersion::mandated).isPresent());
   }
 
   private Optional<LeaseVersion.Active> latestTerm(LeaseTerms terms) {

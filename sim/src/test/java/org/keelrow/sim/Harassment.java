@@ -96,7 +96,7 @@ final class Harassment {
     return switch (letter.message()) {
       case LeaseMessage.Offer(_, var terms, var draft, _) ->
           plot == Plot.BLACK_HOLE
-              ? draft.rank() > 1 || !swallows(letter, terms)
+              ? !MandateCheats.opens(draft) || !swallows(letter, terms)
               : letter.from() != terms.parties().getFirst()
                   || !withheld.containsKey(terms.address());
       case LeaseMessage.Signatures(var terms, var signed)
@@ -160,7 +160,8 @@ final class Harassment {
     at(term.deadline() - world.window(), world.host(terms.parties().getFirst())::retire);
     for (int i = 0; i < RENEWALS; i++) {
       LeaseVersion same =
-          new LeaseVersion.Active(i + 2, term.from(), term.deadline(), term.loans());
+          new LeaseVersion.Active(
+              i + 2, term.from(), term.deadline(), term.loans(), term.mandated());
       world.clock.after((i + 1L) * Clock.BLOCK / 2, () -> offer(terms, same));
       at(term.deadline() - RENEWALS + i, () -> completeOne(terms));
     }

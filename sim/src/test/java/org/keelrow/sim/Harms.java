@@ -120,7 +120,8 @@ final class Harms {
     if (!isAnHonestHub(hub)) {
       return true;
     }
-    if (letter.message() instanceof LeaseMessage.Offer offer && offer.draft().rank() == 1) {
+    if (letter.message() instanceof LeaseMessage.Offer offer
+        && MandateCheats.opens(offer.draft())) {
       Place place = new Place(hub, offer.terms().address());
       if (passedOn.putIfAbsent(place, offer.terms()) == null) {
         checkAdmission(place, offer.terms());

@@ -240,7 +240,7 @@ final class Informers {
 
   /** Shows it as late as they can, over all that the victim has agreed to since. */
   private void useLater(@Nullable Answer kept) {
-    if (kept instanceof Answer.OnLease lease && lease.rank() == 1) {
+    if (kept instanceof Answer.OnLease lease && MandateCheats.opens(lease.version().version())) {
       armedInSecret.add(lease.lease());
     } else {
       inTime(dice.between(ticksLeft() / 2, ticksLeft() - 1), () -> claim(kept));

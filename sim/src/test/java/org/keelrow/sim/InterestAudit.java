@@ -192,8 +192,13 @@ final class InterestAudit {
     return Math.max(mostEarned(ran, rest, hub, end), mostEarned(with, rest, hub, end));
   }
 
-  /** Each term runs to its deadline, the next term's start or the end, whichever is first. */
-  private long earned(List<LeaseVersion.Active> all, int hub, long end) {
+  /**
+   * Each term runs to its deadline, the next term's start or the end, whichever is first. An
+   * extension can outrank a later number, and still starts before it.
+   */
+  private long earned(List<LeaseVersion.Active> byRank, int hub, long end) {
+    List<LeaseVersion.Active> all =
+        byRank.stream().sorted(Comparator.comparingInt(LeaseVersion.Active::number)).toList();
     long millionths = 0;
     for (int i = 0; i < all.size(); i++) {
       LeaseVersion.Active term = all.get(i);

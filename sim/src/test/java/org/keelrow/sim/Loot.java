@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -21,6 +22,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.MerkleTree;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
@@ -87,13 +89,47 @@ final class Loot {
 
   /** The signatures of the path from a position on, if all can be had. */
   Optional<SignedLease> sign(LeaseTerms terms, LeaseVersion version, int from) {
-    Hash digest = version.digest(network, terms.address());
-    List<Integer> signers = terms.parties().subList(from, terms.parties().size());
-    List<Signature> all =
-        signers.stream().flatMap(party -> signature(party, digest).stream()).toList();
-    return all.size() == signers.size()
-        ? Optional.of(new SignedLease(version, all))
-        : Optional.empty();
+    return sign(terms, version, from, false);
+  }
+
+  /**
+   * @param stretching whether to use an honest end's mandate that does not allow the deadline
+   */
+  Optional<SignedLease> sign(LeaseTerms terms, LeaseVersion version, int from, boolean stretching) {
+    Hash lease = terms.address();
+    SignedLease signed = new SignedLease(version, List.of());
+    for (int position = terms.hubs() + 1; position >= from; position--) {
+      int party = terms.parties().get(position);
+      Mandate mandate = null;
+      if (version instanceof LeaseVersion.Active term
+          && term.mandated()
+          && (position == 0 || position > terms.hubs())) {
+        mandate =
+            world.plan.cheats().contains(party)
+                ? new Mandate(0, LeaseVersion.MAX_HEIGHT)
+                : lootedMandate(party, lease, term, stretching);
+        if (mandate == null) {
+          return Optional.empty();
+        }
+      }
+      Optional<Signature> signature =
+          signature(party, SignedLease.digest(network, lease, version, position, mandate));
+      if (signature.isEmpty()) {
+        return Optional.empty();
+      }
+      signed = signed.and(signature.get(), mandate);
+    }
+    return Optional.of(signed);
+  }
+
+  private @Nullable Mandate lootedMandate(
+      int end, Hash lease, LeaseVersion.Active term, boolean stretching) {
+    return !seen.leases.containsKey(lease)
+        ? null
+        : seen.mandatesOf(end, lease, term)
+            .filter(mandate -> stretching || mandate.allows(term.deadline()))
+            .findFirst()
+            .orElse(null);
   }
 
   /** These lists hold every version that can be completed, lowest first. */

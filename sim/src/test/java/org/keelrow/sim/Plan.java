@@ -81,10 +81,19 @@ record Plan(
         traders,
         hubs,
         tight,
-        blocks,
+        hasSleepers(seed, weather) ? 3 * blocks : blocks,
         commands,
         cheatsFirst.stream().limit(cheats).sorted().toList(),
         quorum ? List.of(cheatsFirst.getLast()) : List.of());
+  }
+
+  /** Whether traders switch off for days. Such a schedule is three times as long. */
+  boolean hasSleepers() {
+    return commands > 0 && hasSleepers(seed, weather);
+  }
+
+  private static boolean hasSleepers(long seed, Weather weather) {
+    return weather == Weather.STORMY && seed / 10 % 11 < 3;
   }
 
   /** The rise in a contract's price that owners allow unasked. */

@@ -57,7 +57,8 @@ final class Plots {
   /** Sees each letter to or from a cheat, and says whether it may go on now. */
   boolean passes(Wires.Letter letter) {
     switch (letter.message()) {
-      case LeaseMessage.Offer offer when offer.draft().rank() == 1 -> closeFirst(letter, offer);
+      case LeaseMessage.Offer offer when MandateCheats.opens(offer.draft()) ->
+          closeFirst(letter, offer);
       case LeaseMessage.Signatures(var terms, var signed)
           when signed.version() instanceof LeaseVersion.Closed -> {
         if (signed.version().equals(refunds.get(terms.address()))) {
@@ -70,7 +71,7 @@ final class Plots {
         closeAgain(letter, terms);
       }
       case LeaseMessage.Complete(var terms, var signed) -> {
-        if (signed.version().rank() == 1
+        if (MandateCheats.opens(signed.version())
             && dice.percent(shortenPercent)
             && shortened.add(terms.address())) {
           after(1, () -> forgeries.shorten(terms));

@@ -47,12 +47,14 @@ final class TailCheats {
     boolean toVictim = world.plan.isHonest(letter.to());
     switch (letter.message()) {
       case LeaseMessage.Offer offer when toVictim && offered.add(offer.lease()) -> {
-        if (offer.draft().rank() == 1 && dice.percent(cutPercent)) {
+        if (MandateCheats.opens(offer.draft()) && dice.percent(cutPercent)) {
           cutBeforeItJoins(letter, offer.terms());
         }
       }
       case LeaseMessage.Signatures(var terms, var signed) when !toVictim -> {
-        if (signed.version().rank() > 1 && dice.percent(tearPercent) && torn.add(terms.address())) {
+        if (!MandateCheats.opens(signed.version())
+            && dice.percent(tearPercent)
+            && torn.add(terms.address())) {
           world.clock.after(dice.between(100, Clock.BLOCK), () -> claims.handOff(terms));
         }
       }

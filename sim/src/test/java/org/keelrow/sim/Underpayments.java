@@ -109,7 +109,8 @@ final class Underpayments {
       long accrued = held.fineBy(hub, from, terms.total(), Plan.BLOCK_MS);
       loans.add(new LeaseVersion.Loan(accrued, renewal.loans().get(hub).ratePpm()));
     }
-    return new LeaseVersion.Active(number, from, Math.max(from, renewal.deadline()), loans);
+    return new LeaseVersion.Active(
+        number, from, Math.max(from, renewal.deadline()), loans, renewal.mandated());
   }
 
   private void substitute(LeaseTerms terms, LeaseVersion version) {

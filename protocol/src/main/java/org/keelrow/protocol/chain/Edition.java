@@ -59,6 +59,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
     return number >= 3;
   }
 
+  /** Whether the ends of a lease can sign mandates, by which its hubs extend it without them. */
+  public boolean hasMandates() {
+    return number >= 3;
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

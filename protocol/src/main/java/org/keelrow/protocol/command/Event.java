@@ -106,7 +106,9 @@ public record Event(
     /** A renewal that the first end offered has been passed over. Its booking has that term. */
     RENEWAL_UNFINISHED,
     /** A frozen contract goes on. The amount is the new number of the version that stood. */
-    CONTRACT_THAWED;
+    CONTRACT_THAWED,
+    /** The first end could fund only a short mandate. The amount is its last height. */
+    MANDATE_SHORT;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {

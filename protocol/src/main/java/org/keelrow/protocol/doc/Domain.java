@@ -21,7 +21,9 @@ public enum Domain {
   REGISTRATION,
   BLOCK,
   ATTESTATION,
-  THAW;
+  THAW,
+  FIRST_MANDATE,
+  LAST_MANDATE;
 
   /** The version of every signed layout. */
   public static final int FORMAT = 1;

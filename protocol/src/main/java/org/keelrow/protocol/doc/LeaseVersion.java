@@ -13,7 +13,16 @@ public sealed interface LeaseVersion extends Writable {
   /** CLOSED has no number and outranks every ACTIVE version. */
   long CLOSED_RANK = Long.MAX_VALUE;
 
+  /** The greatest deadline of a mandated term, which keeps its rank within a long. */
+  long MAX_HEIGHT = (1L << 38) - 1;
+
+  /** Of two versions the higher stands. */
   long rank();
+
+  /** Whether the ends sign it by their {@link Mandate}s. */
+  default boolean mandated() {
+    return false;
+  }
 
   /** Whether it has an entry for each hub and a split within the total. */
   boolean fits(LeaseTerms terms);
@@ -23,10 +32,16 @@ public sealed interface LeaseVersion extends Writable {
   }
 
   static LeaseVersion read(In in) {
-    if (in.flag()) {
+    long kind = in.upTo(Active.MANDATED);
+    if (kind == 1) {
       return new Closed(in.cents(), in.count(), in.list(LeaseTerms.MAX_HUBS, In::cents));
     }
-    return new Active(in.id(), in.count(), in.count(), in.list(LeaseTerms.MAX_HUBS, Loan::read));
+    return new Active(
+        in.id(),
+        in.count(),
+        in.count(),
+        in.list(LeaseTerms.MAX_HUBS, Loan::read),
+        kind == Active.MANDATED);
   }
 
   /**
@@ -46,14 +61,48 @@ public sealed interface LeaseVersion extends Writable {
   }
 
   /** A term: each hub lends from height {@code from} to the deadline. */
-  record Active(int number, long from, long deadline, List<Loan> loans) implements LeaseVersion {
+  record Active(int number, long from, long deadline, List<Loan> loans, boolean mandated)
+      implements LeaseVersion {
+    private static final int MANDATED = 2;
+    private static final int NUMBER_BITS = 24;
+
     public Active {
       Malformed.unless(number > 0 && from <= deadline, "not a term");
+      Malformed.unless(
+          !mandated || (deadline <= MAX_HEIGHT && number >> NUMBER_BITS == 0),
+          "a term's deadline or number is out of range");
     }
 
+    /** A term that the ends sign as the hubs do. */
+    public Active(int number, long from, long deadline, List<Loan> loans) {
+      this(number, from, deadline, loans, false);
+    }
+
+    /**
+     * Mandated terms rank above all others, by deadline and then by number. By number alone, a
+     * withheld mandate could undo a later deadline on which a party had repaid.
+     */
     @Override
     public long rank() {
-      return number;
+      return mandated ? Integer.MAX_VALUE + (deadline << NUMBER_BITS) + number : number;
+    }
+
+    /** The number of the term that has this rank. */
+    public static int numberOf(long rank) {
+      return (int)
+          (rank <= Integer.MAX_VALUE ? rank : (rank - Integer.MAX_VALUE) % (1 << NUMBER_BITS));
+    }
+
+    public Active endingAt(long height) {
+      return new Active(number, from, height, loans, mandated);
+    }
+
+    /** Whether the two differ at most in the deadline, which is for the hubs to choose. */
+    public boolean isSameRound(Active other) {
+      return number == other.number
+          && from == other.from
+          && mandated == other.mandated
+          && loans.equals(other.loans);
     }
 
     @Override
@@ -87,7 +136,7 @@ public sealed interface LeaseVersion extends Writable {
 
     @Override
     public void write(Out out) {
-      out.flag(false).count(number).count(from).count(deadline).list(loans);
+      out.u8(mandated ? MANDATED : 0).count(number).count(from).count(deadline).list(loans);
     }
   }
 

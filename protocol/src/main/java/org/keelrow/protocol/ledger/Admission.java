@@ -197,6 +197,9 @@ final class Admission {
     if (signed == null) {
       return true;
     }
+    if (signed.version().mandated()) {
+      return isByPath(signed, handOff.terms());
+    }
     List<Integer> path = handOff.terms().parties();
     if (!signed.version().fits(handOff.terms())
         || !(handOff.isBrief() || signed.signatures().size() == path.size())) {
@@ -236,6 +239,9 @@ final class Admission {
   }
 
   private boolean isByPath(SignedLease signed, LeaseTerms terms) {
+    Refusal.INVALID.unless(
+        !signed.version().mandated() || keys.edition().hasMandates(),
+        "the ledger's edition has no mandates");
     return signed.isComplete(network.id(), keys, terms);
   }
 

@@ -8,6 +8,7 @@ import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
@@ -21,6 +22,8 @@ public sealed interface LeaseMessage extends Message {
       case 18 -> new Complete(LeaseTerms.read(in), SignedLease.read(in));
       case 19 -> new Decline(Hash.read(in), in.count(), in.id(), Refusal.read(in));
       case 20 -> new Releasing(in.count(), Release.read(in), Signature.read(in));
+      case 21 -> new Mandating(Hash.read(in), Mandate.Signed.read(in));
+      case 22 -> new Enquiry(Hash.read(in), in.count());
       default -> throw new Malformed("unknown lease message");
     };
   }
@@ -32,6 +35,8 @@ public sealed interface LeaseMessage extends Message {
       case Signatures m -> m.terms().address();
       case Complete m -> m.terms().address();
       case Decline m -> m.lease();
+      case Mandating m -> m.lease();
+      case Enquiry m -> m.lease();
       case Releasing m -> m.release().lease();
     };
   }
@@ -62,11 +67,18 @@ public sealed interface LeaseMessage extends Message {
     }
   }
 
-  /** All the signatures, from the first end to everyone. */
+  /** All the signatures, from whoever signed last to everyone. */
   record Complete(LeaseTerms terms, SignedLease signed) implements LeaseMessage {
     @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
-      signed.isSigned(network, keys, terms, terms.parties().indexOf(to));
+      int position = terms.parties().indexOf(to);
+      // An end has seen no signature of a term that comes back from its hub with a mandate.
+      boolean all = signed.version().mandated() && (position == 0 || position > terms.hubs());
+      signed.isSigned(
+          network,
+          keys,
+          terms,
+          all && from != terms.parties().getFirst() ? signed.signatures().size() : position);
     }
 
     @Override
@@ -80,6 +92,22 @@ public sealed interface LeaseMessage extends Message {
     @Override
     public void write(Out out) {
       out.u8(19).put(lease).count(rank).count(by).choice(code);
+    }
+  }
+
+  /** The last end's new mandate, to its hub, which sends it back once it has saved it. */
+  record Mandating(Hash lease, Mandate.Signed signed) implements LeaseMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(21).put(lease).put(signed);
+    }
+  }
+
+  /** An end asks its hub for the complete version, if there is one above this rank. */
+  record Enquiry(Hash lease, long rank) implements LeaseMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(22).put(lease).count(rank);
     }
   }
 

@@ -69,6 +69,47 @@ public record Margins(Params params) {
     return now + 2L * window();
   }
 
+  /** How far a new mandate reaches: 17 days, which covers a sudden absence of 14 with slack. */
+  public long mandate() {
+    return 17L * params.lease() / 2;
+  }
+
+  /** How far past a contract's expected maturity a mandate can reach. */
+  public long mandatePastMaturity() {
+    return 2L * params.lease();
+  }
+
+  /**
+   * The last height of a full mandate. They stop at a hashed point after the contract's expected
+   * maturity, so that a month's sleepers are handed off over two days.
+   */
+  public long mandateUntil(long now, long maturity, Hash lease) {
+    long full = now + mandate();
+    return maturity >= full
+        ? full
+        : Math.min(full, maturity + mandatePastMaturity() - lease.spread(params.lease()));
+  }
+
+  /** The most blocks that a mandate covers, so long before the expected maturity. */
+  public long longestMandate(long blocksToMaturity) {
+    return Math.min(mandate(), blocksToMaturity + mandatePastMaturity());
+  }
+
+  /** How long the first hub leaves a renewal to the first end. It outlasts the wait for credit. */
+  public long extensionWait(long renewAt, long deadline) {
+    return Math.max(2, (giveUp(renewAt, deadline) - renewAt) / 3);
+  }
+
+  /** The earliest deadline to which hubs extend a term. */
+  public long leastExtension(long deadline) {
+    return deadline + window();
+  }
+
+  /** How long an end that has woken asks for a lease's term before it believes it has run out. */
+  public long wakingWait() {
+    return params.lease() / 48;
+  }
+
   /** When a renewal that has not completed is taken to have failed. */
   public long giveUp(long renewAt, long deadline) {
     return renewAt + Math.max(2, (deadline - renewAt) / 4);

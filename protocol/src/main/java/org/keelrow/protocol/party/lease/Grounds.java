@@ -62,7 +62,10 @@ final class Grounds {
 
   /** Whether this party has signed nothing that outranks the term. */
   static boolean isHighestSigned(LeaseState lease, LeaseVersion.Active term) {
-    return term.number() == lease.round.signedNumber() && !lease.hasSignedClose();
+    return (term.mandated()
+            ? term.rank() >= lease.round.signedRank()
+            : term.rank() == lease.round.signedRank())
+        && !lease.hasSignedClose();
   }
 
   /** How the lease has ended or is about to. For showing only; {@link #toRemove} is for acting. */
@@ -84,9 +87,22 @@ final class Grounds {
   private static @Nullable Verdict byPendingHandOff(LeaseContext c, LeaseState lease) {
     Status.Pot pot = lease.pot();
     LeaseVersion.Active term = lease.active();
-    return pot != null && term != null && isHighestSigned(lease, term) && isUpheld(lease, pot)
+    return pot != null
+            && term != null
+            && setsTheInterest(c, lease, term, pot)
+            && isUpheld(lease, pot)
         ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
         : null;
+  }
+
+  /** Whether no higher version that this party has signed would pay otherwise. */
+  private static boolean setsTheInterest(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, Status.Pot pot) {
+    return isHighestSigned(lease, term)
+        || (term.mandated()
+            && lease.isHub()
+            && !lease.hasSignedClose()
+            && LeaseInterest.isCertain(c, lease, term, pot.height()));
   }
 
   /** Whether the held term covers the hand-off, and is sure to reach the ledger. */
@@ -98,7 +114,7 @@ final class Grounds {
     }
     // In an open window, the interest would depend on an answer still getting there in time.
     boolean proven =
-        status.shownRank() == term.number() || (status.unjudged() != null && counts(lease));
+        status.shownRank() == term.rank() || (status.unjudged() != null && counts(lease));
     return proven && pot.height() <= term.deadline();
   }
 }

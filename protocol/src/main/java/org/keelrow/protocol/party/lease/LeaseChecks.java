@@ -30,6 +30,7 @@ final class LeaseChecks {
     Refusal.INVALID.unless(
         terms.armBy() <= c.margins.armBy(c.height())
             && draft.number() == 1
+            && isInTheEdition(c, draft)
             && draft.from() <= c.height()
             && draft.deadline() >= c.margins.earliestDeadline(terms)
             && draft.deadline() <= c.height() + c.params.lease()
@@ -80,9 +81,9 @@ final class LeaseChecks {
   static boolean continues(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     LeaseVersion.Active term = lease.active();
     if (term == null
-        || draft.number() <= lease.round.signedNumber()
-        || draft.number()
-            > RENEWALS_AT_ONCE + (c.height() - lease.terms.armBy()) / c.margins.window()
+        || draft.rank() < lease.nextRank()
+        || !isInTheEdition(c, draft)
+        || !isNumberInBounds(c, lease, draft)
         || draft.from() < term.from()
         || draft.from() > Math.min(c.height(), term.deadline())
         || draft.deadline()
@@ -91,7 +92,14 @@ final class LeaseChecks {
       return false;
     }
     return (!lease.isHub() || lease.round.hasRoomForARenewal())
-        && LeaseInterest.isRight(c, lease, term, draft);
+        && (draft.isSameRound(term)
+            ? Extensions.isSound(c, lease, term, draft)
+            : draft.number() > term.number() && LeaseInterest.isRight(c, lease, term, draft));
+  }
+
+  static boolean isNumberInBounds(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return term.number()
+        <= RENEWALS_AT_ONCE + (c.height() - lease.terms.armBy()) / c.margins.window();
   }
 
   /**
@@ -106,6 +114,12 @@ final class LeaseChecks {
             && !LeaseInterest.isBackdated(c, lease, draft));
   }
 
+  /** Whether a hub declines this renewal or extension. */
+  static boolean declines(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
+    return declinesRenewal(c, lease)
+        || (continues(c, lease, draft) && Extensions.needsTooMuch(c, lease, draft));
+  }
+
   static boolean declinesRenewal(LeaseContext c, LeaseState lease) {
     Policy.Lending lending = c.policy().lending();
     return lease.isHub()
@@ -118,14 +132,17 @@ final class LeaseChecks {
   /** Moves a hub's deadline earlier, a window at a time, out of spans too full to exit in time. */
   static LeaseVersion.Active flatten(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     // A restart may have lost a renewal that it passed on, and others may have signed it as it was.
-    if (draft.number() > 1
+    if (lease.isRenewedBy(draft)
         && draft.from() <= c.startedAt()
         && c.height() <= c.startedAt() + 2L * c.margins.window()) {
       return draft;
     }
+    long signed = lease.round.greatestDeadline();
     long earliest =
         Math.max(
-            Math.max(lease.round.greatestDeadline(), c.margins.earliestDeadline(lease.terms)),
+            Math.max(
+                draft.mandated() ? c.margins.leastExtension(signed) : signed,
+                c.margins.earliestDeadline(lease.terms)),
             Math.max(
                 c.height() + c.params.lease() / 2,
                 c.margins.shortestRenewal(c.height()) + c.margins.window()));
@@ -136,7 +153,7 @@ final class LeaseChecks {
         && deadline - c.margins.window() >= earliest) {
       deadline -= c.margins.window();
     }
-    return new LeaseVersion.Active(draft.number(), draft.from(), deadline, draft.loans());
+    return draft.endingAt(deadline);
   }
 
   /** Whether this party may still sign any version at all. */
@@ -186,17 +203,18 @@ final class LeaseChecks {
 
   private static boolean maySignTerm(
       LeaseContext c, LeaseState lease, LeaseVersion.Active version) {
-    if (!(lease.round.draft() instanceof LeaseVersion.Active draft)
-        || !isSameRound(draft, version)
-        || version.number() <= lease.round.signedNumber()
-        || version.deadline() > draft.deadline()
+    if (!isWanted(c, lease, version)
+        || version.rank() <= lease.round.signedRank()
         || version.deadline() < c.margins.earliestDeadline(lease.terms)) {
       return false;
     }
+    boolean renews = lease.isRenewedBy(version);
     boolean inTime =
-        version.number() == 1 ? c.height() <= lease.terms.armBy() : continues(c, lease, version);
+        renews
+            ? continues(c, lease, version)
+            : c.height() <= lease.terms.armBy() && !lease.round.hasSigned();
     // The second end does not let a lease that backs nothing go on locking its stake.
-    if (!inTime || (lease.isLast() && version.number() > 1 && Pots.leftShare(c, lease) != null)) {
+    if (!inTime || (lease.isLast() && renews && Pots.leftShare(c, lease) != null)) {
       return false;
     }
     for (int hop : lease.hops()) {
@@ -204,18 +222,36 @@ final class LeaseChecks {
       if (proxy == null
           || !c.channelOf(lease, hop).isUsable()
           || (hop < lease.position
-              && proxy.funded() < LeaseInterest.reserveFor(lease.terms, version, hop, c.params))) {
+              && proxy.funded() < LeaseInterest.reserveFor(lease.terms, version, hop, c.params))
+          || (lease.isFirst()
+              && version.mandated()
+              && proxy.funded() < EndMandates.reserveFor(c, lease, version))) {
         return false;
       }
     }
     return true;
   }
 
-  /** Whether two versions differ at most in the deadline, which hubs may bring forward. */
-  static boolean isSameRound(LeaseVersion.Active one, LeaseVersion.Active other) {
-    return one.number() == other.number()
-        && one.from() == other.from()
-        && one.loans().equals(other.loans());
+  /**
+   * Whether a term is the draft, perhaps shortened. An extension need not be, since the first end's
+   * renewal may have taken its place as the draft after later hubs had signed it.
+   */
+  private static boolean isWanted(LeaseContext c, LeaseState lease, LeaseVersion.Active version) {
+    if (lease.round.draft() instanceof LeaseVersion.Active draft) {
+      LeaseVersion.Active held = lease.active();
+      return draft.isSameRound(version)
+          ? version.deadline() <= draft.deadline()
+          : lease.isHub()
+              && held != null
+              && held.isSameRound(version)
+              && paysEnough(c, lease, version)
+              && !declines(c, lease, version);
+    }
+    return false;
+  }
+
+  private static boolean isInTheEdition(LeaseContext c, LeaseVersion.Active draft) {
+    return !draft.mandated() || c.directory.edition().hasMandates();
   }
 
   private static void admitAsHub(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {

@@ -17,6 +17,8 @@ import org.keelrow.protocol.rules.Refusal;
  * The first end's part: it drafts every version, prices it from the hubs' offers, and repeats it.
  */
 final class LeaseDrafts {
+  private static final boolean SWITCHED_ON = System.getenv("KEELROW_MANDATES") != null;
+
   private LeaseDrafts() {}
 
   /** Starts a lease for a contract through the given hubs. */
@@ -61,16 +63,31 @@ final class LeaseDrafts {
     }
     long deadline =
         route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height(), lease.address);
-    LeaseVersion.Active draft = new LeaseVersion.Active(1, c.height(), deadline, loans);
+    LeaseVersion.Active draft =
+        new LeaseVersion.Active(1, c.height(), deadline, loans, usesMandates(c));
     LeaseChecks.admit(c, lease, draft);
+    if (draft.mandated()) {
+      EndMandates.plan(c, lease, draft);
+    }
 
     LeaseRounds.begin(c, lease, draft, route.renewAt());
     return lease;
   }
 
-  /** When the first end starts to renew the held term. */
-  static long renewAt(LeaseState lease, LeaseVersion.Active term) {
-    return lease.round.renewAt().orElse((term.from() + term.deadline()) / 2);
+  /** From when the held term is due to be renewed or extended. */
+  static long renewAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    // An extension keeps the start of the term that it extends.
+    long from =
+        term.mandated() ? Math.max(term.from(), term.deadline() - c.params.lease()) : term.from();
+    return lease.round.renewAt().orElse((from + term.deadline()) / 2);
+  }
+
+  /** When the first end renews. If it has been away, its mandate is due before the term is. */
+  static long draftAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    long due = renewAt(c, lease, term);
+    return term.mandated() && lease.round.renewAt().isEmpty()
+        ? Math.min(due, term.from() + c.params.lease() / 2)
+        : due;
   }
 
   static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
@@ -80,11 +97,14 @@ final class LeaseDrafts {
     LeaseVersion.Active term = lease.active();
     LeaseVersion next = lease.round.draft();
     if (term != null) {
+      if (EndMandates.isCatchingUp(c, lease, term)) {
+        return;
+      }
       Long share = Pots.leftShare(c, lease);
       if (share != null) {
         next = closing(c, lease, term, share);
-      } else if (c.height() < renewAt(lease, term)) {
-        lease.wakeBy(renewAt(lease, term));
+      } else if (c.height() < draftAt(c, lease, term)) {
+        lease.wakeBy(draftAt(c, lease, term));
       } else if (!lease.round.isDeclined() && !(next instanceof LeaseVersion.Closed)) {
         boolean renews =
             RenewalPrices.clear(c, lease, term)
@@ -93,6 +113,11 @@ final class LeaseDrafts {
       }
     }
     if (next != null) {
+      if (next instanceof LeaseVersion.Active draft
+          && draft.mandated()
+          && !draft.equals(lease.round.draft())) {
+        EndMandates.plan(c, lease, draft);
+      }
       if (!next.equals(lease.round.draft()) || (repeat && mayRepeat(c, lease, next))) {
         LeaseRounds.pass(c, lease, next);
       }
@@ -103,10 +128,7 @@ final class LeaseDrafts {
   private static boolean mayBeginRenewal(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     return c.waitForCredit(
-        lease,
-        Credit.Subject.lease(lease.address),
-        lease.terms.parties(),
-        lastWait(c, lease, term));
+        lease, Credit.Subject.lease(lease.address), pacedBy(lease, term), lastWait(c, lease, term));
   }
 
   /** An open has only a window, and a close frees money, so only a renewal can wait. */
@@ -115,11 +137,21 @@ final class LeaseDrafts {
     return term == null
         || draft instanceof LeaseVersion.Closed
         || c.height() >= lastWait(c, lease, term)
-        || c.credit.mayRepeat(Credit.Subject.lease(lease.address), lease.terms.parties());
+        || c.credit.mayRepeat(Credit.Subject.lease(lease.address), pacedBy(lease, term));
+  }
+
+  /** The last end signs nothing in a mandated lease's renewal, and may be away. */
+  private static List<Integer> pacedBy(LeaseState lease, LeaseVersion.Active term) {
+    return lease.terms.parties().subList(0, lease.terms.hubs() + (term.mandated() ? 1 : 2));
+  }
+
+  /** Off until the simulator has checked mandates; see journal/edition-3.md. */
+  private static boolean usesMandates(LeaseContext c) {
+    return SWITCHED_ON && c.directory.edition().hasMandates();
   }
 
   private static long lastWait(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    return c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt());
+    return c.margins.renewalUnpaced(renewAt(c, lease, term), term.deadline(), c.startedAt());
   }
 
   private static LeaseVersion closing(
@@ -139,23 +171,26 @@ final class LeaseDrafts {
       LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     LeaseVersion.Active draft = (LeaseVersion.Active) lease.round.draft();
     boolean current = draft != null && draft.deadline() > c.height() + c.params.lease() / 2;
-    int number = (draft == null ? lease.round.signedNumber() : draft.number()) + 1;
+    int signed = LeaseVersion.Active.numberOf(lease.round.signedRank());
+    int number = (draft == null ? signed : draft.number()) + 1;
     long from = Math.min(c.height(), term.deadline());
     List<LeaseVersion.Loan> loans = new ArrayList<>();
     for (int hub = 0; hub < lease.terms.hubs(); hub++) {
       long rate = rateOf(c, lease.partyAt(hub + 1));
       if (rate < 0) {
-        LeaseRounds.decline(c, lease, number, hub + 1, Refusal.RATE_TOO_LOW);
+        LeaseRounds.decline(c, lease, lease.nextRank(), hub + 1, Refusal.RATE_TOO_LOW);
         return null;
       }
       current = current && requireNonNull(draft).loans().get(hub).ratePpm() == rate;
       loans.add(new LeaseVersion.Loan(LeaseInterest.owed(c, lease, term, hub, from), rate));
     }
     long deadline =
-        Math.max(lease.round.greatestDeadline(), c.margins.deadline(c.height(), lease.address));
+        Math.max(
+            Math.max(lease.round.greatestDeadline(), term.deadline()),
+            c.margins.deadline(c.height(), lease.address));
     return current || !lease.round.hasRoomForARenewal()
         ? draft
-        : new LeaseVersion.Active(number, from, deadline, loans);
+        : new LeaseVersion.Active(number, from, deadline, loans, usesMandates(c));
   }
 
   /** A hub's published rate, or -1 if it has none that this party will pay. */

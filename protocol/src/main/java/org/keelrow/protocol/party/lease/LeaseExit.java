@@ -97,11 +97,13 @@ final class LeaseExit {
       return;
     }
     if (lease.isHub() && c.policy().lending().draining()) {
-      LeaseRounds.decline(
-          c, lease, lease.round.signedNumber() + 1L, lease.position, Refusal.DECLINED);
+      LeaseRounds.decline(c, lease, lease.nextRank(), lease.position, Refusal.DECLINED);
       return;
     }
-    long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline());
+    long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(c, lease, term), term.deadline());
+    if (EndMandates.mayHaveBeenExtended(lease, term)) {
+      giveUp = Math.max(giveUp, c.resumedAt() + c.margins.window() / 2);
+    }
     if (lease.ending.isClosing()) {
       giveUp = Math.min(giveUp, c.outOfPatience(lease.ending.closingSince().orElseThrow()));
     }
@@ -206,7 +208,9 @@ final class LeaseExit {
     int fromAnEnd = Math.min(lease.position, lease.terms.hubs() + 1 - lease.position);
     long windows = lease.isHub() ? 2L * fromAnEnd - 1 : 2;
     int hop = worse == 0 && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
-    if (c.height() >= Math.max(term.deadline(), c.resumedAt()) + windows * c.margins.window()) {
+    long asking = EndMandates.mayHaveBeenExtended(lease, term) ? c.margins.wakingWait() : 0;
+    if (c.height() >= Math.max(term.deadline(), c.resumedAt()) + windows * c.margins.window()
+        && c.height() >= c.resumedAt() + asking) {
       c.claim(c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }
   }

@@ -21,7 +21,7 @@ final class LeaseInterest {
   static long owed(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, int hub, long height) {
     long most = term.fineBy(hub, height, lease.terms.total(), c.params.blockMs());
-    for (LeaseVersion.Active renewal : lease.round.unfinished()) {
+    for (LeaseVersion.Active renewal : mayBeOwed(lease, term)) {
       most = Math.max(most, renewal.fineBy(hub, height, lease.terms.total(), c.params.blockMs()));
     }
     return most;
@@ -55,17 +55,52 @@ final class LeaseInterest {
   static boolean isBackdated(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     int hub = lease.position - 1;
     return draft.from() < c.self.cheaperFrom()
-        && Stream.concat(Stream.ofNullable(lease.active()), lease.round.unfinished().stream())
+        && Stream.ofNullable(lease.active())
+            .flatMap(held -> Stream.concat(Stream.of(held), mayBeOwed(lease, held).stream()))
             .anyMatch(
                 term ->
                     term.deadline() > draft.from()
                         && term.loans().get(hub).ratePpm() > draft.loans().get(hub).ratePpm());
   }
 
+  /** Whether a renewal that this hub has signed would pay it more than an extension does. */
+  static boolean undercuts(LeaseContext c, LeaseState lease, LeaseVersion.Active extension) {
+    int hub = lease.position - 1;
+    return lease.isHub()
+        && lease.round.unfinished().stream()
+            .anyMatch(
+                renewal ->
+                    renewal.number() > extension.number()
+                        && (renewal.loans().get(hub).ratePpm()
+                                > extension.loans().get(hub).ratePpm()
+                            || renewal.loans().get(hub).accrued() / Interest.FINE_PER_CENT
+                                > extension
+                                    .earnedBy(
+                                        renewal.from(), lease.terms.total(), c.params.blockMs())
+                                    .get(hub)));
+  }
+
+  /** Whether every higher term that this hub has signed gives the held one's cents by a height. */
+  static boolean isCertain(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, long height) {
+    List<Long> cents = term.earnedBy(height, lease.terms.total(), c.params.blockMs());
+    return lease.round.unfinished().stream()
+        .allMatch(
+            other -> other.earnedBy(height, lease.terms.total(), c.params.blockMs()).equals(cents));
+  }
+
   /** The interest that a hop's proxy must have been given to cover a term. */
   static long reserveFor(LeaseTerms terms, LeaseVersion.Active version, int hop, Params params) {
     return Interest.onHop(
         version.earnedBy(version.deadline(), terms.total(), params.blockMs()), hop);
+  }
+
+  /** The unfinished terms, but for extensions of a mandate that the held term has replaced. */
+  private static List<LeaseVersion.Active> mayBeOwed(LeaseState lease, LeaseVersion.Active term) {
+    List<LeaseVersion.Active> all = lease.round.unfinished();
+    return all.isEmpty()
+        ? all
+        : all.stream().filter(other -> other.number() >= term.number()).toList();
   }
 
   /**

@@ -193,6 +193,8 @@ public final class LeaseMachine extends Machine<LeaseState> {
       case LeaseMessage.Complete m -> LeaseRounds.onComplete(c, lease, m.signed());
       case LeaseMessage.Decline m -> LeaseRounds.onDecline(c, from, lease, m);
       case LeaseMessage.Releasing m -> Pots.onRelease(c, from, lease, m);
+      case LeaseMessage.Mandating m -> Extensions.onMandate(c, from, lease, m);
+      case LeaseMessage.Enquiry m -> Extensions.onEnquiry(c, from, lease, m.rank());
       case LeaseMessage.Offer _ -> throw new AssertionError();
     }
   }
@@ -335,7 +337,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     return c.totals.crossings.channelsBetweenHubs();
   }
 
-  /** How many renewals it has completed as a first end since it started. */
+  /** How many renewals and extensions it has been the last to sign since it started. */
   public long renewals() {
     return c.totals.renewals;
   }
@@ -370,9 +372,12 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   private void on(LeaseState lease, ChannelToLease.ForLease event) {
     switch (event) {
-      case ChannelToLease.NoCapacity e ->
+      case ChannelToLease.NoCapacity e -> {
+        if (!EndMandates.shorten(c, lease)) {
           LeaseRounds.declineDraft(
               c, lease, lease.position + (e.atNeighbour() ? 1 : 0), Refusal.NO_CAPACITY);
+        }
+      }
       case ChannelToLease.ProxySigned _ -> LeaseRounds.onProxySigned(c, lease);
       case ChannelToLease.RemovalSigned _ -> lease.abandonIfUnsigned("refunded", c.height());
       case ChannelToLease.ProxyCounts e -> ProxyMoney.onCounts(c, lease, e);

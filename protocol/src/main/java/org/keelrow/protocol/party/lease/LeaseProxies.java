@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Interest;
@@ -148,7 +149,12 @@ final class LeaseProxies {
     long funded = proxy == null ? 0 : proxy.funded();
     long paid = proxy == null ? 0 : proxy.paid();
     if (lease.round.draft() instanceof LeaseVersion.Active draft) {
-      funded = Math.max(funded, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params));
+      funded =
+          Math.max(
+              funded,
+              lease.isFirst()
+                  ? EndMandates.reserveFor(c, lease, draft)
+                  : LeaseInterest.reserveFor(lease.terms, draft, hop, c.params));
     } else if (lease.round.draft() instanceof LeaseVersion.Closed draft) {
       funded = Math.max(funded, draft.verdict().interestOn(hop));
     }
@@ -157,11 +163,14 @@ final class LeaseProxies {
     LeaseVersion.Active term = lease.active();
     if (term != null
         && term.number() > 1
-        && term.number() == lease.round.signedNumber()
+        && Grounds.isHighestSigned(lease, term)
         && Grounds.counts(lease)) {
-      long earned =
-          Interest.onHop(term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs()), hop);
-      paid = Math.clamp(earned, paid, funded);
+      List<Long> earned = term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs());
+      Proxy left = term.mandated() && lease.isHub() ? lease.proxy(hop - 1) : null;
+      // The first end may be away for weeks, so a hub passes on only what it has been paid.
+      if (left == null || left.paid() >= Interest.onHop(earned, hop - 1)) {
+        paid = Math.clamp(Interest.onHop(earned, hop), paid, funded);
+      }
     }
     Proxy wanted = new Proxy(lease.address, funded, paid);
     return wanted.equals(proxy) ? null : wanted;

@@ -16,6 +16,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.party.core.Heights;
@@ -29,6 +30,9 @@ import org.keelrow.protocol.store.Unshown;
  * record without them means; docs/formats.md has the list.
  */
 final class LeaseRecord {
+  private static final int ABANDONED = 1;
+  private static final int HAS_MANDATES = 2;
+
   private LeaseRecord() {}
 
   static @Nullable LeaseState load(Store store, int account, Hash address, Params params) {
@@ -50,9 +54,14 @@ final class LeaseRecord {
     SignedLease offered = in.maybe(SignedLease::read);
     SignedLease signedTerm = in.maybe(SignedLease::read);
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
-    int signedNumber = in.id();
+    long signedRank = in.count();
     long greatestDeadline = in.count();
-    boolean abandoned = in.flag();
+    long bits = in.upTo(ABANDONED | HAS_MANDATES);
+    boolean abandoned = (bits & ABANDONED) != 0;
+    Mandates mandates =
+        (bits & HAS_MANDATES) == 0
+            ? Mandates.none()
+            : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());
     int decliner = in.id();
@@ -93,13 +102,14 @@ final class LeaseRecord {
                 offered,
                 signedTerm,
                 unfinished,
-                signedNumber,
+                signedRank,
                 greatestDeadline,
                 declinedBy,
                 declinedFor,
                 renewAt),
             new Ending(exit, closingSince, handOffUntil, sawPot, requests),
             new Proxies(position, left, right, removals, offers),
+            mandates,
             status,
             since,
             reason,
@@ -121,8 +131,13 @@ final class LeaseRecord {
       out.list(lease.proxies.removals());
     }
     out.maybe(round.draft()).maybe(round.offered()).maybe(round.signedTerm());
-    out.maybe(agreement.signedClose()).count(round.signedNumber()).count(round.greatestDeadline());
-    out.flag(lease.isAbandoned()).flag(ending.hasSeenAPot());
+    out.maybe(agreement.signedClose()).count(round.signedRank()).count(round.greatestDeadline());
+    Mandates mandates = lease.mandates;
+    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES));
+    if (!mandates.isEmpty()) {
+      out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
+    }
+    out.flag(ending.hasSeenAPot());
     out.flag(lease.isReleased()).flag(lease.isCollected()).flag(lease.isLeaving());
     out.count(round.declinedBy().orElse(-1) + 1L).choice(round.declinedFor());
     out.count(Heights.stored(round.renewAt()));

@@ -1,12 +1,12 @@
 package org.keelrow.protocol.party.lease;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.core.Credit;
@@ -65,7 +65,7 @@ final class LeaseRounds {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
     } else if (inTurn
         && LeaseChecks.isOpenToSigning(c, lease)
-        && signed.version().rank() > lease.round.signedNumber()
+        && signed.version().rank() > lease.round.signedRank()
         && !signed.equals(lease.round.offered())
         && signed.isSigned(c.network, c.directory, lease.terms, count)) {
       lease.round.offer(signed);
@@ -77,13 +77,22 @@ final class LeaseRounds {
     if (signed.version().rank() <= lease.heldRank() || all.size() != lease.terms.parties().size()) {
       return;
     }
+    if (!lease.isHub()
+        && signed.version() instanceof LeaseVersion.Active term
+        && !EndMandates.takes(c, lease, term)) {
+      return;
+    }
     // The signatures from this party rightwards were checked on their way left.
     SignedLease mine =
         signed.version() instanceof LeaseVersion.Closed
             ? lease.agreement().signedClose()
             : lease.round.signedTerm();
     boolean known =
-        new SignedLease(signed.version(), all.subList(lease.position, all.size())).equals(mine);
+        new SignedLease(
+                signed.version(),
+                all.subList(lease.position, all.size()),
+                signed.mandates().stream().skip(1).toList())
+            .equals(mine);
     if (signed.isSigned(c.network, c.directory, lease.terms, known ? lease.position : all.size())) {
       complete(c, lease, signed);
     }
@@ -104,7 +113,7 @@ final class LeaseRounds {
   /** Gives up the draft under way, if it is a term, and tells both neighbours. */
   static void declineDraft(LeaseContext c, LeaseState lease, int by, Refusal code) {
     if (lease.round.draft() instanceof LeaseVersion.Active draft) {
-      decline(c, lease, draft.number(), by, code);
+      decline(c, lease, rankToDecline(lease, draft), by, code);
     }
   }
 
@@ -153,18 +162,27 @@ final class LeaseRounds {
   /** Whether a term is on its way right, or its signatures on their way back. */
   static boolean awaitsSignatures(LeaseContext c, LeaseState lease) {
     return lease.round.draft() instanceof LeaseVersion.Active draft
-        && draft.number() > lease.round.signedNumber()
+        && !lease.round.hasSigned(draft, lease.active())
         && lease.round.offered() == null
         && LeaseChecks.isOpenToSigning(c, lease);
   }
 
-  /** Makes a draft the one under way and passes it on. At the right end it turns round. */
+  /**
+   * Makes a draft the one under way and passes it on. It turns round at the right end, or at the
+   * hub that holds its mandate.
+   */
   static void pass(LeaseContext c, LeaseState lease, LeaseVersion draft) {
     if (!draft.equals(lease.round.draft())) {
       lease.draft(draft, c.height());
     }
-    if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
-      long renewAt = draft.rank() == 1 ? Heights.stored(lease.round.renewAt()) : 0;
+    SignedLease byMandate = Extensions.signedByMandate(c, lease, draft);
+    if (byMandate != null) {
+      if (byMandate.version().rank() >= lease.nextRank()
+          && !byMandate.equals(lease.round.offered())) {
+        lease.round.offer(byMandate);
+      }
+    } else if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
+      long renewAt = !lease.isArmed() ? Heights.stored(lease.round.renewAt()) : 0;
       c.outbox.send(
           lease.partyAt(lease.position + 1),
           new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt));
@@ -199,14 +217,19 @@ final class LeaseRounds {
     LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
     LeaseVersion.Active before = lease.active();
     Bookings.noteUnfinished(c, lease, term);
-    if (term.number() > 1) {
-      String late = before != null && c.height() > before.deadline() ? Event.LATE : "";
+    if (lease.isRenewedBy(term)) {
+      // An end that only learns of a term cannot tell when it was made.
+      boolean learnt = term.mandated() && term.rank() > lease.round.signedRank();
+      String late = before != null && c.height() > before.deadline() && !learnt ? Event.LATE : "";
       Bookings.note(c, Event.Kind.LEASE_RENEWED, lease, term.deadline(), late);
     }
     // Only now, since the event carries the term that this one replaces.
     lease.hold(signed);
+    if (lease.isHub() && !signed.mandates().isEmpty()) {
+      lease.mandates.delivered(signed.mandates().getLast());
+    }
     // A term that was withheld until its own renewal had failed must not put off the hand-off.
-    if (c.height() < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
+    if (c.height() < c.margins.giveUp(LeaseDrafts.renewAt(c, lease, term), term.deadline())) {
       lease.ending.recovered();
     }
     if (!lease.hasSignedClose() && !SpareLeases.isWaitedOut(c, lease)) {
@@ -231,14 +254,19 @@ final class LeaseRounds {
     if (lease.round.signedTerm() != null) {
       sendSignatures(c, lease, lease.round.signedTerm());
     }
-    if (draft.number() <= lease.round.signedNumber()) {
+    LeaseVersion.Active held = lease.active();
+    boolean extension = held != null && draft.number() <= held.number();
+    if (lease.round.hasSigned(draft, held)
+        || (extension && !LeaseChecks.continues(c, lease, draft))) {
       return;
     }
     if (lease.round.draft() instanceof LeaseVersion.Active known
-        && LeaseChecks.isSameRound(known, draft)) {
+        && known.isSameRound(draft)
+        && (!extension
+            || (known.deadline() <= draft.deadline() && LeaseChecks.continues(c, lease, known)))) {
       pass(c, lease, known);
-    } else if (lease.isArmed() && LeaseChecks.declinesRenewal(c, lease)) {
-      decline(c, lease, draft.number(), lease.position, Refusal.DECLINED);
+    } else if (lease.isArmed() && LeaseChecks.declines(c, lease, draft)) {
+      decline(c, lease, rankToDecline(lease, draft), lease.position, Refusal.DECLINED);
     } else if (LeaseChecks.continues(c, lease, draft) && LeaseChecks.paysEnough(c, lease, draft)) {
       // A price that is out of date gets no reply: the first end's next try has the new one.
       pass(c, lease, LeaseChecks.flatten(c, lease, draft));
@@ -252,6 +280,11 @@ final class LeaseRounds {
       lease.ending.startClosing(c.height());
       pass(c, lease, draft);
     }
+  }
+
+  /** A mandated draft has no rank that all agree on, since each hub may shorten it. */
+  private static long rankToDecline(LeaseState lease, LeaseVersion.Active draft) {
+    return draft.mandated() && lease.isArmed() ? lease.nextRank() : draft.number();
   }
 
   /** Takes note that a version was declined, and says whether that is news. */
@@ -293,16 +326,28 @@ final class LeaseRounds {
   }
 
   private static void sign(LeaseContext c, LeaseState lease, SignedLease offered) {
-    List<Signature> signatures = new ArrayList<>(offered.signatures());
-    signatures.addFirst(lease.sign(c, offered.version().digest(c.network, lease.address)));
-    SignedLease signed = new SignedLease(offered.version(), signatures);
+    LeaseVersion version = offered.version();
+    Mandate mandate = null;
+    if (version instanceof LeaseVersion.Active term && term.mandated() && !lease.isHub()) {
+      mandate = EndMandates.grant(c, lease, term);
+    }
+    Hash digest = SignedLease.digest(c.network, lease.address, version, lease.position, mandate);
+    SignedLease signed = offered.and(lease.sign(c, digest), mandate);
     lease.signed(signed, c.height());
+    SignedLease extended = Extensions.completed(lease, signed);
+    if (extended != null) {
+      complete(c, lease, extended);
+      c.outbox.send(lease.partyAt(0), new LeaseMessage.Complete(lease.terms, extended));
+      c.totals.renewals++;
+      return;
+    }
     if (!lease.isFirst()) {
       sendSignatures(c, lease, signed);
       return;
     }
+    boolean opens = opens(lease, version);
     complete(c, lease, signed);
-    if (signed.version().rank() == 1) {
+    if (opens) {
       // The open waits for the other end to have it, and not for the hubs.
       c.outbox.send(
           lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
@@ -312,7 +357,12 @@ final class LeaseRounds {
     }
   }
 
+  private static boolean opens(LeaseState lease, LeaseVersion version) {
+    return version instanceof LeaseVersion.Active && !lease.isRenewedBy(version);
+  }
+
   private static void complete(LeaseContext c, LeaseState lease, SignedLease signed) {
+    boolean lastHopOfOpen = opens(lease, signed.version()) && lease.position == lease.terms.hubs();
     lease.endRound(c.height());
     if (signed.version() instanceof LeaseVersion.Active) {
       holdTerm(c, lease, signed);
@@ -322,7 +372,7 @@ final class LeaseRounds {
     }
 
     LeaseClaims.answer(c, lease);
-    boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();
+
     if (!lease.isLast() && !lastHopOfOpen) {
       c.outbox.send(
           lease.partyAt(lease.position + 1), new LeaseMessage.Complete(lease.terms, signed));

@@ -27,6 +27,7 @@ final class LeaseState extends Defended {
   final Round round;
   final Ending ending;
   final Proxies proxies;
+  final Mandates mandates;
   final LeaseInFlight inFlight = new LeaseInFlight();
 
   private Role role;
@@ -45,6 +46,7 @@ final class LeaseState extends Defended {
       Round round,
       Ending ending,
       Proxies proxies,
+      Mandates mandates,
       Status.@Nullable Lease status,
       long since,
       String reason,
@@ -57,6 +59,7 @@ final class LeaseState extends Defended {
     this.round = own(round);
     this.ending = own(ending);
     this.proxies = own(proxies);
+    this.mandates = own(mandates);
     this.status = status;
     this.since = since;
     this.reason = reason;
@@ -74,6 +77,7 @@ final class LeaseState extends Defended {
         Round.none(),
         Ending.none(),
         new Proxies(position, null, null, List.of()),
+        Mandates.none(),
         null,
         0,
         "",
@@ -189,6 +193,17 @@ final class LeaseState extends Defended {
     return isClosed() ? LeaseVersion.CLOSED_RANK : term == null ? 0 : term.version().rank();
   }
 
+  /** The least rank above all that it has signed or holds, by which it declines a term. */
+  long nextRank() {
+    LeaseVersion.Active term = active();
+    return Math.max(round.signedRank(), term == null ? 0 : term.rank()) + 1;
+  }
+
+  /** Whether a term that is not held yet comes after the lease's first. */
+  boolean isRenewedBy(LeaseVersion version) {
+    return version instanceof LeaseVersion.Active term && (isArmed() || term.number() > 1);
+  }
+
   /** The highest version that this party has signed, if that is not complete. */
   @Nullable SignedLease incomplete() {
     return agreement instanceof Agreement.Closing closing
@@ -277,16 +292,17 @@ final class LeaseState extends Defended {
 
   /** Holds a higher complete term. Its signatures are missing if it comes from the ledger. */
   void hold(SignedLease term) {
+    boolean renews = isRenewedBy(term.version());
     agreement = agreement.holding(term);
-    round.passedBy(term.version());
-    reason = term.version().rank() > 1 ? "" : reason;
+    round.passedBy(term.version(), renews, role);
+    reason = renews ? "" : reason;
     save();
   }
 
   /** Holds the complete CLOSED version. */
   void close(SignedLease closed) {
     agreement = agreement.closedBy(closed);
-    round.passedBy(closed.version());
+    round.passedBy(closed.version(), false, role);
     save();
   }
 
@@ -378,7 +394,7 @@ final class LeaseState extends Defended {
   protected void checkExpectations() {
     expect(!isAbandoned() || !round.hasSigned(), "rule 4: it abandons only what it never signed");
     expect(
-        round.signedTerm() == null || round.signedTerm().version().rank() == round.signedNumber(),
+        round.signedTerm() == null || round.signedTerm().version().rank() == round.signedRank(),
         "the term that waits is the last that it signed");
     expect(
         round.draft() == null || round.draft().rank() > heldRank() || holdsWhatItNeverSigned(),
@@ -405,10 +421,10 @@ final class LeaseState extends Defended {
     return "lease " + address;
   }
 
-  /** Its key has signed a term that this record knows nothing of, as a cheat's can. */
+  /** A term has its signature by a mandate, or because a cheat has used its key. */
   private boolean holdsWhatItNeverSigned() {
     LeaseVersion.Active term = active();
-    return term != null && term.number() > round.signedNumber();
+    return term != null && term.rank() > round.signedRank();
   }
 
   private void explainPot(Status.Pot pot) {

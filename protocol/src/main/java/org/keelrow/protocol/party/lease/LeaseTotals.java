@@ -1,8 +1,11 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.store.Store;
 
@@ -11,6 +14,10 @@ final class LeaseTotals {
   private final int window;
 
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
+
+  /** By channel, the totals of the running leases on which this party pays the interest. */
+  private final Map<Integer, Long> borrowed = new HashMap<>();
+
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
   final Crossings crossings = new Crossings();
@@ -53,6 +60,10 @@ final class LeaseTotals {
       unarmed.add(lease, sign);
       unpaid.add(lease, sign);
       crossings.add(lease, sign);
+    } else if (lease.isFirst()
+        && exposure.stage() != LeaseView.Stage.RECOVERING
+        && exposure.stage() != LeaseView.Stage.ENDED) {
+      Counts.sum(borrowed, lease.terms.channels().getFirst(), sign * lease.terms.total());
     }
     switch (exposure.stage()) {
       case INSTALLING -> {
@@ -77,6 +88,11 @@ final class LeaseTotals {
   /** The principal that has not come back. */
   long committed() {
     return installing + lent + recovering;
+  }
+
+  /** What this party borrows, as a first end, through a lease's first channel. */
+  long borrowedThrough(LeaseState lease) {
+    return borrowed.getOrDefault(lease.terms.channels().getFirst(), 0L);
   }
 
   int openLeases() {

@@ -34,6 +34,12 @@ final class Leases {
       if (lease.isFirst()) {
         LeaseDrafts.advance(c, lease, repeat);
       }
+      LeaseVersion.Active held = lease.active();
+      if (held != null && !lease.isHub()) {
+        EndMandates.advance(c, lease, held, repeat);
+      } else if (held != null && lease.position == 1) {
+        Extensions.advance(c, lease, held, repeat);
+      }
       LeaseRounds.advance(c, lease, repeat);
       LeaseVersion.Active term = lease.active();
       if (term != null) {
@@ -121,7 +127,9 @@ final class Leases {
     }
     // The first end paid the interest, so it keeps the papers for as long as its statement.
     long kept = lease.isFirst() ? c.margins.retention() : c.margins.window();
-    long safe = Math.max(lease.terms.armBy(), lease.round.greatestDeadline()) + kept;
+    // Hubs can give a term any deadline that an end's mandates allow.
+    long latest = Math.max(lease.round.greatestDeadline(), lease.mandates.signedUntil());
+    long safe = Math.max(lease.terms.armBy(), latest) + kept;
     if (c.height() <= safe) {
       lease.wakeBy(safe + 1);
       return;

@@ -53,7 +53,7 @@ final class Pots {
     LeaseVersion.Active term = lease.active();
     return lease.isFirst()
         && (lease.round.isDeclined()
-            || (term != null && c.height() >= LeaseDrafts.renewAt(lease, term)));
+            || (term != null && c.height() >= LeaseDrafts.draftAt(c, lease, term)));
   }
 
   static void onRelease(

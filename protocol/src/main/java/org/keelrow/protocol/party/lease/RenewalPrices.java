@@ -2,7 +2,6 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
@@ -56,25 +55,16 @@ final class RenewalPrices {
       c.port.send(new LeaseToContract.RenewalAffordable(lease.terms.contract()));
       return true;
     }
-    long from = LeaseDrafts.renewAt(lease, term);
+    long from = LeaseDrafts.renewAt(c, lease, term);
     long giveUp = c.margins.giveUp(from, term.deadline());
     if (c.height() >= giveUp) {
       // The hub that raised its price is then the one to hand the lease off.
       LeaseRounds.decline(
-          c, lease, lease.round.signedNumber() + 1L, raiser(c, lease, term), Refusal.RATE_TOO_LOW);
+          c, lease, lease.nextRank(), Extensions.raiser(c, lease, term), Refusal.RATE_TOO_LOW);
       return false;
     }
     lease.wakeBy(Math.min(giveUp, c.height() + Math.max(c.margins.window(), (giveUp - from) / 8)));
     c.port.send(new LeaseToContract.RenewalTooDear(lease.terms.contract(), lease.address, asked));
     return false;
-  }
-
-  /** The position of the first hub whose rate has gone up. */
-  private static int raiser(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    return IntStream.rangeClosed(1, lease.terms.hubs())
-        .filter(
-            at -> c.publishedRate(List.of(lease.partyAt(at))) > term.loans().get(at - 1).ratePpm())
-        .findFirst()
-        .orElseThrow();
   }
 }

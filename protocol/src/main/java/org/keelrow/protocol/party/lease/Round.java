@@ -18,7 +18,7 @@ final class Round extends Stored.Part {
   private @Nullable SignedLease offered;
   private @Nullable SignedLease signedTerm;
   private List<LeaseVersion.Active> unfinished;
-  private int signedNumber;
+  private long signedRank;
   private long greatestDeadline;
   private OptionalInt declinedBy;
   private Refusal declinedFor;
@@ -29,7 +29,7 @@ final class Round extends Stored.Part {
       @Nullable SignedLease offered,
       @Nullable SignedLease signedTerm,
       List<LeaseVersion.Active> unfinished,
-      int signedNumber,
+      long signedRank,
       long greatestDeadline,
       OptionalInt declinedBy,
       Refusal declinedFor,
@@ -38,7 +38,7 @@ final class Round extends Stored.Part {
     this.offered = offered;
     this.signedTerm = signedTerm;
     this.unfinished = List.copyOf(unfinished);
-    this.signedNumber = signedNumber;
+    this.signedRank = signedRank;
     this.greatestDeadline = greatestDeadline;
     this.declinedBy = declinedBy;
     this.declinedFor = declinedFor;
@@ -83,12 +83,20 @@ final class Round extends Stored.Part {
   }
 
   boolean hasSigned() {
-    return signedNumber > 0;
+    return signedRank > 0;
   }
 
-  /** The number of the highest ACTIVE version that this party ever signed. They start at 1. */
-  int signedNumber() {
-    return signedNumber;
+  /** Whether it has signed this draft, perhaps as a later hub shortened it, or a higher term. */
+  boolean hasSigned(LeaseVersion.Active next, LeaseVersion.@Nullable Active held) {
+    return next.rank() <= signedRank
+        || (signedTerm != null
+            && next.isSameRound((LeaseVersion.Active) signedTerm.version())
+            && (held == null || !next.isSameRound(held)));
+  }
+
+  /** The rank of the highest ACTIVE version that this party ever signed, or 0. */
+  long signedRank() {
+    return signedRank;
   }
 
   /** No version that this party has signed ends later. */
@@ -138,12 +146,12 @@ final class Round extends Stored.Part {
   /** This party has signed what was offered. */
   void signed(SignedLease signed, Role role) {
     if (signed.version() instanceof LeaseVersion.Active term) {
-      signedTerm = signed;
-      signedNumber = term.number();
-      greatestDeadline = term.deadline();
       if (role instanceof Role.Hub) {
         leaveUnfinished(term);
       }
+      signedTerm = signed;
+      signedRank = term.rank();
+      greatestDeadline = term.deadline();
     }
     offered = null;
     changed();
@@ -164,26 +172,47 @@ final class Round extends Stored.Part {
   }
 
   /** A version is complete, which ends whatever it outranks. */
-  void passedBy(LeaseVersion held) {
+  void passedBy(LeaseVersion held, boolean renews, Role role) {
     if (held instanceof LeaseVersion.Active term) {
-      signedTerm = term.number() == signedNumber ? null : signedTerm;
-      renewAt = term.number() > 1 ? OptionalLong.empty() : renewAt;
+      boolean passed = term.mandated() ? term.rank() >= signedRank : term.rank() == signedRank;
+      signedTerm = passed ? null : signedTerm;
+      renewAt = renews ? OptionalLong.empty() : renewAt;
       declinedBy = OptionalInt.empty();
     } else {
       signedTerm = null;
     }
     if (!unfinished.isEmpty()) {
-      unfinished = unfinished.stream().filter(term -> term.rank() > held.rank()).toList();
+      unfinished =
+          unfinished.stream()
+              .filter(
+                  term ->
+                      role instanceof Role.First ? outlasts(term, held) : term.rank() > held.rank())
+              .toList();
     }
-    draft = draft != null && draft.rank() <= held.rank() ? null : draft;
+    draft = draft != null && outlasts(draft, held) ? draft : null;
     offered = offered != null && offered.version().rank() <= held.rank() ? null : offered;
     save();
   }
 
-  /** Remembers a version, if it is a renewal, until it or a higher one is complete. */
+  /** A draft that a hub shortened outranks the term that it became, and is over all the same. */
+  private static boolean outlasts(LeaseVersion draft, LeaseVersion held) {
+    return draft.rank() > held.rank()
+        && !(draft instanceof LeaseVersion.Active next
+            && held instanceof LeaseVersion.Active term
+            && next.number() <= term.number());
+  }
+
+  /**
+   * Remembers a term after the first until it or a higher one is complete. An extension stands for
+   * the shorter ones before it.
+   */
   private void leaveUnfinished(LeaseVersion version) {
-    if (version instanceof LeaseVersion.Active renewal && renewal.number() > 1) {
-      unfinished = Stream.concat(unfinished.stream(), Stream.of(renewal)).toList();
+    if (version instanceof LeaseVersion.Active renewal && (hasSigned() || renewal.number() > 1)) {
+      unfinished =
+          Stream.concat(
+                  unfinished.stream().filter(other -> !other.isSameRound(renewal)),
+                  Stream.of(renewal))
+              .toList();
       save();
     }
   }

@@ -13,12 +13,12 @@ import org.keelrow.protocol.party.seam.LeaseToContract;
 final class SpareLeases {
   private SpareLeases() {}
 
-  /** Whether the second end is waiting to be rid of it. A renewal must not start that wait anew. */
+  /** Whether an end is waiting to be rid of it. A renewal must not start that wait anew. */
   static boolean isWaitedOut(LeaseContext c, LeaseState lease) {
     return lease.ending.isClosing()
-        && lease.isLast()
+        && !lease.isHub()
         && !lease.isCollected()
-        && !c.contractOf(lease).standsOn(lease.address);
+        && (!c.contractOf(lease).standsOn(lease.address) || c.contractOf(lease).isSettled());
   }
 
   static void onNeverNamed(LeaseContext c, LeaseState lease) {

@@ -15,6 +15,11 @@ public final class SavedLeases {
     Hash address = Hash.read(new In(Records.id(key)));
     LeaseState lease = LeaseRecord.decode(Records.account(key), address, value, params);
     LeaseVersion.Active term = lease.active();
-    return term == null || term.number() <= lease.round.signedNumber();
+    return term == null
+        || term.rank() <= lease.round.signedRank()
+        || (term.mandated()
+            && term.deadline() <= lease.mandates.signedUntil()
+            && (lease.isLast()
+                || term.number() <= LeaseVersion.Active.numberOf(lease.round.signedRank())));
   }
 }

@@ -1,0 +1,199 @@
+package org.keelrow.protocol.party.lease;
+
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.message.LeaseMessage;
+
+/** An end's mandates: how far they reach, when it renews them, and how it catches up on waking. */
+final class EndMandates {
+  private EndMandates() {}
+
+  static void advance(LeaseContext c, LeaseState lease, LeaseVersion.Active term, boolean repeat) {
+    if (lease.mandates.signedUntil() == 0 || lease.isClosed()) {
+      return;
+    }
+    enquire(c, lease, term, repeat);
+    if (lease.isLast() && term.mandated() && LeaseChecks.isOpenToSigning(c, lease)) {
+      renewAsLastEnd(c, lease, repeat);
+    }
+  }
+
+  /** Takes note of the mandate by which this end is about to sign a term. */
+  static Mandate grant(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    long until = lease.isFirst() ? lease.mandates.plannedUntil() : fullUntil(c, lease, c.height());
+    Mandate mandate = new Mandate(earliest(c, lease), Math.max(term.deadline(), until));
+    lease.mandates.signed(mandate);
+    if (lease.isFirst()) {
+      warnIfShort(c, lease, term, mandate);
+    }
+    return mandate;
+  }
+
+  /**
+   * The first end chooses the last height for a draft. Each lease may take only its share of what
+   * is free in the channel, so that long mandates never leave another lease unable to renew.
+   */
+  static void plan(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
+    Proxy proxy = lease.proxy(0);
+    long free =
+        c.channelOf(lease, 0).freeNow().first()
+            - (proxy == null ? lease.terms.stakes().first() : 0);
+    long all = c.totals.borrowedThrough(lease) + (proxy == null ? lease.terms.total() : 0);
+    double share = Math.min(1, (double) lease.terms.total() / all);
+    long budget = (proxy == null ? 0 : proxy.funded()) + (long) (share * Math.max(0, free));
+    lease.mandates.plan(affordable(c, lease, draft, fullUntil(c, lease, c.height()), budget));
+  }
+
+  /** The channel could not fund the planned mandate. Says whether a shorter one asks for less. */
+  static boolean shorten(LeaseContext c, LeaseState lease) {
+    if (!lease.isFirst() || !(lease.round.draft() instanceof LeaseVersion.Active draft)) {
+      return false;
+    }
+    Proxy proxy = lease.proxy(0);
+    long planned = lease.mandates.plannedUntil();
+    long until = affordable(c, lease, draft, planned, proxy == null ? 0 : proxy.funded());
+    if (until < planned) {
+      lease.mandates.plan(until);
+    }
+    return until < planned;
+  }
+
+  /** What the first end's proxy must have been given for a draft and its whole mandate. */
+  static long reserveFor(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
+    return interestUntil(c, lease, draft, lease.mandates.plannedUntil());
+  }
+
+  /** Tells the first end's owner of a mandate that is over a day short for want of money. */
+  private static void warnIfShort(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, Mandate mandate) {
+    long full = fullUntil(c, lease, term.from());
+    if (mandate.last() < full - c.params.lease() / 2) {
+      long lacks =
+          interestUntil(c, lease, term, full) - interestUntil(c, lease, term, mandate.last());
+      Bookings.note(
+          c,
+          Event.Kind.MANDATE_SHORT,
+          lease,
+          mandate.last(),
+          "a full mandate needs "
+              + Amounts.dollars(lacks)
+              + " more in reserve: deposit into channel "
+              + lease.terms.channels().getFirst());
+    }
+  }
+
+  /**
+   * Whether an end that has just woken should wait for the present term, before it acts on one that
+   * the hubs may have extended long ago. If so, the lease is woken when the wait is over.
+   */
+  static boolean isCatchingUp(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    long until = c.resumedAt() + c.margins.window() / 2;
+    boolean waits =
+        c.height() < until && c.height() > term.deadline() && mayHaveBeenExtended(lease, term);
+    if (waits) {
+      lease.wakeBy(until);
+    }
+    return waits;
+  }
+
+  /** Whether there can be a later deadline than this term's, of which an end knows nothing. */
+  static boolean mayHaveBeenExtended(LeaseState lease, LeaseVersion.Active term) {
+    return lease.mandates.signedUntil() > term.deadline();
+  }
+
+  /**
+   * Whether an end takes a complete term that it did not sign. Each leaves an event, and colluding
+   * hubs could make any number, so it takes none that honest hubs would not have made.
+   */
+  static boolean takes(LeaseContext c, LeaseState lease, LeaseVersion.Active next) {
+    LeaseVersion.Active held = lease.active();
+    if (held == null || !next.mandated()) {
+      return true;
+    }
+    return next.deadline() <= c.height() + c.params.lease() + c.margins.window()
+        && (next.number() > held.number()
+            ? LeaseChecks.isNumberInBounds(c, lease, next)
+            : next.deadline() >= c.margins.leastExtension(held.deadline())
+                && (lease.isFirst() || next.number() == held.number()));
+  }
+
+  private static void enquire(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, boolean repeat) {
+    long from = Extensions.dueAt(c, lease, term) + c.margins.pingWait();
+    if (c.height() < from) {
+      lease.wakeBy(from);
+      return;
+    }
+    if (repeat) {
+      c.outbox.send(hubOf(lease), new LeaseMessage.Enquiry(lease.address, lease.heldRank()));
+    }
+    lease.wakeBy(c.margins.retry(Math.max(from, c.resumedAt()), c.height()));
+  }
+
+  /** It is due after a day, and is signed from half a day on if the lease is being saved anyway. */
+  private static void renewAsLastEnd(LeaseContext c, LeaseState lease, boolean repeat) {
+    long until = fullUntil(c, lease, c.height());
+    boolean renews =
+        until > lease.mandates.signedUntil()
+            && c.height() >= renewalDue(c, lease) - (lease.isDirty() ? c.params.lease() / 4 : 0)
+            && !lease.ending.isClosing()
+            && c.contractOf(lease).standsOn(lease.address);
+    if (renews) {
+      Mandate mandate = new Mandate(Math.min(earliest(c, lease), until), until);
+      lease.mandates.signed(mandate);
+      lease.mandates.keep(
+          new Mandate.Signed(mandate, c.sign(mandate.lastEndDigest(c.network, lease.address))));
+    }
+    Mandate.Signed next = lease.mandates.next();
+    if (next != null) {
+      if (renews || repeat) {
+        c.outbox.send(hubOf(lease), new LeaseMessage.Mandating(lease.address, next));
+      }
+      lease.wakeBy(c.margins.retry(Math.max(lease.since(), c.resumedAt()), c.height()));
+    } else if (c.height() < renewalDue(c, lease)) {
+      lease.wakeBy(renewalDue(c, lease));
+    }
+  }
+
+  private static long renewalDue(LeaseContext c, LeaseState lease) {
+    return lease.mandates.signedUntil() - c.margins.mandate() + c.params.lease() / 2;
+  }
+
+  private static long fullUntil(LeaseContext c, LeaseState lease, long now) {
+    return lease.isCollected()
+        ? 0
+        : c.margins.mandateUntil(now, c.contractOf(lease).earliestMaturity(), lease.address);
+  }
+
+  private static long earliest(LeaseContext c, LeaseState lease) {
+    return Math.max(c.margins.earliestDeadline(lease.terms), lease.round.greatestDeadline());
+  }
+
+  /** The last height, from the draft's deadline up to {@code most}, that so many cents pay for. */
+  private static long affordable(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active draft, long most, long cents) {
+    long low = draft.deadline();
+    long high = Math.max(low, most);
+    for (long tried = high; low < high; tried = (low + high + 1) / 2) {
+      if (interestUntil(c, lease, draft, tried) <= cents) {
+        low = tried;
+      } else {
+        high = tried - 1;
+      }
+    }
+    return low;
+  }
+
+  private static long interestUntil(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, long until) {
+    return LeaseInterest.reserveFor(
+        lease.terms, term.endingAt(Math.max(term.deadline(), until)), 0, c.params);
+  }
+
+  private static int hubOf(LeaseState lease) {
+    return lease.partyAt(lease.isFirst() ? 1 : lease.terms.hubs());
+  }
+}

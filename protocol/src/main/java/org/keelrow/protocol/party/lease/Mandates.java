@@ -1,0 +1,68 @@
+package org.keelrow.protocol.party.lease;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.doc.Mandate;
+import org.keelrow.protocol.party.core.Stored;
+
+/** What a party keeps of a lease's mandates, besides those in its held term. */
+final class Mandates extends Stored.Part {
+  private long signedUntil;
+  private long plannedUntil;
+  private Mandate.@Nullable Signed next;
+
+  Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next) {
+    this.signedUntil = signedUntil;
+    this.plannedUntil = plannedUntil;
+    this.next = next;
+  }
+
+  static Mandates none() {
+    return new Mandates(0, 0, null);
+  }
+
+  boolean isEmpty() {
+    return signedUntil == 0 && plannedUntil == 0 && next == null;
+  }
+
+  /** The greatest last height that this end has signed, or 0. */
+  long signedUntil() {
+    return signedUntil;
+  }
+
+  /** The last height that the first end means to sign with its draft, and funds. */
+  long plannedUntil() {
+    return plannedUntil;
+  }
+
+  /**
+   * The last end's newest mandate. That end keeps it until its hub has it, and the hub until a term
+   * has it.
+   */
+  Mandate.@Nullable Signed next() {
+    return next;
+  }
+
+  void plan(long until) {
+    plannedUntil = until;
+    changed();
+  }
+
+  void signed(Mandate mandate) {
+    signedUntil = Math.max(signedUntil, mandate.last());
+    plannedUntil = 0;
+    save();
+  }
+
+  void keep(Mandate.Signed mandate) {
+    next = mandate;
+    save();
+  }
+
+  /** This mandate of the last end's has got where {@link #next} was going. */
+  void delivered(Mandate mandate) {
+    if (next != null && next.mandate().last() <= mandate.last()) {
+      next = null;
+      save();
+    }
+  }
+}
