@@ -17,6 +17,8 @@ final class Disk implements Store {
   /** How many records have been looked up. */
   long reads;
 
+  @Nullable WarmCopy standby;
+
   Disk copy() {
     Disk copy = new Disk();
     copy.records.putAll(records);
@@ -24,6 +26,28 @@ final class Disk implements Store {
   }
 
   void apply(List<Write> writes) {
+    if (standby == null) {
+      store(writes);
+    } else {
+      standby.preload().onWrites(writes, () -> store(writes));
+    }
+  }
+
+  Store uncounted() {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return peek(key);
+      }
+
+      @Override
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        Disk.this.scan(prefix, from, visitor);
+      }
+    };
+  }
+
+  private void store(List<Write> writes) {
     for (Write write : writes) {
       if (write.value() == null) {
         records.remove(write.key());

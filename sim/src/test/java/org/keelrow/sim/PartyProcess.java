@@ -100,7 +100,7 @@ final class PartyProcess {
     credits = new Credits(world.plan.params(), directory, this::nanos);
     engine = new Engine(world.plan.params(), credits, new SimulatedPorts());
     sentry = new Sentry(store, this::submit);
-    engine.load(
+    Setup cold =
         new Setup(
                 host.account,
                 key,
@@ -111,7 +111,8 @@ final class PartyProcess {
                 host.policy,
                 () -> host.overQuota)
             .with(new InvitationRoom(() -> host.room))
-            .reportingTo(host.onBreach));
+            .reportingTo(host.onBreach);
+    engine.load(log == null ? WarmCopy.takeOver(world, host, disk, cold) : cold);
     show(snapshot, Journal.bookedThrough(store, host.account).orElse(snapshot.height()));
   }
 

@@ -2,6 +2,7 @@ package org.keelrow.protocol.doc;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,7 @@ public final class MerkleTree {
   private long[] words = new long[8];
 
   private int capacity = 1;
+  private final BitSet loaded = new BitSet(0);
 
   public static boolean proves(Hash root, Hash leaf, List<Hash> siblings) {
     Hash node = leaf;
@@ -45,12 +47,21 @@ public final class MerkleTree {
   public void load(int slot, Hash leaf) {
     reach(slot);
     set(capacity + slot, leaf);
+    loaded.set(slot);
   }
 
   public void rehash() {
-    for (int n = capacity - 1; n >= 1; n--) {
-      set(n, join(node(2 * n), node(2 * n + 1)));
+    BitSet below = loaded;
+    for (int first = capacity / 2; first >= 1; first /= 2) {
+      BitSet level = new BitSet();
+      for (int i = below.nextSetBit(0); i >= 0; i = below.nextSetBit((i | 1) + 1)) {
+        int n = first + i / 2;
+        set(n, join(node(2 * n), node(2 * n + 1)));
+        level.set(i / 2);
+      }
+      below = level;
     }
+    loaded.clear();
   }
 
   public List<Hash> proof(int slot) {

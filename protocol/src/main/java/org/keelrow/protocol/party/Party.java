@@ -62,7 +62,11 @@ public final class Party {
     summaries = new Summaries(c, machines);
     sweep = new Sweep(setup.store());
     c.journal.restore(setup.store(), c.account);
-    machines.restore(setup.store(), c.account);
+    if (setup.preload() instanceof Preload.Indexes preload) {
+      machines.restore(setup.store(), c.account, preload, c.policy().lending().draining());
+    } else {
+      machines.restore(setup.store(), c.account);
+    }
   }
 
   /** Every block, in order, with the statuses whose accounts include this party. */

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -55,6 +57,24 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
         party,
         Records.Kind.CONTRACT,
         (key, value) -> contracts.restore(Views.address(key), value));
+  }
+
+  /** The same, reading only the channels and what a standby has left to it. */
+  void restore(Store store, int party, Preload.Indexes preload, boolean draining) {
+    scan(store, party, Records.Kind.CHANNEL, (_, value) -> channels.restore(value));
+    channels.restore(preload.slots()).forEach(preload.leases()::leaveToStart);
+    if (draining) {
+      preload.leases().visitAll();
+    }
+    for (Hash lease : preload.leases().toRead()) {
+      leases.restore(
+          lease, requireNonNull(store.get(Records.key(party, Records.Kind.LEASE, lease))));
+    }
+    channels.onLeasesRestored();
+    for (Hash contract : preload.contracts().toRead()) {
+      contracts.restore(
+          contract, requireNonNull(store.get(Records.key(party, Records.Kind.CONTRACT, contract))));
+    }
   }
 
   boolean hasStatusesWaiting() {
@@ -197,8 +217,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
     return account.fundsUnderWay();
   }
 
-  private static void scan(
-      Store store, int party, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {
+  static void scan(Store store, int party, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {
     byte[] prefix = Records.prefix(party, kind);
     store.scan(
         prefix,

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
@@ -21,6 +22,7 @@ import org.keelrow.protocol.store.Store;
  * @param invitations the room that its node has for requests to open
  * @param credit what its peers have room for
  * @param mailIsNewFrom before this height, the mail that it reads may have waited through a pause
+ * @param preload what a standby has made of exactly these records, for one party to use up
  */
 public record Setup(
     int account,
@@ -34,7 +36,8 @@ public record Setup(
     InvitationRoom invitations,
     Credit credit,
     LongSupplier mailIsNewFrom,
-    Breaches.Listener onBreach) {
+    Breaches.Listener onBreach,
+    Preload.@Nullable Indexes preload) {
 
   /** With no limit on its rounds, until an engine takes it. A broken invariant fails it. */
   public Setup(
@@ -58,7 +61,8 @@ public record Setup(
         new InvitationRoom(() -> Long.MAX_VALUE),
         Credit.UNLIMITED,
         () -> 0,
-        Breaches.Listener.FAIL);
+        Breaches.Listener.FAIL,
+        null);
   }
 
   public Setup with(Credit other, LongSupplier newFrom) {
@@ -74,7 +78,8 @@ public record Setup(
         invitations,
         other,
         newFrom,
-        onBreach);
+        onBreach,
+        preload);
   }
 
   public Setup with(InvitationRoom other) {
@@ -90,7 +95,8 @@ public record Setup(
         other,
         credit,
         mailIsNewFrom,
-        onBreach);
+        onBreach,
+        preload);
   }
 
   public Setup reportingTo(Breaches.Listener other) {
@@ -106,6 +112,24 @@ public record Setup(
         invitations,
         credit,
         mailIsNewFrom,
+        other,
+        preload);
+  }
+
+  public Setup from(Preload.@Nullable Indexes other) {
+    return new Setup(
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        invitations,
+        credit,
+        mailIsNewFrom,
+        onBreach,
         other);
   }
 }

@@ -10,7 +10,7 @@ import org.keelrow.protocol.message.Proposal;
 
 /** What is kept of a channel only in memory. */
 final class ChannelInFlight {
-  final ProxySlots slots = new ProxySlots();
+  ProxySlots slots = new ProxySlots();
 
   /** Leases that may want a change in the next version. */
   final Set<Hash> waiting = new LinkedHashSet<>();

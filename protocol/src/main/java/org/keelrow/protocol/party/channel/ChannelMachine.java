@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntIntPair;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.party.core.Stored;
@@ -69,6 +71,13 @@ public final class ChannelMachine {
     c.closed.restore(channel);
     c.busy.add(channel);
     channel.markReady();
+  }
+
+  /** Gives the restored channels a standby's trees, and returns the leases to read all the same. */
+  public List<Hash> restore(SlotIndex slots) {
+    List<Hash> affected = new ArrayList<>();
+    c.channels.inMemory().forEach(channel -> slots.giveTo(channel, affected::add));
+    return affected;
   }
 
   /** Every stored lease has told its channels of its proxies. */
@@ -219,10 +228,7 @@ public final class ChannelMachine {
       case LeaseToChannel.WrittenOff e -> channel.writeOff(e.cents());
       case LeaseToChannel.RemovalUnwritten e -> channel.unwritten.add(e.slot(), e.removal());
       case LeaseToChannel.RemovalWritten e -> channel.unwritten.onWritten(e.slot());
-      case LeaseToChannel.ProxyRestored e -> {
-        channel.inFlight.slots.take(e.slot(), e.proxy().lease());
-        channel.inFlight.slots.tree.load(e.slot(), e.proxy().leaf());
-      }
+      case LeaseToChannel.ProxyRestored e -> channel.inFlight.slots.load(e.slot(), e.proxy());
       case LeaseToChannel.RemovalRestored e ->
           removalsNeeded.add(IntIntPair.of(e.channel(), e.slot()));
     }

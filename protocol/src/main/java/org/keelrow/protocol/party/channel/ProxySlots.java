@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 
@@ -57,11 +58,24 @@ final class ProxySlots {
     count--;
   }
 
+  /** Takes a stored lease's proxy. The tree is right again once it is rehashed. */
+  void load(int slot, Proxy proxy) {
+    take(slot, proxy.lease());
+    tree.load(slot, proxy.leaf());
+  }
+
+  void unload(int slot) {
+    free(slot);
+    tree.load(slot, Hash.ZERO);
+  }
+
+  Hash leaseAt(int slot) {
+    return new Hash(
+        leases[4 * slot], leases[4 * slot + 1], leases[4 * slot + 2], leases[4 * slot + 3]);
+  }
+
   void forEach(Consumer<Hash> visitor) {
-    taken.stream()
-        .mapToObj(
-            s -> new Hash(leases[4 * s], leases[4 * s + 1], leases[4 * s + 2], leases[4 * s + 3]))
-        .forEach(visitor);
+    taken.stream().mapToObj(this::leaseAt).forEach(visitor);
   }
 
   /** The leaves that these changes set, or empty. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -95,6 +96,10 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
     if (bySlot.isEmpty()) {
       changed();
     }
+  }
+
+  IntStream slots() {
+    return bySlot.keySet().intStream();
   }
 
   /** At a start, drops those whose leases were written after the channel last was. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -24,7 +25,7 @@ import org.keelrow.protocol.store.Store;
 /** All that the contract machine's rules can reach. They are functions of it and a contract. */
 final class ContractContext extends MachineContext {
   final Table<Hash, ContractState> contracts;
-  final Agenda agenda = new Agenda();
+  final Agenda agenda;
   final ContractTotals totals;
   final AskLimits askLimits = new AskLimits();
   final PathFailures pathFailures = new PathFailures();
@@ -39,7 +40,9 @@ final class ContractContext extends MachineContext {
     super(shared);
     this.port = port;
 
-    totals = new ContractTotals(setup.invitations());
+    Preload.Indexes preload = setup.preload();
+    totals = preload == null ? new ContractTotals(setup.invitations()) : preload.contracts().totals;
+    agenda = preload == null ? new Agenda() : preload.contracts().agenda();
     overQuota = setup.overQuota();
     mailIsNewFrom = setup.mailIsNewFrom();
     rules = setup.rules();

@@ -1,6 +1,10 @@
 package org.keelrow.protocol.party.core;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
@@ -12,6 +16,17 @@ public final class Agenda {
 
   private long[] entries = new long[0];
   private int size;
+
+  /** Entries that a standby made. They join the heap when they are due. */
+  private final NavigableMap<Long, Set<Hash>> inherited;
+
+  public Agenda() {
+    this(Collections.emptyNavigableMap());
+  }
+
+  Agenda(NavigableMap<Long, Set<Hash>> inherited) {
+    this.inherited = inherited;
+  }
 
   public void add(long height, Hash address) {
     if (entries.length < WIDTH * (size + 1)) {
@@ -36,6 +51,10 @@ public final class Agenda {
   }
 
   public boolean hasDue(long height) {
+    while (!inherited.isEmpty() && inherited.firstKey() <= height) {
+      Map.Entry<Long, Set<Hash>> due = inherited.pollFirstEntry();
+      due.getValue().forEach(address -> add(due.getKey(), address));
+    }
     return size > 0 && entries[0] <= height;
   }
 

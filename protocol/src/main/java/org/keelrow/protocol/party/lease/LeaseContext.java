@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -22,7 +23,7 @@ import org.keelrow.protocol.store.Store;
 /** All that the lease machine's rules can reach. They are functions of it and a lease. */
 final class LeaseContext extends MachineContext {
   final Table<Hash, LeaseState> leases;
-  final Agenda agenda = new Agenda();
+  final Agenda agenda;
   final UnseenStatuses unseen;
   final LeaseTotals totals;
   final StaleProxies stale = new StaleProxies();
@@ -42,7 +43,9 @@ final class LeaseContext extends MachineContext {
     store = setup.store();
     overQuota = setup.overQuota();
     unseen = new UnseenStatuses(account);
-    totals = new LeaseTotals(params, store);
+    Preload.Indexes preload = setup.preload();
+    totals = preload == null ? new LeaseTotals(params, store) : preload.leases().totals;
+    agenda = preload == null ? new Agenda() : preload.leases().agenda();
     potClaims = new PotClaims(account);
     leases = new Table<>(batches, this::load, lease -> lease.address);
   }
