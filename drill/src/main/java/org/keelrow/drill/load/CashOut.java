@@ -59,11 +59,12 @@ public final class CashOut {
       return;
     }
     long gain = contract.position.gainAt(run.market().indexes().price(deal.index(), prices));
-    run.driver()
-        .send(
+    new SeenVersions(run)
+        .ask(
+            contract,
             deal.first(),
             Requests.settle(contract.id(), gain),
-            deal,
+            (command, callback) -> run.driver().send(deal.first(), command, deal, callback),
             (result, _) -> {
               if (result.getCode() != ErrorCode.CONTRACT_ENDED) {
                 complaints.note("settling a contract", result);

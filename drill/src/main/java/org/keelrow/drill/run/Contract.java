@@ -25,6 +25,9 @@ public final class Contract {
   /** As its confirmed unwinds and top-ups have left it. */
   public Position position;
 
+  /** The version of the last of those, or 0. */
+  public long seenVersion;
+
   public Contract(Deal deal, Hash id, long cutOff) {
     this.deal = deal;
     this.id = id;

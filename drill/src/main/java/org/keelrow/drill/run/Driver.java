@@ -75,6 +75,20 @@ public final class Driver {
     return Threads.blocking(CompletableFuture.supplyAsync(task, this::submit)::get);
   }
 
+  /** Reads something on another thread, and hands it to a task. Until then it counts as a call. */
+  public <T> void submitAfter(Supplier<T> read, Consumer<T> task) {
+    unanswered.incrementAndGet();
+    Thread.startVirtualThread(
+        () -> {
+          T value = read.get();
+          submit(
+              () -> {
+                task.accept(value);
+                unanswered.decrementAndGet();
+              });
+        });
+  }
+
   /** How many calls have no outcome yet. */
   public int unanswered() {
     return unanswered.get();
