@@ -139,14 +139,27 @@ final class Chain {
     Check.PROGRESS.that(++submissions < MOST_SUBMISSIONS_A_BLOCK, "a storm of submissions");
     byte[] bytes = submission.encode();
     world.trace.mix(bytes);
-    world.archive.note(submission);
-    readers.forEach(reader -> reader.accept(submission));
+    Submission meant = inLongForm(submission);
+    world.archive.note(meant);
+    readers.forEach(reader -> reader.accept(meant));
     Refusal refusal = ledger.submit(In.decode(bytes, Submission::read));
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
     if (submission instanceof Answer answer) {
       checks.onAnswer(answer);
     }
     return refusal;
+  }
+
+  /** The checks see a short hand-off as the fast one that it stands for. */
+  private Submission inLongForm(Submission submission) {
+    if (!(submission instanceof Tx tx && tx.items().getFirst() instanceof Item.ShortHandOff)) {
+      return submission;
+    }
+    List<Item> items =
+        tx.items().stream()
+            .<Item>map(item -> ((Item.ShortHandOff) item).expand(ledger::channel))
+            .toList();
+    return new Tx(tx.sender(), tx.expiry(), items, tx.signature());
   }
 
   private boolean beat() {

@@ -175,8 +175,8 @@ class ExitWorkTest {
     Directory directory = parties.get(LEFT_HUB).directory();
     List<Long> sizes =
         sent.stream()
-            .filter(Item.FastHandOff.class::isInstance)
-            .map(item -> ((Item.FastHandOff) item).terms().channels())
+            .filter(Item.ShortHandOff.class::isInstance)
+            .map(item -> ((Item.ShortHandOff) item).channels())
             .map(
                 ids ->
                     Math.min(

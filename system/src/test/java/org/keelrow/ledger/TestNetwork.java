@@ -80,7 +80,7 @@ final class TestNetwork implements AutoCloseable {
     this.client = new LedgerClient(transport, List.copyOf(seats), network);
   }
 
-  private static Signer key(int account) {
+  static Signer key(int account) {
     return Ed25519.SCHEME.signer(new Hash(1, 2, 3, account).encode());
   }
 
@@ -98,7 +98,7 @@ final class TestNetwork implements AutoCloseable {
     return new Params(blockMs, 300, window, 4 * window, Params.AS_MANY_AS_FIT, 1, 500);
   }
 
-  private static Genesis.Account account(int id, Signer key) {
+  static Genesis.Account account(int id, Signer key) {
     return new Genesis.Account(
         key.publicKey(), new Profile("party-" + id, "", Hash.ZERO, null), BALANCE);
   }

@@ -80,6 +80,7 @@ final class EveryItem {
     LeaseTerms collected = lease(contract, 2);
     run(A, new Item.FastHandOff(collected, 0));
     run(B, new Item.ClaimPot(collected.address(), term(collected, 1)));
+    run(A, Item.ShortHandOff.orLong(new Item.FastHandOff(lease(contract, 30), 0), ledger::channel));
     LeaseTerms closed = lease(contract, 3);
     run(
         A,

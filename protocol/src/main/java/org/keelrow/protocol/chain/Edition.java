@@ -54,6 +54,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
     return number >= 3;
   }
 
+  /** Whether it takes short hand-offs, and lets payouts of different senders share a place. */
+  public boolean packsTightly() {
+    return number >= 3;
+  }
+
   /** Whether both ends can have a frozen contract go on. */
   public boolean hasThaws() {
     return number >= 3;

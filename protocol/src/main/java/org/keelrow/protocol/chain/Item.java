@@ -2,6 +2,7 @@ package org.keelrow.protocol.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -10,6 +11,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -23,6 +25,7 @@ import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.doc.Withdrawal;
+import org.keelrow.protocol.rules.Refusal;
 
 /** One step in a transaction. Repeating an item that has taken effect changes nothing. */
 public sealed interface Item extends Writable {
@@ -56,6 +59,7 @@ public sealed interface Item extends Writable {
       case HandOff.BRIEF_TAG -> HandOff.readBrief(in);
       case HandOff.MERGED_TAG -> HandOff.readMerged(in);
       case 17 -> new FastHandOff(LeaseTerms.read(in), in.id());
+      case ShortHandOff.TAG -> ShortHandOff.read(in);
       case 18 -> new ClaimPot(Hash.read(in), in.maybe(SignedLease::read));
       case ThawContract.TAG -> new ThawContract(Cosigned.read(in, Thaw::read));
       default -> throw new Malformed("unknown item");
@@ -316,6 +320,90 @@ public sealed interface Item extends Writable {
     @Override
     public void write(Out out) {
       out.u8(17).put(terms).count(hop);
+    }
+  }
+
+  /**
+   * A fast hand-off without its parties, which the ledger knows from the channels. It is a fifth
+   * shorter, and so is a large exit.
+   */
+  record ShortHandOff(
+      Hash contract, List<Integer> channels, int hop, Amounts stakes, long armBy, long nonce)
+      implements Item {
+    static final int TAG = 19;
+
+    /** The number of channels and the hop share a byte. */
+    private static final int HOPS = LeaseTerms.MAX_HUBS + 1;
+
+    public ShortHandOff {
+      Malformed.unless(channels.size() >= 2 && channels.size() <= HOPS, "a path has 1 to 6 hubs");
+      Malformed.unless(hop >= 0 && hop < channels.size(), "no such hop");
+    }
+
+    private static ShortHandOff read(In in) {
+      Hash contract = Hash.read(in);
+      int shape = in.u8();
+      List<Integer> channels = new ArrayList<>();
+      while (channels.size() < shape / HOPS) {
+        channels.add(in.id());
+      }
+      return new ShortHandOff(
+          contract, channels, shape % HOPS, Amounts.read(in), in.count(), in.count());
+    }
+
+    /** The short form if it stands for exactly that hand-off, and otherwise the hand-off itself. */
+    public static Item orLong(FastHandOff whole, IntFunction<Status.@Nullable Channel> known) {
+      LeaseTerms terms = whole.terms();
+      var shorter =
+          new ShortHandOff(
+              terms.contract(),
+              terms.channels(),
+              whole.hop(),
+              terms.stakes(),
+              terms.armBy(),
+              terms.nonce());
+      return terms.parties().equals(shorter.parties(known)) ? shorter : whole;
+    }
+
+    /** The hand-off that it stands for. It is refused unless its channels make a path. */
+    public FastHandOff expand(IntFunction<Status.@Nullable Channel> known) {
+      List<Integer> parties = parties(known);
+      if (parties == null) {
+        throw Refusal.INVALID.because("the channels make no path");
+      }
+      return new FastHandOff(
+          new LeaseTerms(contract, parties, channels, stakes, armBy, nonce), hop);
+    }
+
+    private @Nullable List<Integer> parties(IntFunction<Status.@Nullable Channel> known) {
+      Status.Channel first = known.apply(channels.get(0));
+      Status.Channel second = known.apply(channels.get(1));
+      if (first == null || second == null) {
+        return null;
+      }
+      boolean inward = first.second() == second.first() || first.second() == second.second();
+      int party = inward ? first.first() : first.second();
+      List<Integer> parties = new ArrayList<>(channels.size() + 1);
+      parties.add(party);
+      for (int id : channels) {
+        Status.Channel channel = known.apply(id);
+        if (channel == null || (channel.first() != party && channel.second() != party)) {
+          return null;
+        }
+        party = channel.peerOf(party);
+        if (parties.contains(party)) {
+          return null;
+        }
+        parties.add(party);
+      }
+      return parties;
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).put(contract).u8(channels.size() * HOPS + hop);
+      channels.forEach(out::count);
+      out.put(stakes).count(armBy).count(nonce);
     }
   }
 

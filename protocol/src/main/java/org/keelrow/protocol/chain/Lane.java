@@ -13,7 +13,7 @@ public enum Lane {
 
   public static Lane of(Item item) {
     return switch (item) {
-      case Item.HandOff _, Item.FastHandOff _ -> HAND_OFFS;
+      case Item.HandOff _, Item.FastHandOff _, Item.ShortHandOff _ -> HAND_OFFS;
       case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ -> CLAIMS;
       default -> REST;
     };

@@ -186,6 +186,7 @@ final class Admission {
           isByEnds(thaw, state.contracts.get(thaw.body().contract()).terms());
       case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
       case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _, Item.FastHandOff _ -> true;
+      case Item.ShortHandOff _ -> true;
     };
   }
 

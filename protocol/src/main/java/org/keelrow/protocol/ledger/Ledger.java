@@ -272,8 +272,7 @@ public final class Ledger {
   }
 
   public Status.@Nullable Channel channel(int id) {
-    Channels.Held held = state.channels.find(id);
-    return held == null ? null : held.status();
+    return state.channel(id);
   }
 
   public Status.@Nullable Lease lease(Hash address) {

@@ -21,6 +21,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.RuleBook;
 
 /** All objects on the ledger, and which rule judges each kind of item. */
@@ -141,6 +142,11 @@ final class State {
       case Item.ClaimLease claim -> leases.claim(sender, claim, height);
       case Item.HandOff handOff -> leases.handOff(sender, handOff, height);
       case Item.FastHandOff handOff -> leases.handOffFast(sender, handOff, height);
+      case Item.ShortHandOff handOff -> {
+        Refusal.INVALID.unless(
+            edition().packsTightly(), "the ledger's edition has no short hand-offs");
+        yield leases.handOffFast(sender, handOff.expand(this::channel), height);
+      }
       case Item.ClaimPot claim -> leases.claimPot(sender, claim.lease(), claim.version(), height);
       case Item.ClaimContract claim -> contracts.claim(sender, claim, height);
       case Item.ThawContract thaw -> contracts.thaw(sender, thaw.thaw().body(), leases, height);
@@ -148,6 +154,11 @@ final class State {
       case Item.ReleasePot release -> payouts.release(sender, release.release().body(), height);
       case Item.CollectPot collect -> payouts.collect(sender, collect.lease(), height);
     };
+  }
+
+  Status.@Nullable Channel channel(int id) {
+    Channels.Held held = channels.find(id);
+    return held == null ? null : held.status();
   }
 
   void endWindows(long height) {

@@ -257,7 +257,7 @@ final class TxQueue {
   private static long due(Item item, long expiry) {
     return switch (item) {
       case Item.HandOff handOff -> handOff.due(expiry);
-      case Item.FastHandOff _ -> expiry;
+      case Item.FastHandOff _, Item.ShortHandOff _ -> expiry;
       default -> 0;
     };
   }

@@ -52,7 +52,7 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
       case Item.HandOff handOff -> handOff.version() == null || handOff.isBrief();
       case Item.ClaimLease claim ->
           claim.version() != null && claim.version().version() instanceof LeaseVersion.Closed;
-      case Item.FastHandOff _, Item.ClaimPot _ -> true;
+      case Item.FastHandOff _, Item.ShortHandOff _, Item.ClaimPot _ -> true;
       default -> false;
     };
   }

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
@@ -121,7 +123,10 @@ public final class Outbox {
     }
     if (!fast.isEmpty()) {
       fast.sort(Comparator.comparingLong(Ranked::rank));
-      submitAll(fast.stream().map(Ranked::item).toList(), expiry);
+      fast.stream()
+          .map(each -> shortest(each.item))
+          .collect(Collectors.partitioningBy(Item.ShortHandOff.class::isInstance))
+          .forEach((_, sameForm) -> submitAll(sameForm, expiry));
       fast = new ArrayList<>();
     }
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
@@ -129,6 +134,13 @@ public final class Outbox {
     waiting = 0;
     waitingSince = Long.MAX_VALUE;
     expiry = Long.MAX_VALUE;
+  }
+
+  private Item shortest(Item.FastHandOff handOff) {
+    Directory directory = setup.directory();
+    return directory.edition().packsTightly()
+        ? Item.ShortHandOff.orLong(handOff, directory::channel)
+        : handOff;
   }
 
   public Effects drain(long batch, List<Write> all, long lastEvent) {

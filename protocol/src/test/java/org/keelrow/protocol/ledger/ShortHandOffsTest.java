@@ -1,0 +1,63 @@
+package org.keelrow.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.protocol.ledger.Market.A;
+import static org.keelrow.protocol.ledger.Market.ARM_BY;
+import static org.keelrow.protocol.ledger.Market.B;
+import static org.keelrow.protocol.ledger.Market.H1;
+import static org.keelrow.protocol.ledger.Market.H2;
+import static org.keelrow.protocol.ledger.Market.STAKES;
+import static org.keelrow.protocol.ledger.Market.lease;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.rules.Refusal;
+
+class ShortHandOffsTest {
+  private final Market m = new Market();
+
+  @Test
+  void itMakesTheSameBlockAsTheLongFormInEitherDirection() {
+    var back =
+        new LeaseTerms(Hash.ZERO, List.of(B, H2, H1, A), List.of(2, 1, 0), STAKES, ARM_BY, 0);
+    var model = new Market();
+    for (LeaseTerms terms : List.of(lease(0), back)) {
+      var whole = new Item.FastHandOff(terms, 1);
+      Item shorter = Item.ShortHandOff.orLong(whole, m.ledger::channel);
+      assertThat(shorter.encode().length).isEqualTo(whole.encode().length - 6);
+      assertThat(m.run(H1, shorter)).isEqualTo(model.run(H1, whole));
+      assertThat(m.send(H2, whole)).isEqualTo(Refusal.ALREADY_DONE);
+    }
+  }
+
+  @Test
+  void termsThatNameOtherChannelsThanTheirPathsKeepTheLongForm() {
+    for (List<Integer> channels : List.of(List.of(2, 1, 0), List.of(0, 1, 1), List.of(0, 1, 9))) {
+      var terms = new LeaseTerms(Hash.ZERO, List.of(A, H1, H2, B), channels, STAKES, ARM_BY, 0);
+      var whole = new Item.FastHandOff(terms, 1);
+      assertThat(Item.ShortHandOff.orLong(whole, m.ledger::channel)).isSameAs(whole);
+    }
+  }
+
+  @Test
+  void channelsThatMakeNoPathAreRefused() {
+    for (List<Integer> channels :
+        List.of(List.of(0, 2), List.of(0, 0), List.of(0, 9), List.of(0, 1, 1))) {
+      assertThat(m.send(H1, new Item.ShortHandOff(Hash.ZERO, channels, 0, STAKES, ARM_BY, 0)))
+          .isEqualTo(Refusal.INVALID);
+    }
+  }
+
+  @Test
+  void theSecondEditionRefusesIt() {
+    var old = new Market(m.genesis.params(), Bet.BOOK.latest().numbered(2), Bet.BOOK);
+    assertThat(
+            old.send(
+                H1,
+                Item.ShortHandOff.orLong(new Item.FastHandOff(lease(0), 1), old.ledger::channel)))
+        .isEqualTo(Refusal.INVALID);
+  }
+}
