@@ -91,6 +91,8 @@ final class RandomValues {
       return Fingerprint.of(bytes(Fingerprint.BYTES));
     } else if (plain == Address.class) {
       return new Address(random.nextBoolean() ? "10.0.0.7" : "ledger-1", random.nextInt(65_536));
+    } else if (plain == int[].class) {
+      return random.ints(random.nextInt(9), 0, 1 << 20).toArray();
     } else if (plain == byte[].class) {
       // Most byte arrays are opaque, but a keeper's must be a run of writes.
       Write write = new Write(bytes(5 + random.nextInt(9)), random.nextBoolean() ? bytes(3) : null);
