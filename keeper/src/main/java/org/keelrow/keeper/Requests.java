@@ -88,6 +88,11 @@ final class Requests implements FrameHandler {
           loop.afterSync(() -> from.send(new Packet(id, summary).encode()));
         }
       }
+      case Message.Watch watch when isNode -> {
+        Message.Report report = log.acceptor.onWatch(watch);
+        loop.afterSync(() -> from.send(new Packet(id, report).encode()));
+      }
+      case Message.Resign resign when isNode -> log.acceptor.onResign(resign);
       case Message.Fetch fetch -> {
         Upload upload = vault.upload(from, id, fetch.after());
         loop.afterSync(() -> uploads.begin(from, id, upload));
@@ -117,6 +122,10 @@ final class Requests implements FrameHandler {
     Long room = quotas.takeRoom(log);
     if (room != null) {
       to.send(new Packet(log, new Message.Room(room)).encode());
+    }
+    if (peers.log(log) instanceof ServedLog served
+        && served.acceptor.takeNotice() instanceof Message.StandbySeen seen) {
+      to.send(new Packet(log, seen).encode());
     }
     Packet latest = states.remove(to);
     if (latest != null) {

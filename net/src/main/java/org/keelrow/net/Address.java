@@ -1,6 +1,7 @@
 package org.keelrow.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -8,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code host:port}. Port 0 asks a listener for any free port. */
@@ -25,6 +27,20 @@ public record Address(String host, int port) {
       throw notAnAddress(text);
     }
     return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  /** A node's entry on the ledger: its address, or with a standby both, and a comma between. */
+  public static List<Address> parseCopies(String listed) {
+    String[] parts = listed.split(",", -1);
+    if (parts.length > 2) {
+      throw notAnAddress(listed);
+    }
+    return Stream.of(parts).map(String::strip).map(Address::parse).distinct().toList();
+  }
+
+  /** The entry of a node with a standby, which is the same whichever copy writes it. */
+  public String listedWith(Address other) {
+    return Stream.of(this, other).map(Address::toString).sorted().collect(joining(","));
   }
 
   public static Address loopback(int port) {

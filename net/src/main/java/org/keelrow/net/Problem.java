@@ -20,7 +20,12 @@ public record Problem(Kind kind, String cause, String detail) {
     FAULT,
     /** It still does its job, and so counts as ready, but an operator should act. */
     @JsonProperty("warning")
-    WARNING
+    WARNING,
+    /**
+     * Nothing is wrong: it is a copy of a node that is ready to take over, and so takes no work.
+     */
+    @JsonProperty("standby")
+    STANDBY
   }
 
   /** The detail is "waits for" and then {@code what}. */

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
@@ -66,7 +67,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    */
   void open(Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache)
       throws InterruptedException {
-    log = KeeperLog.open(transport, key, keepers, cache, store, this);
+    log = KeeperLog.open(transport, key, keepers, cache, Takeover.unasked(key, cache), store, this);
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
     while (saved < ticket[0] && !stopped) {

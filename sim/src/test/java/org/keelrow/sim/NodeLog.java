@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Appender;
 import org.keelrow.keeper.client.Start;
+import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Writer;
@@ -55,7 +56,15 @@ final class NodeLog implements Start.Host {
     dice = world.dice.fork();
     disk = quorum.nodeDisk();
     sealer = Sealer.brief(Quorum.KEY, disk);
-    start = new Start(this, this, Quorum.KEY, disk, quorum.endpoints(), WINDOW_BYTES);
+    start =
+        new Start(
+            this,
+            this,
+            Quorum.KEY,
+            disk,
+            Takeover.unasked(Quorum.KEY, disk),
+            quorum.endpoints(),
+            WINDOW_BYTES);
     writer = start.writer();
     world.clock.after(1, this::tick);
     world.clock.every(Quorum.TICK, this::tick);

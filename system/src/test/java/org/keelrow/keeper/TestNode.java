@@ -6,6 +6,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Endpoint;
@@ -42,7 +43,8 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
     this.cache = cache;
     this.transport = new Transport(identity, null, 1);
     try {
-      this.log = KeeperLog.open(transport, key, keepers, cache, cache, this);
+      this.log =
+          KeeperLog.open(transport, key, keepers, cache, Takeover.unasked(key, cache), cache, this);
     } catch (IllegalStateException | InterruptedException e) {
       transport.close();
       throw e;

@@ -1,5 +1,6 @@
 package org.keelrow.keeper.client;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.OverQuota;
 import org.keelrow.keeper.quorum.Message.Room;
+import org.keelrow.keeper.quorum.Message.StandbySeen;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.wire.Packet;
@@ -78,6 +80,18 @@ final class KeeperLinks {
     return links.values().stream().filter(link -> link.overQuotaUntil - now > 0).count() > 1;
   }
 
+  /** The best that two keepers say. */
+  StandbyState standby() {
+    long now = System.nanoTime();
+    return links.values().stream()
+        .filter(link -> link.standbyUntil - now > 0)
+        .map(link -> link.standby)
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(StandbyState.ABSENT);
+  }
+
   long room() {
     return links.values().stream()
         .mapToLong(link -> link.room)
@@ -93,6 +107,8 @@ final class KeeperLinks {
     @Nullable Connection connection;
     long overQuotaUntil = System.nanoTime();
     long room = Long.MAX_VALUE;
+    StandbyState standby = StandbyState.ABSENT;
+    long standbyUntil = System.nanoTime();
 
     KeeperLink(Endpoint keeper) {
       this.keeper = keeper;
@@ -117,6 +133,10 @@ final class KeeperLinks {
           case State state when isInUse() && from.equals(connection) ->
               onState.accept(keeper, state);
           case Room left -> room = left.bytes();
+          case StandbySeen seen -> {
+            standby = seen.ready() ? StandbyState.READY : StandbyState.BEHIND;
+            standbyUntil = System.nanoTime() + NOTICE_NANOS / 2;
+          }
           case OverQuota notice -> {
             overQuotaUntil = System.nanoTime() + NOTICE_NANOS;
             WARNINGS.warn("Keeper {} holds too much of this node: {}", keeper, notice.reason());

@@ -33,7 +33,8 @@ public interface KeeperLog extends AutoCloseable {
   static KeeperLog open(
       Transport transport, LogKey key, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, key, () -> keepers, cache, cache, listener);
+    return open(
+        transport, key, () -> keepers, cache, Takeover.unasked(key, cache), cache, listener);
   }
 
   /**
@@ -41,6 +42,7 @@ public interface KeeperLog extends AutoCloseable {
    *
    * @param keepers is asked again and again, also during the start. The log moves to those keepers
    *     once they have caught up.
+   * @param from as {@link FollowedLog#untilDue} gave it
    * @param saved the cache's records and every batch that the listener has been told of
    */
   static KeeperLog open(
@@ -48,11 +50,12 @@ public interface KeeperLog extends AutoCloseable {
       LogKey key,
       Supplier<List<Endpoint>> keepers,
       Cache cache,
+      Takeover from,
       Store saved,
       Listener listener)
       throws InterruptedException {
 
-    ReplicatedLog log = new ReplicatedLog(transport, key, keepers, cache, saved, listener);
+    ReplicatedLog log = new ReplicatedLog(transport, key, keepers, cache, from, saved, listener);
     try {
       log.start();
       return log;
@@ -126,6 +129,15 @@ public interface KeeperLog extends AutoCloseable {
    */
   boolean isLatestCopy() throws InterruptedException;
 
+  /** This run's number. A later run has a higher one. */
+  long epoch();
+
+  StandbyState standby();
+
+  /** Tells the keepers that this run is over, so that a standby takes over at once. */
+  void resign();
+
+  /** It also resigns. */
   @Override
   void close();
 
@@ -155,6 +167,11 @@ public interface KeeperLog extends AutoCloseable {
 
     /** A newer copy of this node has started. Nothing more will be saved, so this one must stop. */
     void onFenced();
+
+    /** A node that does not see the ledger saves no heartbeat, so its standby takes over. */
+    default boolean seesLedger() {
+      return true;
+    }
 
     /** The keepers have lost the log. A stop in good order and a new start will refill them. */
     default void onKeepersLost() {}

@@ -50,6 +50,9 @@ final class ReplicatedLog implements KeeperLog {
   /** After this long a start is late, and says again and again what it waits for. */
   private static final long LATE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** With a tick more, a node that has a standby saves at least twice a second. */
+  private static final long HEARTBEAT_NANOS = Duration.ofMillis(350).toNanos();
+
   /** How long keepers that answer, but slowly, may hold up a query. */
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
@@ -77,6 +80,7 @@ final class ReplicatedLog implements KeeperLog {
   private boolean closed;
   private boolean stranded;
   private boolean hasNews;
+  private long savedNanos = System.nanoTime();
 
   /** Null until the log is open. One commit uses it at a time, without the lock. */
   private @Nullable Appender appender;
@@ -94,6 +98,7 @@ final class ReplicatedLog implements KeeperLog {
       LogKey key,
       Supplier<List<Endpoint>> wanted,
       Cache cache,
+      Takeover from,
       Store saved,
       Listener listener) {
     this.transport = transport;
@@ -104,7 +109,8 @@ final class ReplicatedLog implements KeeperLog {
     this.commits = new GroupCommit(transport.scheduler(), listener::gather, this::commit);
     this.sealer = new Sealer(key, saved);
     this.lastSave = new LastSaveWriter(cache, key.id());
-    this.start = new Start(this, ports, key, cache, KeeperLog.checked(wanted.get()), WINDOW_BYTES);
+    this.start =
+        new Start(this, ports, key, cache, from, KeeperLog.checked(wanted.get()), WINDOW_BYTES);
     this.writer = start.writer();
     this.links = new KeeperLinks(this, transport, key.id(), writer, this::onState);
     this.beganNanos = System.nanoTime();
@@ -220,7 +226,18 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public synchronized long epoch() {
+    return writer.epoch();
+  }
+
+  @Override
+  public synchronized StandbyState standby() {
+    return links.standby();
+  }
+
+  @Override
   public void close() {
+    resign();
     stop();
     lastSave.stop();
   }
@@ -236,6 +253,18 @@ final class ReplicatedLog implements KeeperLog {
               : LastSave.closed(key.id(), end);
       cache.noteLastSave(note.encode());
     }
+  }
+
+  @Override
+  public synchronized void resign() {
+    writer.keepers().forEach(keeper -> links.send(keeper, new Message.Resign(writer.epoch())));
+  }
+
+  private boolean isHeartbeatDue() {
+    return unsaved.isEmpty()
+        && System.nanoTime() - savedNanos >= HEARTBEAT_NANOS
+        && links.standby() != StandbyState.ABSENT
+        && listener.seesLedger();
   }
 
   private synchronized void stop() {
@@ -299,7 +328,7 @@ final class ReplicatedLog implements KeeperLog {
     }
     writer.want(wanted.get());
     writer.tick();
-    if (appender != null && writer.isChangeDue()) {
+    if (appender != null && (writer.isChangeDue() || isHeartbeatDue())) {
       commits.force();
     }
     if (appender != null && writer.isStranded() && !stranded) {
@@ -342,6 +371,7 @@ final class ReplicatedLog implements KeeperLog {
       return;
     }
     Unsaved last = done.getLast();
+    savedNanos = System.nanoTime();
     done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
     commits.onSaved(System.nanoTime() - last.sentNanos());
     lastSave.note(last.after().position());

@@ -31,9 +31,21 @@ public final class Restore {
       "To go on from the keepers' records, move this node's data away. To go on from this disk's,"
           + " move the data of all its keepers away, and run keelrow recover. Keep what you move";
 
+  /** Hears of each change to the cache's records, on the thread that makes it. */
+  public interface Observer {
+    /** It must run the second argument, which gives the cache these writes. */
+    default void onWrites(List<Write> writes, Runnable apply) {
+      apply.run();
+    }
+
+    /** All records are about to be replaced. */
+    default void onReplaced() {}
+  }
+
   private final LogKey key;
   private final Cache cache;
   private Watermark at;
+  private Observer observer = new Observer() {};
 
   /**
    * @throws StartRefused if the cache is of another log
@@ -98,12 +110,27 @@ public final class Restore {
     }
   }
 
+  public void observe(Observer next) {
+    observer = next;
+  }
+
+  /** Applies the next entries, which are known to be saved. */
+  void follow(List<Entry> saved) throws IOException {
+    try {
+      if (!apply(saved, true)) {
+        throw new IOException("this node's disk was damaged");
+      }
+    } catch (Malformed e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
   Watermark watermark() {
     return at;
   }
 
   void reach(Watermark next, List<Write> writes) {
-    cache.apply(writes, next.encode());
+    observer.onWrites(writes, () -> cache.apply(writes, next.encode()));
     at = next;
   }
 
@@ -122,6 +149,7 @@ public final class Restore {
 
   /** Sets the cache's records aside, unless the copy is known to have all that they were. */
   void replace(Cache.Staged copy, Watermark next, boolean continues) throws IOException {
+    observer.onReplaced();
     copy.replaceCache(
         next.encode(),
         () -> {
@@ -158,12 +186,17 @@ public final class Restore {
     if (at.savedOr(note).isAfter(note.position())) {
       cache.noteLastSave(LastSave.running(key.id(), at.position()).encode());
     }
+    observer.onReplaced();
     cache.setAside("its records are not those that it saved");
     at = Watermark.unsealed(key.id(), Position.START);
   }
 
+  private boolean apply(List<Entry> unproven) throws IOException {
+    return apply(unproven, false);
+  }
+
   /** Returns false if the cache is not what its watermark says, and has been set aside. */
-  private boolean apply(List<Entry> entries) throws IOException {
+  private boolean apply(List<Entry> entries, boolean areSaved) throws IOException {
     LogKey under = entries.isEmpty() ? key : key.at(entries.getFirst().epoch());
     Sealer sealer = Sealer.brief(under, cache);
     StateDigest digest = at.digest().copy();
@@ -180,7 +213,7 @@ public final class Restore {
       writes.addAll(opened);
       next = watermarkOf(seal, digest);
     }
-    reach(next, writes);
+    reach(areSaved ? next.asSaved() : next, writes);
     return true;
   }
 

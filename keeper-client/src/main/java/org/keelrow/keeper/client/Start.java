@@ -37,6 +37,8 @@ public final class Start {
 
   static final int EPOCH_RANDOM_BITS = 20;
 
+  public static final String QUORUM = "a quorum of its keepers that are up and have caught up";
+
   /** The network, the clock and the threads. */
   public interface Host extends Writer.Network {
     /** A connection of its own, for bulk data. */
@@ -64,20 +66,35 @@ public final class Start {
   private record Opening(Appender appender, List<Write> writes, Watermark after) {}
 
   /**
-   * Checks the cache, and begins to fence.
+   * Begins to fence.
    *
    * @param lock guards the writer. The start takes it, but never while it reads from a keeper.
    */
   public Start(
-      Object lock, Host host, LogKey key, Cache cache, List<Endpoint> wanted, long windowBytes) {
+      Object lock,
+      Host host,
+      LogKey key,
+      Cache cache,
+      Takeover from,
+      List<Endpoint> wanted,
+      long windowBytes) {
     this.lock = lock;
     this.host = host;
     this.key = key;
     this.cache = cache;
-    this.restore = new Restore(key, cache);
+    this.restore = from.restore();
     this.note = LastSave.decode(key.id(), cache.lastSave());
     this.writer =
-        new Writer(host, this::promiseAbove, key.proofs(), windowBytes, restored(), wanted);
+        new Writer(
+            host,
+            floor -> promiseAbove(Math.max(floor, from.latestEpoch())),
+            key.proofs(),
+            windowBytes,
+            restored(),
+            wanted);
+    if (from.yields()) {
+      writer.yieldToLaterEpochs();
+    }
     if (restore.reached().equals(Position.START)) {
       LOG.info("This node's disk is empty, so it will copy all that its keepers hold");
     }
@@ -142,18 +159,21 @@ public final class Start {
           writer.phase() == Writer.Phase.FENCING
               && !heads.isEmpty()
               && writer.adoption().verdict() == Adoption.Verdict.AWAIT_ALL;
-      return (needsAll
-              ? "all of its keepers"
-              : "a quorum of its keepers that are up and have caught up")
+      return (needsAll ? "all of its keepers" : QUORUM)
           + (note.position().isAfter(restore.reached())
               ? ", and for one with this node's last saves"
               : "")
-          + (silent.isEmpty()
-              ? ""
-              : ". It has no answer from "
-                  + silent
-                  + ". If a keeper is gone for good, run keelrow recover");
+          + noAnswerFrom(silent);
     }
+  }
+
+  /** What follows the words for what a start waits for. */
+  public static String noAnswerFrom(List<Endpoint> silent) {
+    return silent.isEmpty()
+        ? ""
+        : ". It has no answer from "
+            + silent
+            + ". If a keeper is gone for good, run keelrow recover";
   }
 
   private Restored restored() {

@@ -55,6 +55,10 @@ public record Watermark(
     return saved && position.isAfter(note.position()) ? position : note.position();
   }
 
+  Watermark asSaved() {
+    return new Watermark(log, position, origin, digest, members, true);
+  }
+
   public byte[] encode() {
     if (!position.isSealed()) {
       return Packet.put(new Out().u8(UNSEALED), position).toBytes();

@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Report;
+import org.keelrow.keeper.quorum.Message.Resign;
+import org.keelrow.keeper.quorum.Message.StandbySeen;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Message.Watch;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 
@@ -47,6 +51,7 @@ public final class Acceptor {
   private final Replica replica;
   private final Witness witness;
   private final Host host;
+  private final NodePulse pulse;
   private final Map<Fingerprint, Peer> peers = new LinkedHashMap<>();
 
   private List<Endpoint> seeds = List.of();
@@ -71,6 +76,7 @@ public final class Acceptor {
     this.replica = replica;
     this.witness = witness;
     this.host = host;
+    this.pulse = new NodePulse(replica);
   }
 
   /** The keepers in its config. It asks them until it is current, and prefers their addresses. */
@@ -150,6 +156,30 @@ public final class Acceptor {
     return state(append.stamp(), append.epoch(), matched);
   }
 
+  public Report onWatch(Watch watch) {
+    pulse.onWatched(watch.ready());
+    boolean heard = heardEpoch == promised() && unheardTicks <= SILENT_TICKS;
+    return new Report(
+        watch.at(),
+        status(),
+        replica.promise(),
+        replica.head(),
+        pulse.silentTicks(),
+        heard,
+        pulse.hasResigned());
+  }
+
+  public void onResign(Resign resign) {
+    if (resign.epoch() == promised()) {
+      pulse.onResigned();
+    }
+  }
+
+  /** What to tell the node of its standby along with a {@link State}, if anything. */
+  public @Nullable StandbySeen takeNotice() {
+    return pulse.takeNotice();
+  }
+
   public void onNodeGone() {
     fed = false;
   }
@@ -182,6 +212,7 @@ public final class Acceptor {
 
   /** To be called about ten times a second. */
   public void tick() {
+    pulse.tick();
     unheardTicks = Math.min(unheardTicks + 1, RUNNING_TICKS);
     boolean nodeRuns = unheardTicks <= SILENT_TICKS;
     fed &= nodeRuns;
@@ -278,6 +309,7 @@ public final class Acceptor {
   }
 
   private void onNodeHeard() {
+    pulse.onNodeHeard();
     heardEpoch = promised();
     unheardTicks = 0;
   }

@@ -84,6 +84,37 @@ public sealed interface Message {
       boolean filesAside)
       implements Message {}
 
+  /**
+   * Standby to keeper: asks for a {@link Report}.
+   *
+   * @param at by the standby's own clock
+   * @param ready whether it could take over at once
+   */
+  record Watch(long at, boolean ready) implements Message {}
+
+  /**
+   * Keeper to standby: how the log's writer fares.
+   *
+   * @param silentTicks tenths of a second since the last new epoch or later save
+   * @param heard whether the copy with the promised epoch has spoken in the last second
+   * @param resigned whether that copy has stopped in good order
+   */
+  record Report(
+      long askedAt,
+      Status status,
+      Promise promise,
+      Position head,
+      long silentTicks,
+      boolean heard,
+      boolean resigned)
+      implements Message {}
+
+  /** Node to keeper: this epoch is over, so a standby need not wait for its silence. */
+  record Resign(long epoch) implements Message {}
+
+  /** Keeper to node: about twice a second while a standby watches. */
+  record StandbySeen(boolean ready) implements Message {}
+
   /** Keeper to node: once a second while the node has stored too much. */
   record OverQuota(String reason) implements Message {}
 

@@ -57,6 +57,7 @@ public final class Writer {
   private Phase phase = Phase.FENCING;
   private Promise promise;
   private boolean late;
+  private boolean yields;
   private int adoptingTicks;
   private int strandedTicks;
 
@@ -152,6 +153,11 @@ public final class Writer {
    */
   public void onLate() {
     late = true;
+  }
+
+  /** Any later epoch is now taken for that of a copy which has replaced this one. */
+  public void yieldToLaterEpochs() {
+    yields = true;
   }
 
   /** Describes the next entry. */
@@ -325,7 +331,7 @@ public final class Writer {
   private void onLaterEpoch(Follower keeper, State state) {
     keeper.overtaken = true;
 
-    if (phase == Phase.WRITING || (late && state.matched() == State.RIVAL_RUNS)) {
+    if (phase == Phase.WRITING || yields || (late && state.matched() == State.RIVAL_RUNS)) {
       phase = Phase.FENCED;
     } else if (!late
         || adoption

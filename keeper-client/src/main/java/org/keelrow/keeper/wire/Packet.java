@@ -12,9 +12,13 @@ import org.keelrow.keeper.quorum.Message.Fetch;
 import org.keelrow.keeper.quorum.Message.NextPart;
 import org.keelrow.keeper.quorum.Message.OverQuota;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Report;
+import org.keelrow.keeper.quorum.Message.Resign;
 import org.keelrow.keeper.quorum.Message.Room;
+import org.keelrow.keeper.quorum.Message.StandbySeen;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Message.Watch;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Status;
@@ -131,6 +135,16 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case NextPart _ -> out.u8(9);
       case OverQuota notice -> out.u8(10).text(notice.reason());
       case Room room -> out.u8(11).count(room.bytes());
+      case Watch watch -> out.u8(20).i64(watch.at()).flag(watch.ready());
+      case Report report -> {
+        put(out.u8(21).i64(report.askedAt()).choice(report.status()), report.promise());
+        put(out, report.head())
+            .count(report.silentTicks())
+            .flag(report.heard())
+            .flag(report.resigned());
+      }
+      case Resign resign -> out.u8(22).count(resign.epoch());
+      case StandbySeen seen -> out.u8(23).flag(seen.ready());
     }
   }
 
@@ -170,6 +184,18 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case 9 -> new NextPart();
       case 10 -> new OverQuota(in.text(MAX_REASON));
       case 11 -> new Room(in.count());
+      case 20 -> new Watch(in.i64(), in.flag());
+      case 21 ->
+          new Report(
+              in.i64(),
+              in.choice(Status.values()),
+              readPromise(in),
+              readPosition(in),
+              in.count(),
+              in.flag(),
+              in.flag());
+      case 22 -> new Resign(in.count());
+      case 23 -> new StandbySeen(in.flag());
       default -> throw new Malformed("unknown message");
     };
   }

@@ -94,7 +94,7 @@ record Faults(Simulation world, SimClock clock) {
     restart(keeper);
   }
 
-  private void isolate(int machine, long millis) {
+  void isolate(int machine, long millis) {
     for (int other = 0; other < Simulation.MACHINES; other++) {
       cut(machine, other, millis);
     }
@@ -106,7 +106,7 @@ record Faults(Simulation world, SimClock clock) {
   }
 
   /** A liar is on both sides. */
-  private void split(Set<Integer> side, long millis) {
+  void split(Set<Integer> side, long millis) {
     for (int one : side) {
       for (int other = 0; other < Simulation.MACHINES; other++) {
         if (!side.contains(other) && !lies(one) && !lies(other)) {

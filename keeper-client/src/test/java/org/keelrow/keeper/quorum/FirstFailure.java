@@ -11,9 +11,15 @@ public final class FirstFailure {
     for (long seed = from; seed < from + count; seed++) {
       try {
         new Simulation(seed).run();
+        if (seed % 10 == 0) {
+          new StandbySimulation(seed / 10).run();
+        }
       } catch (AssertionError e) {
+        String why = String.valueOf(e.getMessage());
         String check =
-            String.valueOf(e.getMessage()).contains("progress") ? "PROGRESS" : "SAVES_KEPT";
+            why.contains("progress")
+                ? "PROGRESS"
+                : why.contains("needless") ? "NO_DUEL" : "SAVES_KEPT";
         System.out.printf("seed %d %s%n%d schedules, 1 failed%n", seed, check, seed - from + 1);
         System.exit(1);
       }

@@ -84,6 +84,16 @@ final class KeeperProcess implements Replica.Storage, Acceptor.Host, CatchUp.Dis
     whenSynced(() -> Optional.ofNullable(told).ifPresent(reply));
   }
 
+  void fromStandby(Message message, Consumer<Message> reply) {
+    if (isAlive() && message instanceof Message.Watch watch) {
+      Message.Report truth = acceptor.onWatch(watch);
+      Message.Report told = machine.liar == null ? truth : machine.liar.toStandby(truth);
+      whenSynced(() -> Optional.ofNullable(told).ifPresent(reply));
+    } else if (isAlive()) {
+      reply.accept(serve(((Message.Fetch) message).after()));
+    }
+  }
+
   Message serve(List<Position> after) {
     sync();
     Message reply =

@@ -10,6 +10,7 @@ import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Report;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.seal.Seal;
@@ -121,6 +122,17 @@ final class SimLiar {
         };
     Status status = mood == Mood.CHURNS ? Status.BLANK : Status.CURRENT;
     return new Summary(probe.incarnation(), status, promise, head(), truth.members(), false);
+  }
+
+  /** It says that the node is gone, or else that all is well. */
+  @Nullable Report toStandby(Report truth) {
+    Promise promise = mood == Mood.FORGES ? forged(truth.promise()) : truth.promise();
+    return switch (mood) {
+      case HONEST -> truth;
+      case SILENT -> null;
+      case CHURNS -> new Report(truth.askedAt(), Status.CURRENT, promise, head(), 0, true, false);
+      default -> new Report(truth.askedAt(), Status.CURRENT, promise, head(), 10_000, false, true);
+    };
   }
 
   Message serve(List<Position> after, Message truth) {

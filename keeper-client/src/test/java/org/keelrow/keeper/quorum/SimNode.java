@@ -14,6 +14,7 @@ import org.keelrow.keeper.client.Appender;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Start;
 import org.keelrow.keeper.client.StartRefused;
+import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.client.Watermark;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.seal.LogKey;
@@ -42,6 +43,8 @@ final class SimNode implements Start.Host {
   /** Whether its last try to start was refused. */
   boolean refused;
 
+  boolean writes = true;
+
   private final Simulation world;
   private final SimClock clock;
   private final Start start;
@@ -55,15 +58,16 @@ final class SimNode implements Start.Host {
   private boolean stepping;
   private boolean replacedAtRollCall;
 
-  SimNode(Simulation world, int machine, SimCache.Image disk) {
+  SimNode(Simulation world, int machine, SimCache cache, Takeover from) {
     this.world = world;
     this.clock = world.clock;
     this.machine = machine;
     began = clock.now();
-    cache = new SimCache(disk);
+    this.cache = cache;
     sealer = Sealer.brief(KEY, cache);
     start =
-        new Start(this, this, KEY, cache, world.configFor(cache), clock.percent(50) ? 300 : 3000);
+        new Start(
+            this, this, KEY, cache, from, world.configFor(cache), clock.percent(50) ? 300 : 3000);
     writer = start.writer();
     world.trace(this, "starts");
     clock.after(0, this::tick);
@@ -101,7 +105,7 @@ final class SimNode implements Start.Host {
   }
 
   void write() {
-    if (!alive || appender == null || unsaved.size() >= MOST_UNSAVED) {
+    if (!alive || !writes || appender == null || unsaved.size() >= MOST_UNSAVED) {
       return;
     }
     byte[] value = clock.percent(15) ? null : new Out().count(clock.now()).toBytes();

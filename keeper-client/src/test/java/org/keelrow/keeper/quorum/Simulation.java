@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Recovery;
+import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.net.Endpoint;
@@ -21,6 +22,9 @@ import org.keelrow.protocol.codec.Blob;
  */
 final class Simulation {
   static final int MOST_KEEPERS = 8;
+
+  /** The kind repeats after so many seeds, and is {@link Kind#DISKS} for the first. */
+  static final int KINDS = 8;
 
   /** Those beyond the keepers' are for copies of the node. */
   static final int MACHINES = MOST_KEEPERS + 3;
@@ -71,7 +75,7 @@ final class Simulation {
                 Kind.CHANGES,
                 Kind.UPGRADE,
                 Kind.DISASTER)
-            .get((int) (seed % 8));
+            .get((int) (seed % KINDS));
     noticesSilence = clock.percent(50);
     pipes = Stream.generate(() -> new Pipe(clock)).limit(MACHINES * MACHINES).toList();
     int listed = kind == Kind.UPGRADE ? clock.between(3, 4) : clock.percent(70) ? 4 : 6;
@@ -129,7 +133,8 @@ final class Simulation {
     nodes.stream().filter(each -> each.machine == machine).forEach(SimNode::crash);
     nodes.removeIf(each -> !each.isAlive());
     backups.add(disk);
-    nodes.add(new SimNode(this, machine, disk));
+    SimCache cache = new SimCache(disk);
+    nodes.add(new SimNode(this, machine, cache, Takeover.unasked(CheapSignatures.KEY, cache)));
   }
 
   void want(List<Endpoint> list) {

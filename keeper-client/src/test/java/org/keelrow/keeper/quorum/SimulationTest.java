@@ -2,6 +2,7 @@ package org.keelrow.keeper.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,14 +25,30 @@ class SimulationTest {
   }
 
   @Test
+  void aStandbyTakesOverInTimeAndOnlyWhenItMust() {
+    double saved =
+        LongStream.range(0, SEEDS / 30)
+            .parallel()
+            .map(seed -> run(seed, new StandbySimulation(seed)::run))
+            .average()
+            .orElseThrow();
+
+    assertThat(saved).as("entries saved in a run").isGreaterThan(100);
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());
   }
 
   private static long run(long seed) {
+    return run(seed, new Simulation(seed)::run);
+  }
+
+  private static long run(long seed, LongSupplier simulation) {
     try {
-      return new Simulation(seed).run();
+      return simulation.getAsLong();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }

@@ -42,6 +42,10 @@ class PacketTest {
           new Message.Probe(-9),
           new Message.OverQuota("full"),
           new Message.Room(7),
+          new Message.Watch(-4, true),
+          new Message.Report(-4, Status.CURRENT, PROVEN, AT, 31, true, false),
+          new Message.Resign(9),
+          new Message.StandbySeen(true),
           new Message.Summary(0, Status.BLANK, Promise.NONE, AT, Membership.NONE, true),
           new Message.Summary(
               -3, Status.CATCHING_UP, PROVEN, AT, new Membership(KEEPERS, KEEPERS), false),

@@ -1,0 +1,18 @@
+package org.keelrow.keeper.client;
+
+import org.keelrow.keeper.quorum.Standby.Verdict;
+import org.keelrow.keeper.seal.LogKey;
+
+/**
+ * What a {@link Start} goes on from.
+ *
+ * @param restore a cache that has been checked, so that the start need not read it all
+ * @param latestEpoch the highest that the keepers have shown
+ * @param yields whether the start ends at any later epoch, since the other copy has started too
+ */
+public record Takeover(Verdict why, Restore restore, long latestEpoch, boolean yields) {
+  /** Checks the cache, for a start that fences any other copy without asking after it. */
+  public static Takeover unasked(LogKey key, Cache cache) {
+    return new Takeover(Verdict.START_UNASKED, new Restore(key, cache), 0, false);
+  }
+}

@@ -1,0 +1,201 @@
+package org.keelrow.keeper.quorum;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.keelrow.keeper.quorum.Message.Report;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+
+/**
+ * Decides when a copy of a node signs an epoch, and so fences any other. Every copy begins here.
+ * The rule only decides when to act: a wrong guess costs a takeover, and never a save.
+ *
+ * <p>While a node saves, any quorum has an honest keeper that sees it do so. So neither a liar nor
+ * the smaller side of a partition can cause a takeover. Times are milliseconds of a steady clock.
+ */
+public final class Standby {
+  private static final long TICK_MILLIS = 100;
+
+  /** A takeover goes only by answers to questions that are this young. */
+  private static final long JUST_NOW_MILLIS = 1000;
+
+  /**
+   * An outage that the standby shared may have silenced the node too. After one of this length, the
+   * node gets as long to save again.
+   */
+  private static final long OUTAGE_MILLIS = 2000;
+
+  /** A copy that has just booted may have keepers that are far away, or very busy. */
+  private static final long LATELY_MILLIS = 10_000;
+
+  public enum Verdict {
+    FOLLOW,
+    /** It has just booted, and no other copy is at work. */
+    RESUME,
+    /** The other copy has stopped in good order. */
+    SUCCEED,
+    /** The other copy is silent. */
+    TAKE_OVER,
+    /** An operator has restored a node with no standby, or this disk is to refill the keepers. */
+    START_UNASKED,
+    /** It has no standby, and has been replaced by a copy that is at work. */
+    GIVE_UP
+  }
+
+  /**
+   * What a copy knows of itself.
+   *
+   * @param lastEpoch the last that was signed on its disk under its present key, or 0
+   * @param isPaired whether its config names another copy
+   * @param hasJustBooted false if it has served since its process started
+   */
+  public record Self(long lastEpoch, boolean isPaired, boolean hasJustBooted) {}
+
+  private final Self self;
+  private final Witness witness;
+  private final Backoff backoff;
+  private final Map<Fingerprint, Report> reports = new HashMap<>();
+
+  private Restored disk;
+  private List<Endpoint> wanted = List.of();
+  private long now;
+  private long latestEpoch;
+  private boolean hasRival;
+  private boolean seesLedger;
+  private long heardSince;
+  private long wellSince;
+
+  public Standby(Self self, Witness witness, Backoff backoff, Restored disk, long now) {
+    this.self = self;
+    this.witness = witness;
+    this.backoff = backoff;
+    this.disk = disk;
+    this.now = now;
+    this.heardSince = now;
+    this.wellSince = now;
+    this.hasRival = !self.hasJustBooted;
+  }
+
+  /**
+   * Comes before each report and each question, and at least ten times a second.
+   *
+   * @param read ends at the last entry that it has read, whether or not that is saved
+   */
+  public void update(long now, Restored read, List<Endpoint> wanted, boolean seesLedger) {
+    this.now = now;
+    this.disk = read;
+    this.wanted = wanted;
+    this.seesLedger = seesLedger;
+    latestEpoch = Math.max(latestEpoch, read.end().epoch());
+    if (!isEitherQuorum(OUTAGE_MILLIS, _ -> true)) {
+      heardSince = now;
+    }
+    if (!seesLedger || !isQuorum(OUTAGE_MILLIS, Standby::isCurrent)) {
+      wellSince = now;
+    }
+    hasRival |= now - heardSince > Backoff.LEAST_MILLIS + OUTAGE_MILLIS;
+  }
+
+  public void onReport(Endpoint keeper, Report report) {
+    long epoch = report.promise().epoch();
+    if (report.askedAt() <= now && (epoch <= latestEpoch || witness.isGenuine(report.promise()))) {
+      latestEpoch = Math.max(latestEpoch, epoch);
+      reports.put(keeper.fingerprint(), report);
+    }
+  }
+
+  public Verdict verdict() {
+    if ((disk.isFinal() && disk.sawLoss()) || (!self.isPaired && self.lastEpoch == 0)) {
+      return Verdict.START_UNASKED;
+    }
+    boolean wasLast = latestEpoch <= self.lastEpoch;
+    if (!standsBy() && isEitherQuorum(LATELY_MILLIS, each -> wasLast || isGone(each))) {
+      return Verdict.RESUME;
+    }
+    if (!self.isPaired) {
+      // It takes two, since one may lie.
+      long hearers = reports.keySet().stream().filter(that(OUTAGE_MILLIS, Report::heard)).count();
+      return hasRival && hearers > 1 ? Verdict.GIVE_UP : Verdict.FOLLOW;
+    }
+    if (seesLedger && hasJustHeard(this::hasOtherResigned)) {
+      return Verdict.SUCCEED;
+    }
+    return now - wellSince >= OUTAGE_MILLIS && hasJustHeard(this::isSilent)
+        ? Verdict.TAKE_OVER
+        : Verdict.FOLLOW;
+  }
+
+  /** Whether it is another copy's turn to serve. Otherwise it only waits to hear its keepers. */
+  public boolean standsBy() {
+    return self.isPaired
+        && (hasRival || (!disk.isFinal() && self.lastEpoch < Math.max(1, latestEpoch)));
+  }
+
+  /** Whether it could take over now, but for the entries that it has yet to read. */
+  public boolean isInTouch() {
+    return seesLedger && isQuorum(OUTAGE_MILLIS, Standby::isCurrent);
+  }
+
+  /** The highest that any copy is known to have signed. */
+  public long latestEpoch() {
+    return latestEpoch;
+  }
+
+  /** The keepers to ask: those of the log, and those that are wanted. */
+  public List<Endpoint> keepers() {
+    return Membership.union(wanted, disk.members().all());
+  }
+
+  /** Those that claim signed entries which it has not read. */
+  public List<Endpoint> ahead() {
+    Predicate<Fingerprint> hasMore =
+        that(LATELY_MILLIS, each -> each.head().isSealed() && each.head().isAfter(disk.end()));
+    return keepers().stream().filter(each -> hasMore.test(each.fingerprint())).toList();
+  }
+
+  public List<Endpoint> unheard() {
+    Predicate<Fingerprint> answers = that(OUTAGE_MILLIS, _ -> true);
+    return keepers().stream().filter(each -> !answers.test(each.fingerprint())).toList();
+  }
+
+  private boolean hasJustHeard(Predicate<Report> says) {
+    return isQuorum(
+        JUST_NOW_MILLIS,
+        each -> isCurrent(each) && !each.head().isAfter(disk.end()) && says.test(each));
+  }
+
+  private boolean hasOtherResigned(Report report) {
+    return report.resigned() && report.promise().epoch() != self.lastEpoch;
+  }
+
+  private boolean isGone(Report report) {
+    return report.resigned() || isSilent(report);
+  }
+
+  private boolean isSilent(Report report) {
+    return report.silentTicks() >= backoff.waitMillis(now) / TICK_MILLIS;
+  }
+
+  private boolean isQuorum(long withinMillis, Predicate<Report> says) {
+    return disk.members().isQuorum(that(withinMillis, says));
+  }
+
+  /** A disk that has just booted may have an old list of keepers, or none. */
+  private boolean isEitherQuorum(long withinMillis, Predicate<Report> says) {
+    return isQuorum(withinMillis, says)
+        || new Membership(wanted).isQuorum(that(withinMillis, says));
+  }
+
+  private Predicate<Fingerprint> that(long withinMillis, Predicate<Report> says) {
+    return keeper ->
+        reports.get(keeper) instanceof Report report
+            && now - report.askedAt() <= withinMillis
+            && says.test(report);
+  }
+
+  private static boolean isCurrent(Report report) {
+    return report.status() == Status.CURRENT;
+  }
+}
