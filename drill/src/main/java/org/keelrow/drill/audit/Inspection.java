@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.drill.market.Roster;
@@ -38,7 +39,7 @@ final class Inspection {
   private final Occasion occasion;
   private final Repayments repayments = new Repayments();
   private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
-  private final Map<Integer, Long> renewalsByFirstEnd = new ConcurrentHashMap<>();
+  private final Map<Hash, Integer> renewalsByLease = new ConcurrentHashMap<>();
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
   private final Set<Hash> stubbed = ConcurrentHashMap.newKeySet();
@@ -127,7 +128,7 @@ final class Inspection {
     deadlines.report(report.putObject("deadlines"));
     report
         .putObject("totals")
-        .put("renewals", renewalsByFirstEnd.values().stream().mapToLong(Long::longValue).sum())
+        .put("renewals", renewalsByLease.values().stream().mapToLong(Integer::longValue).sum())
         .put("handoffs", handOffs)
         .put(
             "channels_closed",
@@ -227,13 +228,17 @@ final class Inspection {
     List<Finding> found =
         new PartyCheck(evidence, book, party, statement, occasion)
             .check(channelsByParty.getOrDefault(party, List.of()), channels);
+    // An end misses the terms that hubs sign while it is away, so whoever saw the most counts.
+    statement.renewed.stream()
+        .collect(Collectors.toMap(lease -> lease, _ -> 1, Integer::sum))
+        .forEach((lease, count) -> renewalsByLease.merge(lease, count, Math::max));
     if (run.market().roster().isHub(party)) {
       repayments.note(party, statement, book);
     } else {
       Predicate<Hash> drafted =
           address ->
               book.find(address, party).filter(lease -> lease.firstEnd() == party).isPresent();
-      renewalsByFirstEnd.put(party, statement.renewed.stream().filter(drafted).count());
+
       statement.renewedLate.stream().filter(drafted).forEach(renewedLate::add);
     }
     statement.lines.forEach(

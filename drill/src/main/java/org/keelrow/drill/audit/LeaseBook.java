@@ -124,7 +124,7 @@ final class LeaseBook {
     // Until its verdict, a pot must be judged by the best version that anybody holds.
     LeaseVersion.Active stands =
         shown instanceof LeaseVersion.Active active
-                && (verdict != null || active.number() > term.number())
+                && (verdict != null || active.rank() > term.rank())
             ? active
             : term;
     if (status != null && status.unjudged() != null && stands.deadline() < pot.height()) {
@@ -137,11 +137,7 @@ final class LeaseBook {
   private List<Long> earnedAt(
       LeasePapers lease, LeaseVersion.Active term, LeaseVersion.Closed closed) {
     long deadline = Math.max(term.deadline(), closed.asOf());
-    List<Long> renewed =
-        earned(
-            lease,
-            new LeaseVersion.Active(term.number(), term.from(), deadline, term.loans()),
-            closed.asOf());
+    List<Long> renewed = earned(lease, term.endingAt(deadline), closed.asOf());
     return renewed.equals(closed.interest()) ? renewed : earned(lease, term, closed.asOf());
   }
 

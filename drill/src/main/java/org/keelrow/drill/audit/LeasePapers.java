@@ -10,8 +10,8 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 
 /**
- * The signed documents of a lease. They are its first end's, because that end drafts every version,
- * is the first to hold it complete, and keeps it for as long as its statement.
+ * The signed documents of a lease. They are its first end's, because that end prices every version,
+ * and keeps the last for as long as its statement.
  *
  * @param givenUp whether the first end has said that it will never sign
  */
@@ -42,6 +42,6 @@ record LeasePapers(
   }
 
   long heldRank() {
-    return closed != null ? closed.rank() : term == null ? 0 : term.number();
+    return closed != null ? closed.rank() : term == null ? 0 : term.rank();
   }
 }

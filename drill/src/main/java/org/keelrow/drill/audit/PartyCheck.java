@@ -193,9 +193,10 @@ final class PartyCheck {
                 .sum()
             : 0;
     if (interest != least) {
-      long most =
-          book.mostOnHop(
-              lease, proxy.hop(), proxy.left() ? now + evidence.genesis().params().lease() : now);
+      // The first end funds a mandate of 17 days, and a hub a term of two.
+      long days = proxy.hop() == 0 ? 17 : 2;
+      long ahead = proxy.left() ? days * evidence.genesis().params().lease() / 2 : 0;
+      long most = book.mostOnHop(lease, proxy.hop(), now + ahead);
       long nearest = Math.max(least, Math.min(interest, most));
       expect(
           lease.address(),

@@ -179,7 +179,7 @@ public final class Faults implements Hooks {
         // While other faults leave the ledger without a leader, any replica is as good a target.
         yield List.of(candidates.get(leader().orElse(0)));
       }
-      case HUB, TRADER, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
+      case HUB, TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
     };
   }
 
@@ -189,6 +189,12 @@ public final class Faults implements Hooks {
       case HUB -> List.of(network.rig().member(run.nodeOf(number).name()));
       case TRADER ->
           List.of(network.rig().member(run.nodeOf(run.market().roster().trader(number)).name()));
+      case TRADER_ALL ->
+          IntStream.range(0, run.market().roster().traders())
+              .mapToObj(trader -> run.nodeOf(run.market().roster().trader(trader)).name())
+              .distinct()
+              .map(network.rig()::member)
+              .toList();
       case KEEPER -> List.of(network.rig().member(Blueprints.keeper(number)));
       case LEDGER -> List.of(network.rig().member(Blueprints.replica(number)));
       case LEDGER_LEADER, LEDGER_ALL ->

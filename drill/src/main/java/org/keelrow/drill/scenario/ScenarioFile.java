@@ -242,7 +242,8 @@ public final class ScenarioFile {
   }
 
   private Target target(Section entry) {
-    String forms = "hub:N, trader:N, keeper:N, ledger:N, ledger:leader, ledger:all, any or all";
+    String forms =
+        "hub:N, trader:N, trader:all, keeper:N, ledger:N, ledger:leader, ledger:all, any or all";
     Target target =
         Target.parse(entry.text("target"))
             .orElseThrow(() -> entry.refusal("target", "must be " + forms));
@@ -252,7 +253,7 @@ public final class ScenarioFile {
           case TRADER -> traders;
           case KEEPER -> keepers;
           case LEDGER -> replicas;
-          case LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> 1;
+          case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> 1;
         };
     entry.require(
         target.number() < there,

@@ -20,6 +20,7 @@ public record Target(Kind kind, int number) {
     TRADER,
     KEEPER,
     LEDGER,
+    TRADER_ALL,
     LEDGER_LEADER,
     LEDGER_ALL,
     ANY,
@@ -43,7 +44,7 @@ public record Target(Kind kind, int number) {
     String word = kind.name().toLowerCase(Locale.ROOT).replace('_', ':');
     return switch (kind) {
       case HUB, TRADER, KEEPER, LEDGER -> word + ":" + number;
-      case LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
+      case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
     };
   }
 }
