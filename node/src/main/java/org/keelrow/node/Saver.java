@@ -14,6 +14,7 @@ import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.keeper.seal.Digested;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
@@ -33,7 +34,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private final Runnable startTurns;
 
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
-  private final Queue<List<Write>> unsaved = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Digested>> unsaved = new ConcurrentLinkedQueue<>();
 
   private volatile @Nullable KeeperLog log;
 
@@ -89,7 +90,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     tally.recordsWritten.add(batch.size());
     tally.bytesWritten.add(sealed.run().length);
     synchronized (this) {
-      unsaved.add(batch);
+      unsaved.add(sealed.written());
       return open.append(sealed);
     }
   }
@@ -176,7 +177,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   @Override
   public void onSaved(long ticket, byte[] watermark) {
-    List<Write> writes = new ArrayList<>();
+    List<Digested> writes = new ArrayList<>();
     for (long next = saved + 1; next <= ticket; next++) {
       writes.addAll(unsaved.remove());
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.StateDigest.Member;
 import org.keelrow.keeper.wire.Writes;
@@ -17,13 +16,19 @@ import org.keelrow.protocol.store.Write;
  * use it, but batches that share a key must be sealed in the order in which they are saved.
  */
 public final class Sealer {
+  /** A store that keeps some records' members, which saves sealing their old values again. */
+  public interface Remembering extends Store {
+    /** Null says nothing about whether the record exists. */
+    @Nullable Member memberOf(byte[] key);
+  }
+
   /** A sealed batch. */
   public static final class Batch {
     private final byte[] run;
     private final StateDigest change;
-    private final List<Latest> written;
+    private final List<Digested> written;
 
-    private Batch(byte[] run, StateDigest change, List<Latest> written) {
+    private Batch(byte[] run, StateDigest change, List<Digested> written) {
       this.run = run;
       this.change = change;
       this.written = written;
@@ -36,68 +41,56 @@ public final class Sealer {
     public StateDigest change() {
       return change;
     }
-  }
 
-  /** A write that the store does not show yet. Two are never equal, even with the same value. */
-  private static final class Latest {
-    final Blob key;
-    final @Nullable Member member;
-
-    Latest(Blob key, @Nullable Member member) {
-      this.key = key;
-      this.member = member;
+    public List<Digested> written() {
+      return written;
     }
   }
-
-  /** About 6 MB when all are taken. */
-  private static final int RECENT_SLOTS = 1 << 15;
 
   private static final int PART_BYTES = 1 << 20;
 
   private final LogKey logKey;
   private final Store store;
-  private final Map<Blob, Latest> unstored = new ConcurrentHashMap<>();
-
-  /** Records that were rewritten lately, by hash. It saves sealing their old values again. */
-  private final AtomicReferenceArray<@Nullable Latest> recent;
+  private final Map<Blob, Digested> unstored = new ConcurrentHashMap<>();
 
   /**
    * @param store the node's records in clear, as of the batches passed to {@link #onStored}
    */
   public Sealer(LogKey logKey, Store store) {
-    this(logKey, store, RECENT_SLOTS);
-  }
-
-  private Sealer(LogKey logKey, Store store, int recentSlots) {
     this.logKey = logKey;
     this.store = store;
-    this.recent = new AtomicReferenceArray<>(recentSlots);
   }
 
   /** One for a few batches, which takes no room to remember recent records. */
   public static Sealer brief(LogKey logKey, Store store) {
-    return new Sealer(logKey, store, 1);
+    return new Sealer(logKey, store);
   }
 
   public Batch seal(List<Write> batch) {
     RecordCipher cipher = logKey.cipher();
-    List<Write> sealed = batch.stream().map(cipher::seal).toList();
-    List<Latest> written = new ArrayList<>(batch.size());
+    List<Write> sealed = new ArrayList<>(batch.size());
+    for (Write write : batch) {
+      sealed.add(cipher.seal(write));
+    }
+    byte[] run = Writes.encode(sealed);
+    List<Digested> written = new ArrayList<>(batch.size());
     StateDigest change = new StateDigest();
-    for (int i = 0; i < batch.size(); i++) {
-      byte[] key = batch.get(i).key();
-      Write write = sealed.get(i);
-      Latest latest = new Latest(new Blob(key), write.value() == null ? null : Member.of(write));
-      Member replaced = replace(latest, cipher, key);
+    for (Writes each = new Writes(run); each.next(); ) {
+      Member member = null;
+      if (each.valueLength() >= 0) {
+        int length = Writes.HEADER + each.keyLength() + each.valueLength();
+        member = Member.of(run, each.keyAt() - Writes.HEADER, length);
+        change.add(member);
+      }
+      Digested latest = new Digested(batch.get(written.size()), member);
+      Digested before = unstored.put(new Blob(latest.write().key()), latest);
+      Member replaced = before != null ? before.member() : stored(cipher, latest.write().key());
       if (replaced != null) {
         change.remove(replaced);
       }
-      if (latest.member != null) {
-        change.add(latest.member);
-      }
       written.add(latest);
     }
-    return new Batch(Writes.encode(sealed), change, written);
+    return new Batch(run, change, written);
   }
 
   /** Reads the whole store, and seals it on all cores. */
@@ -130,27 +123,18 @@ public final class Sealer {
   }
 
   /** The store now shows this batch, and all that were sealed before it with any of its keys. */
+  @SuppressWarnings("ReferenceEquality") // A later write may have the same value.
   public void onStored(Batch batch) {
-    batch.written.forEach(latest -> unstored.remove(latest.key, latest));
-  }
-
-  /** Notes a write, and returns the record that it replaces. */
-  private @Nullable Member replace(Latest latest, RecordCipher cipher, byte[] key) {
-    int slot = latest.key.hashCode() & (recent.length() - 1);
-    Latest before = unstored.put(latest.key, latest);
-    Latest remembered = recent.get(slot);
-    if (remembered != null && remembered.key.equals(latest.key)) {
-      recent.set(slot, latest);
-      return remembered.member;
+    for (Digested each : batch.written) {
+      unstored.computeIfPresent(
+          new Blob(each.write().key()), (_, last) -> last == each ? null : last);
     }
-    Member replaced = before == null ? stored(cipher, key) : before.member;
-    if (replaced != null && latest.member != null) {
-      recent.set(slot, latest);
-    }
-    return replaced;
   }
 
   private @Nullable Member stored(RecordCipher cipher, byte[] key) {
+    if (store instanceof Remembering memory && memory.memberOf(key) instanceof Member known) {
+      return known;
+    }
     byte[] value = store.get(key);
     return value == null ? null : Member.of(cipher.seal(new Write(key, value)));
   }

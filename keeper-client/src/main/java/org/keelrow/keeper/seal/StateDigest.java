@@ -3,6 +3,7 @@ package org.keelrow.keeper.seal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
@@ -45,10 +46,17 @@ public final class StateDigest {
   }
 
   /** All that the digest needs of a sealed record. */
-  record Member(Hash hash, int bytes) {
+  public record Member(Hash hash, int bytes) {
     static Member of(Write sealed) {
       byte[] encoded = Writes.encode(List.of(sealed));
-      return new Member(Hash.of(encoded), encoded.length);
+      return of(encoded, 0, encoded.length);
+    }
+
+    /** Of one write in a run. */
+    static Member of(byte[] run, int at, int length) {
+      MessageDigest sha = STRETCHERS.get().sha;
+      sha.update(run, at, length);
+      return new Member(Hash.read(new In(sha.digest())), length);
     }
   }
 
@@ -134,6 +142,7 @@ public final class StateDigest {
 
     private final byte[] stream = new byte[BYTES];
     private final long[] lanes = new long[WORDS];
+    private final MessageDigest sha = Hash.sha256();
     private final Cipher cipher;
 
     Stretcher() {

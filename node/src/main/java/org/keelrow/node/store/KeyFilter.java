@@ -1,8 +1,8 @@
 package org.keelrow.node.store;
 
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
+import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -15,16 +15,17 @@ import org.keelrow.protocol.store.Write;
  * disk a little after each write. Until the first is filled, every key must be read.
  */
 final class KeyFilter {
-  static final int SMALLEST = 1 << 20;
+  private static final int KEYS_A_WORD = 6;
+  private static final int BITS_A_KEY = 4;
 
-  /** About 30 MB. With more keys than this, more of the new ones are read. */
+  /** About 45 MB. With more keys than this, more of the new ones are read. */
   private static final int LARGEST = 1 << 25;
 
   /** How many records are read after each write, besides two for each that it had. */
   private static final int LEAST_READ = 256;
 
   private final Store disk;
-  private final int smallest;
+  private final long smallest;
   private volatile @Nullable Generation current;
 
   // Used by the writer only.
@@ -34,27 +35,46 @@ final class KeyFilter {
   /** About how many keys the disk had when it was last read. */
   private long stored;
 
+  /** All the bits of a key are in one word, so that it costs one miss of the processor's cache. */
   private static final class Generation {
-    final BloomFilter<byte[]> keys;
+    final AtomicLongArray words;
     final long room;
     long count;
 
     Generation(long room) {
-      this.keys = BloomFilter.create(Funnels.byteArrayFunnel(), Math.min(room, LARGEST));
+      this.words = new AtomicLongArray((int) Math.min(room, LARGEST) / KEYS_A_WORD + 1);
       this.room = room;
     }
 
     void add(byte[] key) {
-      if (keys.put(key)) {
+      long hash = hash(key);
+      if (!mayHave(hash)) {
+        words.setRelease(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
         count++;
       }
+    }
+
+    boolean mayHave(long hash) {
+      return (~words.get(wordOf(hash)) & bitsOf(hash)) == 0;
+    }
+
+    private int wordOf(long hash) {
+      return (int) Math.unsignedMultiplyHigh(hash, words.length());
+    }
+
+    private static long bitsOf(long hash) {
+      long bits = 0;
+      for (int i = 0; i < BITS_A_KEY; i++) {
+        bits |= 1L << (hash >>> (6 * i));
+      }
+      return bits;
     }
   }
 
   /**
    * @param smallest how many keys the first filter is made for
    */
-  KeyFilter(Store disk, int smallest) {
+  KeyFilter(Store disk, long smallest) {
     this.disk = disk;
     this.smallest = smallest;
     this.next = new Generation(smallest);
@@ -63,7 +83,11 @@ final class KeyFilter {
   /** False says nothing about whether the record exists. Any thread may call it. */
   boolean isAbsent(byte[] key) {
     Generation known = current;
-    return known != null && !known.keys.mightContain(key);
+    return known != null && !known.mayHave(hash(key));
+  }
+
+  static long hash(byte[] key) {
+    return Hashing.farmHashFingerprint64().hashBytes(key).asLong();
   }
 
   /** One thread must give it all writes, once they are on the disk and before they are sought. */

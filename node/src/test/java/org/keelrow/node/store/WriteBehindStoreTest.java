@@ -13,6 +13,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.seal.Digested;
+import org.keelrow.keeper.seal.StateDigest.Member;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -41,6 +44,11 @@ class WriteBehindStoreTest {
     byte[] value = {(byte) random.nextInt()};
     model.put(HEX.formatHex(key), HEX.formatHex(value));
     return new Write(key, value);
+  }
+
+  private static Digested digested(Write write) {
+    return new Digested(
+        write, write.value() == null ? null : new Member(Hash.of(write.value()), 60));
   }
 
   private void assertScanMatches(Store store, byte[] prefix, byte[] from, int limit) {
@@ -82,11 +90,12 @@ class WriteBehindStoreTest {
     try (RocksCache disk = new RocksCache(folder);
         WriteBehindStore store = new WriteBehindStore(disk, Duration.ofMillis(1), 1 << 20)) {
       for (int step = 0; step < 5000; step++) {
-        store.put(List.of(anyWrite(), anyWrite()), new byte[] {(byte) step});
+        store.put(List.of(digested(anyWrite()), digested(anyWrite())), new byte[] {(byte) step});
         byte[] key = anyKey();
         byte[] value = store.get(key);
         assertThat(value == null ? null : HEX.formatHex(value))
             .isEqualTo(model.get(HEX.formatHex(key)));
+        assertThat(store.memberOf(key)).isEqualTo(digested(new Write(key, value)).member());
         byte[] prefix = Arrays.copyOf(key, random.nextInt(6));
         assertScanMatches(store, prefix, anyKey(), 1 + random.nextInt(20));
       }
