@@ -205,6 +205,7 @@ public final class Party {
         || machines.contracts.hasOverdue()
         || machines.hasStatusesWaiting()
         || machines.leases.hasDue(c.height())
+        || machines.channels.hasRepaymentsWaiting()
         || machines.leases.hasPotsToClaim()
         || !c.outbox.isEmpty();
   }
@@ -277,6 +278,7 @@ public final class Party {
         case Delivery delivery -> deliver(delivery);
       }
     }
+    machines.channels.repay(mostDue);
     machines.leases.advanceDue(mostDue);
     machines.contracts.advanceDue(mostDue);
     machines.settle();

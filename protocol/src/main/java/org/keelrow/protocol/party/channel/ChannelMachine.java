@@ -38,6 +38,7 @@ public final class ChannelMachine {
   private static final int MOST_UNCHOSEN = 10_000;
 
   private final ChannelContext c;
+  private final RepaymentQueue repayments;
   private final SilentHubs silentHubs = new SilentHubs();
   private final Probes probes = new Probes();
   private final Presence presence = new Presence();
@@ -59,6 +60,7 @@ public final class ChannelMachine {
 
   public ChannelMachine(MachineContext shared, ChannelPort port) {
     c = new ChannelContext(shared, port);
+    repayments = new RepaymentQueue(c, this::read);
   }
 
   /** Takes in a stored channel at a start, before any lease. */
@@ -190,6 +192,19 @@ public final class ChannelMachine {
     }
     presence.onHeard(c, from);
     probes.onHeard(from);
+    repayments.onMessage(channel, message);
+  }
+
+  public boolean hasRepaymentsWaiting() {
+    return !repayments.isEmpty();
+  }
+
+  /** Takes about so many of a mass exit's repayments a step further. */
+  public void repay(int most) {
+    repayments.work(most);
+  }
+
+  private void read(ChannelState channel, ChannelMessage message) {
     ChannelProxies.applyNow(c, channel);
     switch (message) {
       case ChannelMessage.Propose m -> ChannelVersions.onProposal(c, channel, m.proposal());
@@ -203,7 +218,7 @@ public final class ChannelMachine {
           if (c.batches.needsAWriteToShowItSaves(c.height())) {
             c.channels.write(channel);
           }
-          c.outbox.send(from, new ChannelMessage.Ping(channel.id(), false));
+          c.outbox.send(channel.peer(), new ChannelMessage.Ping(channel.id(), false));
         }
       }
     }
@@ -236,7 +251,7 @@ public final class ChannelMachine {
 
   /** A complete version that is now saved may count, so its channel is advanced. */
   public void onSaved(long batch) {
-    c.channels.saved(batch, Stored::markReady);
+    c.channels.saved(batch, repayments::takesSaved, Stored::markReady);
   }
 
   public boolean needsBlocks() {

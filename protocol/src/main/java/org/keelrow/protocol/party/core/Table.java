@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.core;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -142,11 +143,16 @@ public final class Table<K, R extends Stored> {
 
   /** Tells the listener of each record whose complete version was saved by these batches. */
   public void saved(long batch, Consumer<R> listener) {
+    saved(batch, _ -> false, listener);
+  }
+
+  /** The same, but for those that the caller puts off, and will {@link #resume}. */
+  public void saved(long batch, Predicate<R> putsOff, Consumer<R> listener) {
     while (!unsaved.isEmpty() && unsaved.peek().batch <= batch) {
       Written<R> written = unsaved.remove();
       R record = written.record;
       record.onSaved(written.rank);
-      if (record.completedIn >= written.batch && !record.deleted) {
+      if (record.completedIn >= written.batch && !record.deleted && !putsOff.test(record)) {
         list(record);
         listener.accept(record);
       }
@@ -155,6 +161,12 @@ public final class Table<K, R extends Stored> {
         release(record);
       }
     }
+  }
+
+  /** Has this flush show a saved version, or let it count. */
+  public void resume(R record) {
+    list(record);
+    record.markReady();
   }
 
   public int readyCount() {
