@@ -124,6 +124,16 @@ public abstract class Stored {
     return heldWake <= height;
   }
 
+  /** The height that it keeps to itself, or the greatest number if there is none. */
+  public final long heldWake() {
+    return heldWake;
+  }
+
+  /** For a record that has been out of its table while it held this height. */
+  public final void holdWake(long height) {
+    heldWake = height;
+  }
+
   public final boolean isDeleted() {
     return deleted;
   }

@@ -120,6 +120,15 @@ public final class Table<K, R extends Stored> {
 
   /** Writes what has changed, and first shows the listener each such or deferred record. */
   public void flush(int account, long batch, List<Write> writes, Consumer<R> listener) {
+    flush(account, batch, writes, listener, _ -> false);
+  }
+
+  /**
+   * The same, and offers the shelf each record that has nothing to write or to wait for. The loader
+   * must give back any that it takes.
+   */
+  public void flush(
+      int account, long batch, List<Write> writes, Consumer<R> listener, Predicate<R> shelf) {
     if (used.isEmpty()) {
       return;
     }
@@ -133,10 +142,13 @@ public final class Table<K, R extends Stored> {
         record.flush(account, writes);
         record.writtenIn = batch;
         unsaved.add(new Written<>(batch, record, record.rankOnceSaved()));
-      } else if (record.deferred) {
+        continue;
+      }
+      if (record.deferred) {
         listener.accept(record);
-      } else if (record.writtenIn == 0) {
-        release(record);
+      }
+      if (record.writtenIn == 0 && !record.listed && (!isKept(record) || shelf.test(record))) {
+        cache.remove(identify.apply(record), record);
       }
     }
   }
@@ -209,9 +221,12 @@ public final class Table<K, R extends Stored> {
   }
 
   private void release(R record) {
-    boolean kept = record.deferred || record.isPinned() || record.holdsAWake();
-    if (!record.listed && (record.deleted || !kept)) {
+    if (!record.listed && !isKept(record)) {
       cache.remove(identify.apply(record), record);
     }
+  }
+
+  private static boolean isKept(Stored record) {
+    return !record.deleted && (record.deferred || record.isPinned() || record.holdsAWake());
   }
 }

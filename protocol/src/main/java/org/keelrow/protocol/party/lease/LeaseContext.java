@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.store.Records;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class LeaseContext extends MachineContext {
   final Table<Hash, LeaseState> leases;
   final Agenda agenda;
   final UnseenStatuses unseen;
+  final ShelvedLeases shelved = new ShelvedLeases();
   final LeaseTotals totals;
   final StaleProxies stale = new StaleProxies();
   final FastHandOffs fastHandOffs = new FastHandOffs();
@@ -76,12 +78,20 @@ final class LeaseContext extends MachineContext {
   }
 
   /** Its channels' records save a part of a lease that is being handed off. */
-  private @Nullable LeaseState load(Hash address) {
-    LeaseState lease = LeaseRecord.load(store, account, address, params);
-    if (lease != null) {
-      Repayments.onLoad(lease, this::removalsIn, params);
-      HandOffsUnderWay.onLoad(this, lease);
-    }
+  LeaseState decode(Hash address, byte[] stored) {
+    LeaseState lease = LeaseRecord.decode(account, address, stored, params);
+    lease.inFlight.stored = stored;
+    Repayments.onLoad(lease, this::removalsIn, params);
+    HandOffsUnderWay.onLoad(this, lease);
     return lease;
+  }
+
+  private @Nullable LeaseState load(Hash address) {
+    LeaseState waiting = shelved.take(this, address);
+    if (waiting != null) {
+      return waiting;
+    }
+    byte[] stored = store.get(Records.key(account, Records.Kind.LEASE, address));
+    return stored == null ? null : decode(address, stored);
   }
 }

@@ -247,6 +247,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   /** Puts the leases whose rounds have not ended on the agenda. */
   public void scheduleHeld() {
+    c.shelved.atBlock(c);
     c.leases.forEachHolding(
         lease -> {
           if (!lease.inFlight.repaying || lease.holdsAWakeBy(c.height())) {
@@ -265,7 +266,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   }
 
   public boolean needsBlocks() {
-    return hasRecordsInMemory() || !c.potClaims.isIdle();
+    return hasRecordsInMemory() || c.shelved.size() > 0 || !c.potClaims.isIdle();
   }
 
   public void atBlock() {
@@ -283,7 +284,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   /** After the channels, whose records must not drop a removal before its lease is written. */
   public void flush(long batch, List<Write> writes) {
-    c.leases.flush(c.account, batch, writes, this::beforeWrite);
+    c.leases.flush(c.account, batch, writes, this::beforeWrite, c.shelved::shelve);
   }
 
   public @Nullable LeaseFacts facts(Hash address) {

@@ -45,9 +45,12 @@ final class LeaseTotals {
 
   /** Replaces what the lease added to the totals by what it adds now. */
   void update(LeaseState lease, Params params) {
-    add(lease, -1);
-    lease.inFlight.counted = lease.isDeleted() ? Exposure.NONE : Exposure.of(lease, params);
-    add(lease, 1);
+    Exposure now = lease.isDeleted() ? Exposure.NONE : Exposure.of(lease, params);
+    if (!now.equals(lease.inFlight.counted)) {
+      add(lease, -1);
+      lease.inFlight.counted = now;
+      add(lease, 1);
+    }
   }
 
   void add(LeaseState lease, int sign) {

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
@@ -21,8 +22,8 @@ import org.keelrow.protocol.party.seam.Removals.Removal;
  * lease is used. Its event is noted in the batch that saves the status, and so exactly once.
  */
 final class Repayments {
-  /** A lease takes over a kilobyte of heap, and a neighbour may be slow to remove it. */
-  private static final int MOST_IN_MEMORY = 32_768;
+  /** A shelved lease takes under a kilobyte of heap, and a neighbour may be slow to remove it. */
+  private static final int MOST_IN_MEMORY = 65_536;
 
   private Repayments() {}
 
@@ -37,7 +38,7 @@ final class Repayments {
     if (atRest
         && lease.isDirty()
         && lease.heldRank() == heldRank
-        && c.leases.inMemory().size() <= MOST_IN_MEMORY
+        && c.leases.inMemory().size() + c.shelved.size() <= MOST_IN_MEMORY
         && awaitsRemoval(c, lease)) {
       lease.inFlight.repaying = true;
       c.leases.defer(lease);
@@ -51,24 +52,15 @@ final class Repayments {
    */
   static boolean removeUnwritten(
       LeaseContext c, LeaseState lease, int hop, ChannelToLease.ProxyCounts counts) {
-    Status.Pot pot = lease.pot();
-    Status.Unjudged unjudged = lease.unjudged();
-    if (lease.isDirty()
-        || lease.isClosed()
-        || pot == null
-        || unjudged == null
-        || counts.change().removal() != null) {
+    if (lease.isDirty() || lease.isClosed() || counts.change().removal() != null) {
       return false;
     }
     int slot = counts.change().slot();
-    boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
-    Removal removal =
-        new Removal(counts.version(), pot.hop(), sentByLeft, pot.height(), lease.since());
-    if (lease.since() < pot.height()
-        || !statusAfter(lease, removal).equals(lease.status())
-        || !counts.channel().removals().hasRoomFor(slot)) {
+    Removal removal = noteOf(lease, counts.version());
+    if (removal == null || !counts.channel().removals().hasRoomFor(slot)) {
       return false;
     }
+    c.shelved.onRemoval(c.height());
     c.port.send(new LeaseToChannel.RemovalUnwritten(counts.channel().id(), slot, removal));
     lease.proxies.removalSavedByChannel(hop);
     c.leases.savedElsewhere(lease);
@@ -103,6 +95,7 @@ final class Repayments {
 
   /** This batch writes the lease, after its channels. */
   static void onWrite(LeaseContext c, LeaseState lease) {
+    lease.inFlight.stored = null;
     noteHandOff(c, lease);
     for (int hop : lease.hops()) {
       OptionalInt slot = lease.proxies.unwrittenSlot(hop);
@@ -133,8 +126,20 @@ final class Repayments {
     }
   }
 
+  /** The few numbers that its status follows from, or null if the status says more. */
+  static @Nullable Removal noteOf(LeaseState lease, long version) {
+    Status.Pot pot = lease.pot();
+    Status.Unjudged unjudged = lease.unjudged();
+    if (pot == null || unjudged == null || lease.since() < pot.height()) {
+      return null;
+    }
+    boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
+    Removal note = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since());
+    return statusAfter(lease, note).equals(lease.status()) ? note : null;
+  }
+
   /** The status of a lease that the ledger knows only by its fast hand-off. */
-  private static Status.Lease statusAfter(LeaseState lease, Removal removal) {
+  static Status.Lease statusAfter(LeaseState lease, Removal removal) {
     int hop = removal.potHop();
     int sender = lease.partyAt(removal.sentByLeft() ? hop : hop + 1);
     return new Status.Lease(
