@@ -44,7 +44,7 @@ final class LeaseContext extends MachineContext {
     this.port = port;
     store = setup.store();
     overQuota = setup.overQuota();
-    unseen = new UnseenStatuses(account);
+    unseen = new UnseenStatuses(account, removal -> Repayments.inItsTurn(this, removal));
     Preload.Indexes preload = setup.preload();
     totals = preload == null ? new LeaseTotals(params, store) : preload.leases().totals;
     agenda = preload == null ? new Agenda() : preload.leases().agenda();

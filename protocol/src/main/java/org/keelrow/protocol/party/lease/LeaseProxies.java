@@ -42,7 +42,10 @@ final class LeaseProxies {
       }
       // CLOSED travels rightwards, so the right party is the one that knows that both have it.
       if (verdict == null || hop < lease.position || repeat) {
-        c.port.send(new LeaseToChannel.ProxyWanted(channel.id(), lease.address));
+        var wanted = new LeaseToChannel.ProxyWanted(channel.id(), lease.address);
+        if (repeat || !lease.inFlight.repaying || !c.unseen.holdsForItsTurn(channel.peer(), wanted)) {
+          c.port.send(wanted);
+        }
       }
       // Others may have kept CLOSED from an honest neighbour, which then has to refuse.
       if (repeat && lease.agreement().closed() != null) {

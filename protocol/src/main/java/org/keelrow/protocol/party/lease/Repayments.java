@@ -47,6 +47,13 @@ final class Repayments {
     }
   }
 
+  /** Asks for a removal that was held back. A lease that has left memory needs it no longer. */
+  static void inItsTurn(LeaseContext c, LeaseToChannel.ProxyWanted removal) {
+    if (c.shelved.has(removal.lease()) || c.leases.peek(removal.lease()) != null) {
+      c.port.send(removal);
+    }
+  }
+
   /**
    * Removes a proxy with no write of the lease, if its channel's record can say all that it lacks.
    */

@@ -1,5 +1,9 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,8 +31,17 @@ final class UnseenStatuses {
   /** What is left of the neighbour whose turn it is. Nothing joins it, so every turn ends. */
   private Queue<Hash> inTurn = new ArrayDeque<>(0);
 
-  UnseenStatuses(int account) {
+  /**
+   * By neighbour, the removals of leases that were seen out of their turn. Each would otherwise get
+   * a version to itself.
+   */
+  private final Map<Integer, List<ProxyWanted>> held = new HashMap<>();
+
+  private final Consumer<ProxyWanted> inItsTurn;
+
+  UnseenStatuses(int account, Consumer<ProxyWanted> inItsTurn) {
     this.account = account;
+    this.inItsTurn = inItsTurn;
   }
 
   /** It replaces any earlier status of its lease. */
@@ -40,8 +53,14 @@ final class UnseenStatuses {
     }
   }
 
+  /** Keeps a removal for its neighbour's turn, and says whether that has one to come. */
+  boolean holdsForItsTurn(int neighbour, ProxyWanted removal) {
+    return byNeighbour.containsKey(neighbour)
+        && held.computeIfAbsent(neighbour, _ -> new ArrayList<>(2)).add(removal);
+  }
+
   int size() {
-    return byAddress.size();
+    return byAddress.size() + held.size();
   }
 
   boolean has(Hash lease) {
@@ -49,7 +68,7 @@ final class UnseenStatuses {
   }
 
   boolean isEmpty() {
-    return byAddress.isEmpty();
+    return byAddress.isEmpty() && held.isEmpty();
   }
 
   /** Whether some of a neighbour's leases have been taken, and not yet all. */
@@ -60,14 +79,19 @@ final class UnseenStatuses {
   /** The lease whose status is to be taken next, unless it has been already. There must be one. */
   Hash next() {
     if (inTurn.isEmpty()) {
-      inTurn = byNeighbour.pollFirstEntry().getValue();
+      Map.Entry<Integer, Queue<Hash>> next = byNeighbour.pollFirstEntry();
+      inTurn = next.getValue();
+      List<ProxyWanted> removals = held.remove(next.getKey());
+      if (removals != null) {
+        removals.forEach(inItsTurn);
+      }
     }
     return inTurn.remove();
   }
 
   Status.@Nullable Lease take(Hash lease) {
     Status.Lease status = byAddress.isEmpty() ? null : byAddress.remove(lease);
-    if (status != null && byAddress.isEmpty()) {
+    if (isEmpty() && (status != null || isMidTurn() || !byNeighbour.isEmpty())) {
       byAddress = new HashMap<>();
       byNeighbour.clear();
       inTurn = new ArrayDeque<>(0);
