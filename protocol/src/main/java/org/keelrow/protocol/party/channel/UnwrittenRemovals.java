@@ -22,6 +22,9 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
   /** Every write of the channel repeats them all, so further leases are written at once. */
   private static final int MOST = 2048;
 
+  /** Either party of any hop may send a hand-off. A note whose proxy stays adds this to its place. */
+  private static final int PLACES = 2 * (LeaseTerms.MAX_HUBS + 1);
+
   private Int2ObjectMap<Removal> bySlot;
 
   /** The last version that made one, even if it has been dropped since. */
@@ -44,10 +47,10 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
     for (int i = 0; i < count; i++) {
       int slot = in.id();
       long version = in.count();
-      int place = (int) in.upTo(2 * LeaseTerms.MAX_HUBS + 1);
+      int place = (int) in.upTo(2 * PLACES - 1);
       long potHeight = in.count();
       bySlot.put(
-          slot, new Removal(version, place / 2, place % 2 == 0, potHeight, potHeight + in.count()));
+          slot, new Removal(version, place % PLACES / 2, place % 2 == 0, potHeight, potHeight + in.count(), place >= PLACES));
     }
     return new UnwrittenRemovals(bySlot, lastVersion);
   }
@@ -60,7 +63,7 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
         entry -> {
           Removal removal = entry.getValue();
           out.count(entry.getIntKey()).count(removal.version());
-          out.count(2L * removal.potHop() + (removal.sentByLeft() ? 0 : 1));
+          out.count(2L * removal.potHop() + (removal.sentByLeft() ? 0 : 1) + (removal.proxyStays() ? PLACES : 0));
           out.count(removal.potHeight()).count(removal.since() - removal.potHeight());
         });
   }
@@ -86,7 +89,7 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
       bySlot = new Int2ObjectLinkedOpenHashMap<>(2);
     }
     bySlot.put(slot, removal);
-    lastVersion = removal.version();
+    lastVersion = Math.max(lastVersion, removal.version());
     save();
   }
 

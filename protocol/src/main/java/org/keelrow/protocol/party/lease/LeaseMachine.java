@@ -81,7 +81,8 @@ public final class LeaseMachine extends Machine<LeaseState> {
       OptionalInt unwritten = lease.proxies.unwrittenSlot(hop);
       if (placed != null) {
         c.port.send(new LeaseToChannel.ProxyRestored(channel.id(), placed.slot(), placed.proxy()));
-      } else if (unwritten.isPresent()) {
+      }
+      if (unwritten.isPresent()) {
         c.port.send(new LeaseToChannel.RemovalRestored(channel.id(), unwritten.getAsInt()));
       }
     }

@@ -21,7 +21,7 @@ final class Proxies extends Stored.Part {
   private List<Signature> removals;
   private List<Long> offers;
 
-  /** The slots of the removed proxies that the lease's saved record still shows. */
+  /** The slots under which its channels note what the lease's saved record lacks. */
   private transient OptionalInt unwrittenLeft = OptionalInt.empty();
 
   private transient OptionalInt unwrittenRight = OptionalInt.empty();
@@ -90,9 +90,14 @@ final class Proxies extends Stored.Part {
 
   /** The same, if its channel's record saves that; see {@link Repayments}. */
   void removalSavedByChannel(int hop) {
-    setUnwritten(hop, OptionalInt.of(requireNonNull(on(hop)).slot()));
+    potSavedByChannel(hop);
     set(hop, null);
     saveWithTheNextChange();
+  }
+
+  /** The proxy stays, and its channel's record saves the pot. */
+  void potSavedByChannel(int hop) {
+    setUnwritten(hop, OptionalInt.of(requireNonNull(on(hop)).slot()));
   }
 
   void removalWritten(int hop) {

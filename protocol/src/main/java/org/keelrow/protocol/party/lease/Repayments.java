@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,21 +30,46 @@ final class Repayments {
 
   static void takeStatus(LeaseContext c, LeaseState lease, Status.Lease status) {
     boolean atRest = !lease.isDirty() && lease.pot() == null;
+    boolean firstPot = !lease.ending.hasSeenAPot();
     long heldRank = lease.heldRank();
     if (lease.isDeferred()) {
       c.leases.write(lease);
       noteHandOff(c, lease);
     }
     LeaseClaims.onStatus(c, lease, status);
-    if (atRest
-        && lease.isDirty()
-        && lease.heldRank() == heldRank
+    boolean onlyAFirmPot =
+        atRest
+            && lease.isDirty()
+            && lease.heldRank() == heldRank
+            && lease.verdict() == null
+            && Grounds.toRemove(c, lease) instanceof Verdict.HandedOff;
+    if (onlyAFirmPot
         && c.leases.inMemory().size() + c.shelved.size() <= MOST_IN_MEMORY
         && awaitsRemoval(c, lease)) {
       lease.inFlight.repaying = true;
       c.leases.defer(lease);
-    } else {
-      noteHandOff(c, lease);
+      return;
+    }
+    noteHandOff(c, lease);
+    if (onlyAFirmPot && firstPot && !lease.isHub()) {
+      savePotInChannel(c, lease, lease.hops()[0]);
+    }
+  }
+
+  /** An end next to the dead hub has no removal to wait for. */
+  private static void savePotInChannel(LeaseContext c, LeaseState lease, int hop) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    Placed placed = lease.proxies.on(hop);
+    if (placed == null || channel.isUsable() || channel.status().closed()) {
+      return;
+    }
+    Removal pot = noteOf(lease, placed.addedIn() + 1, true);
+    if (pot != null && channel.removals().hasRoomFor(placed.slot())) {
+      c.port.send(new LeaseToChannel.RemovalUnwritten(channel.id(), placed.slot(), pot));
+      lease.proxies.potSavedByChannel(hop);
+      c.leases.defer(lease);
+      c.leases.savedElsewhere(lease);
+      c.recount(lease);
     }
   }
 
@@ -63,7 +89,7 @@ final class Repayments {
       return false;
     }
     int slot = counts.change().slot();
-    Removal removal = noteOf(lease, counts.version());
+    Removal removal = noteOf(lease, counts.version(), false);
     if (removal == null || !counts.channel().removals().hasRoomFor(slot)) {
       return false;
     }
@@ -89,13 +115,18 @@ final class Repayments {
       }
       Removal removal =
           removals.apply(lease.terms.channels().get(hop)).of(placed.slot(), placed.addedIn());
-      if (removal == null) {
+      // A lease that has seen a pot was written after the note, and may know better.
+      if (removal == null || (removal.proxyStays() && lease.ending.hasSeenAPot())) {
         continue;
       }
       if (lease.pot() == null) {
         lease.potSavedByChannel(statusAfter(lease, removal), removal.since());
       }
-      lease.proxies.removalSavedByChannel(hop);
+      if (removal.proxyStays()) {
+        lease.proxies.potSavedByChannel(hop);
+      } else {
+        lease.proxies.removalSavedByChannel(hop);
+      }
       lease.inFlight.counted = Exposure.of(lease, params);
     }
   }
@@ -134,14 +165,14 @@ final class Repayments {
   }
 
   /** The few numbers that its status follows from, or null if the status says more. */
-  static @Nullable Removal noteOf(LeaseState lease, long version) {
+  static @Nullable Removal noteOf(LeaseState lease, long version, boolean proxyStays) {
     Status.Pot pot = lease.pot();
     Status.Unjudged unjudged = lease.unjudged();
     if (pot == null || unjudged == null || lease.since() < pot.height()) {
       return null;
     }
     boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
-    Removal note = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since());
+    Removal note = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since(), proxyStays);
     return statusAfter(lease, note).equals(lease.status()) ? note : null;
   }
 
@@ -163,9 +194,6 @@ final class Repayments {
   }
 
   private static boolean awaitsRemoval(LeaseContext c, LeaseState lease) {
-    if (lease.verdict() != null || !(Grounds.toRemove(c, lease) instanceof Verdict.HandedOff)) {
-      return false;
-    }
     for (int hop : lease.hops()) {
       if (lease.proxy(hop) != null && c.channelOf(lease, hop).isUsable()) {
         return true;

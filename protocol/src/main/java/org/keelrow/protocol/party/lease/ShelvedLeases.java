@@ -49,7 +49,7 @@ final class ShelvedLeases {
   /** Takes a lease that has nothing to write, if these few numbers can bring it back as it is. */
   boolean shelve(LeaseState lease) {
     byte[] stored = lease.inFlight.stored;
-    Removal pot = lease.inFlight.repaying ? Repayments.noteOf(lease, 0) : null;
+    Removal pot = lease.inFlight.repaying ? Repayments.noteOf(lease, 0, true) : null;
     if (stored == null || pot == null) {
       return false;
     }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The proxies that have left a channel after fast hand-offs, and that their leases' records still
- * show.
+ * show. A claimed channel, which no proxy can leave, notes the pots alone.
  */
 public interface Removals {
   /**
@@ -14,8 +14,10 @@ public interface Removals {
    * @param potHop the hop from which the lease was handed off
    * @param sentByLeft whether that hop's left party handed it off
    * @param since when this party took the hand-off in
+   * @param proxyStays whether it notes only the pot. The version is then any after the proxy's own.
    */
-  record Removal(long version, int potHop, boolean sentByLeft, long potHeight, long since) {}
+  record Removal(
+      long version, int potHop, boolean sentByLeft, long potHeight, long since, boolean proxyStays) {}
 
   /**
    * The removal of the proxy that this version put in this slot, and not of a slot's earlier one.
