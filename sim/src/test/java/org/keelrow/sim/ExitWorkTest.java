@@ -237,6 +237,76 @@ class ExitWorkTest {
     assertRepaidWithOneEventEach();
   }
 
+  @Test
+  void aRepaymentIsBacklogAtEachStep() {
+    closeChannelsOfTheDeadHub();
+    parties.nextBlock();
+    parties.flush(RIGHT_HUB, 0);
+    assertThat(parties.flush(1).sends()).as("its proposal").hasSize(1);
+
+    Party hub = parties.get(RIGHT_HUB).party();
+    for (String step : List.of("accept", "show", "count")) {
+      assertThat(parties.flush(RIGHT_HUB, 0).writes()).as(step).isEmpty();
+      assertThat(hub.hasInput()).as(step).isFalse();
+      assertThat(hub.hasLedgerWork()).as(step).isTrue();
+      assertThat(parties.flush(RIGHT_HUB).writes()).as(step).isNotEmpty();
+    }
+    assertThat(channel(RIGHT_HUB, 1).proxies()).isZero();
+  }
+
+  @Test
+  void aHubThatIsStillBeingRepaidWritesNoLeaseOfASlowerNeighbour() {
+    closeChannelsOfTheDeadHub();
+    parties.watcher = this::count;
+    for (int trader = 0; trader < 8; trader++) {
+      parties.nextBlock();
+      List<Integer> quick = List.of(trader, LEFT_HUB, RIGHT_HUB);
+      while (quick.stream().anyMatch(party -> parties.get(party).party().hasWork())) {
+        quick.forEach(parties::flush);
+      }
+    }
+    run(1);
+
+    assertThat(work).doesNotContainKey("LEASE writes");
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void leasesThatAProposalBringsUpEarlyShareTheirOtherChannelsVersion() {
+    openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, RIGHT_HUB, DEAD_HUB);
+    run(2 * parties.network.params().window());
+    parties.stop(DEAD_HUB);
+    closeChannel(RIGHT_HUB);
+    parties.settle();
+    parties.watcher = this::count;
+    run(1);
+
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * LEASES);
+    assertThat(work.get("versions")).as("one a trader, and two between the hubs").isEqualTo(TRADERS + 2);
+  }
+
+  @Test
+  void anEndNextToTheDeadHubKeepsItsPotsInItsChannelUntilTheyAreJudged() {
+    openFromEachEvenTraderToTheNext(LEASES, DEAD_HUB, RIGHT_HUB);
+    run(2 * parties.network.params().window());
+    parties.stop(DEAD_HUB);
+    IntStream.range(0, PAIRS).forEach(pair -> closeChannel(2 * pair));
+    closeChannelsOfTheDeadHub();
+    parties.watcher = this::count;
+    run(1);
+    assertThat(work).doesNotContainKey("LEASE writes");
+
+    for (int blocks : List.of(1, 4 * parties.network.params().window())) {
+      parties.restart(0);
+      run(blocks);
+      assertThat(leases(0))
+          .hasSize(2 * LEASES / PAIRS)
+          .allMatch(lease -> parties.status(lease.address()).equals(lease.status()));
+      assertThat(events(0, Event.Kind.HANDED_OFF)).isEqualTo(2 * LEASES / PAIRS);
+    }
+    assertThat(events(0, Event.Kind.PROXY_PAID)).isEqualTo(LEASES / PAIRS);
+  }
+
   /** If the close completed and the hand-off then landed, the hub would lose its bond. */
   @Test
   void aHubSignsNoCloseWhileAHandOffThatOnlyItsChannelRecordsCouldLand() {
