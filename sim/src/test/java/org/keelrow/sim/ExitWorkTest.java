@@ -282,7 +282,9 @@ class ExitWorkTest {
     run(1);
 
     assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * LEASES);
-    assertThat(work.get("versions")).as("one a trader, and two between the hubs").isEqualTo(TRADERS + 2);
+    assertThat(work.get("versions"))
+        .as("one a trader, and two between the hubs")
+        .isEqualTo(TRADERS + 2);
   }
 
   @Test

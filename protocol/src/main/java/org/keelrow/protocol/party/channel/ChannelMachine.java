@@ -331,8 +331,9 @@ public final class ChannelMachine {
     c.channels.flush(c.account, batch, writes, channel -> c.breaches.check(channel.id(), channel));
   }
 
+  /** To read a channel gives no flush a reason to look at it. */
   public @Nullable ChannelFacts facts(int id) {
-    return c.channels.get(id);
+    return c.channels.peek(id);
   }
 
   public Collection<? extends ChannelFacts> all() {

@@ -22,7 +22,9 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
   /** Every write of the channel repeats them all, so further leases are written at once. */
   private static final int MOST = 2048;
 
-  /** Either party of any hop may send a hand-off. A note whose proxy stays adds this to its place. */
+  /**
+   * Either party of any hop may send a hand-off. A note whose proxy stays adds this to its place.
+   */
   private static final int PLACES = 2 * (LeaseTerms.MAX_HUBS + 1);
 
   private Int2ObjectMap<Removal> bySlot;
@@ -50,7 +52,14 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
       int place = (int) in.upTo(2 * PLACES - 1);
       long potHeight = in.count();
       bySlot.put(
-          slot, new Removal(version, place % PLACES / 2, place % 2 == 0, potHeight, potHeight + in.count(), place >= PLACES));
+          slot,
+          new Removal(
+              version,
+              place % PLACES / 2,
+              place % 2 == 0,
+              potHeight,
+              potHeight + in.count(),
+              place >= PLACES));
     }
     return new UnwrittenRemovals(bySlot, lastVersion);
   }
@@ -63,7 +72,10 @@ final class UnwrittenRemovals extends Stored.Part implements Removals, Writable 
         entry -> {
           Removal removal = entry.getValue();
           out.count(entry.getIntKey()).count(removal.version());
-          out.count(2L * removal.potHop() + (removal.sentByLeft() ? 0 : 1) + (removal.proxyStays() ? PLACES : 0));
+          out.count(
+              2L * removal.potHop()
+                  + (removal.sentByLeft() ? 0 : 1)
+                  + (removal.proxyStays() ? PLACES : 0));
           out.count(removal.potHeight()).count(removal.since() - removal.potHeight());
         });
   }

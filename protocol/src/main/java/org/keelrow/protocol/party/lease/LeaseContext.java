@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.store.Records;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.LeasePort;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** All that the lease machine's rules can reach. They are functions of it and a lease. */

@@ -43,7 +43,9 @@ final class LeaseProxies {
       // CLOSED travels rightwards, so the right party is the one that knows that both have it.
       if (verdict == null || hop < lease.position || repeat) {
         var wanted = new LeaseToChannel.ProxyWanted(channel.id(), lease.address);
-        if (repeat || !lease.inFlight.repaying || !c.unseen.holdsForItsTurn(channel.peer(), wanted)) {
+        if (repeat
+            || !lease.inFlight.repaying
+            || !c.unseen.holdsForItsTurn(channel.peer(), wanted)) {
           c.port.send(wanted);
         }
       }

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.seam.ChannelFacts;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.ChannelToLease;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.party.seam.Removals;
@@ -172,7 +172,8 @@ final class Repayments {
       return null;
     }
     boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
-    Removal note = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since(), proxyStays);
+    Removal note =
+        new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since(), proxyStays);
     return statusAfter(lease, note).equals(lease.status()) ? note : null;
   }
 

@@ -1,18 +1,18 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
 
 /**
  * The statuses that leases have not taken in yet, by the neighbour on the left. This party proposes

@@ -17,7 +17,12 @@ public interface Removals {
    * @param proxyStays whether it notes only the pot. The version is then any after the proxy's own.
    */
   record Removal(
-      long version, int potHop, boolean sentByLeft, long potHeight, long since, boolean proxyStays) {}
+      long version,
+      int potHop,
+      boolean sentByLeft,
+      long potHeight,
+      long since,
+      boolean proxyStays) {}
 
   /**
    * The removal of the proxy that this version put in this slot, and not of a slot's earlier one.
