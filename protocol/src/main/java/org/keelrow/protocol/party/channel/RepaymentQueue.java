@@ -14,7 +14,7 @@ import org.keelrow.protocol.message.ChannelMessage;
  * Holds the steps of the versions that repay a mass exit, and gives them out as backlog. A node
  * gets tens of thousands with each block, and an update must not queue behind them.
  *
- * <p>A channel has at most one message here, and reads its mail in the order in which that came.
+ * <p>A channel has at most one message here, and only a ping overtakes it.
  */
 final class RepaymentQueue {
   /** A version's signatures and write cost about as much as this many of its changes. */
@@ -39,8 +39,8 @@ final class RepaymentQueue {
 
   /** Has a message read, now or in its turn. */
   void onMessage(ChannelState channel, ChannelMessage message) {
-    ChannelMessage earlier = mail.get(channel);
-    if (message.equals(earlier)) {
+    ChannelMessage earlier = message instanceof ChannelMessage.Ping ? null : mail.get(channel);
+    if (earlier != null && repeats(message, earlier)) {
       return;
     }
     if (earlier != null) {
@@ -83,6 +83,14 @@ final class RepaymentQueue {
     return c.directory.unjudgedPots() > 0
         && !changes.isEmpty()
         && changes.stream().allMatch(change -> !change.locks() && change.removal() == null);
+  }
+
+  /** A proposal that is sent again bears a later height. */
+  private static boolean repeats(ChannelMessage message, ChannelMessage earlier) {
+    return message instanceof ChannelMessage.Propose again
+            && earlier instanceof ChannelMessage.Propose first
+        ? again.proposal().equals(first.proposal())
+        : message.equals(earlier);
   }
 
   private static List<Change> changesIn(ChannelState channel, ChannelMessage message) {
