@@ -1,7 +1,6 @@
 package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -144,7 +143,7 @@ final class BlockMaker {
 
   /** Null if the item is refused, which costs its sender nothing. */
   private @Nullable Plan plan(int sender, Waiting.Entry entry, long fee) {
-    if (queue.expiry(entry) < height) {
+    if (entry.expiry < height) {
       return null;
     }
     try {
@@ -182,7 +181,7 @@ final class BlockMaker {
       while (done < entries.size() && settle(tx.sender(), entries.get(done), shared)) {
         done++;
       }
-      queue.forget(tx.sender(), entries.subList(0, done));
+      queue.forget(tx, done);
       if (done == entries.size()) {
         return null;
       }

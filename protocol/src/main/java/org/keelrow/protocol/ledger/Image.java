@@ -47,7 +47,7 @@ public final class Image {
   private final Supplier<Stream<ColdStore.Row>> leases;
   private final Supplier<Stream<ColdStore.Row>> contracts;
   private final List<Dispute> disputes;
-  private final List<TxQueue.Stored> transactions;
+  private final List<Writable> transactions;
   private final List<TxQueue.Backlog> backlogs;
 
   Image(Hash network, long height, State state, TxQueue queue) {

@@ -1,7 +1,9 @@
 package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
-
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -84,13 +86,13 @@ final class TxQueue {
   private final long senderLimit;
   private final IntToLongFunction weights;
   private final Map<Lane, FairLane> lanes = new EnumMap<>(Lane.class);
-  private final Map<Hash, Long> expiries = new ConcurrentHashMap<>();
+  private final Map<Waiting.Entry, Waiting.Entry> queued = new ConcurrentHashMap<>();
   private final Map<Integer, Backlog> backlogs = new HashMap<>();
   private final NavigableSet<Backlog> byLoad =
       new TreeSet<>(Comparator.comparingDouble(Backlog::load).thenComparingInt(Backlog::sender));
 
   /** By lease, a version in a queued hand-off. It only saves checking its signatures again. */
-  private final Map<Hash, Shown> shown = new ConcurrentHashMap<>();
+  private final Map<Hash, Waiting.Entry> shown = new ConcurrentHashMap<>();
 
   private long bytes;
   private long arrivals;
@@ -111,16 +113,14 @@ final class TxQueue {
 
   /** The expiry of the sender's queued copy of an item, or -1. Any thread may ask. */
   long expiry(int sender, Item item) {
-    return expiry(Waiting.Entry.of(sender, item));
-  }
-
-  long expiry(Waiting.Entry entry) {
-    return expiries.getOrDefault(entry.key(), -1L);
+    Waiting.Entry copy = queued.get(new Waiting.Entry(sender, item, 0));
+    return copy == null ? -1 : copy.expiry;
   }
 
   /** A queued hand-off that shows exactly this version, if one is known. Any thread may ask. */
   @Nullable Shown shown(Hash lease, LeaseVersion version) {
-    Shown earlier = shown.get(lease);
+    Waiting.Entry entry = shown.get(lease);
+    Shown earlier = entry == null ? null : new Shown(entry.sender(), (Item.HandOff) entry.item());
     return earlier != null && requireNonNull(earlier.item.version()).version().equals(version)
         ? earlier
         : null;
@@ -128,19 +128,22 @@ final class TxQueue {
 
   /** Queues the new items as one transaction, and extends the expiry of those already here. */
   void add(Checked.Items tx) {
-    Map<Hash, Waiting.Entry> fresh = new LinkedHashMap<>();
+    Map<Waiting.Entry, Item> fresh = LinkedHashMap.newLinkedHashMap(tx.items().size());
     long due = Long.MAX_VALUE;
     for (Item item : tx.items()) {
-      Waiting.Entry entry = Waiting.Entry.of(tx.sender(), item);
-      if (expiries.computeIfPresent(entry.key(), (_, old) -> Math.max(old, tx.expiry())) == null) {
-        fresh.put(entry.key(), entry);
+      var entry = new Waiting.Entry(tx.sender(), item, tx.expiry());
+      Waiting.Entry copy = queued.get(entry);
+      if (copy == null) {
+        fresh.put(entry, item);
         due = Math.min(due, due(item, tx.expiry()));
+      } else {
+        copy.expiry = Math.max(copy.expiry, tx.expiry());
       }
     }
     if (fresh.isEmpty()) {
       return;
     }
-    Waiting waiting = new Waiting(arrivals, tx.sender(), due, List.copyOf(fresh.values()));
+    Waiting waiting = new Waiting(arrivals, tx.sender(), due, List.copyOf(fresh.keySet()));
     Backlog old = backlogs.get(tx.sender());
     long more = bytesOf(waiting.entries());
     Backlog grown =
@@ -150,7 +153,7 @@ final class TxQueue {
     makeRoom(more, grown);
     arrivals++;
     restore(grown);
-    waiting.entries().forEach(entry -> remember(tx.sender(), entry, tx.expiry()));
+    fresh.forEach(this::remember);
     lane(waiting.lane()).add(waiting);
   }
 
@@ -158,17 +161,19 @@ final class TxQueue {
   Waiting byOwnDeadline(Waiting rest) {
     long due =
         rest.entries().stream()
-            .mapToLong(entry -> due(entry.item(), expiry(entry)))
+            .mapToLong(entry -> due(entry.item(), entry.expiry))
             .min()
             .orElseThrow();
     return new Waiting(rest.arrival(), rest.sender(), due, rest.entries());
   }
 
-  /** Forgets items that have left their lane. */
-  void forget(int sender, List<Waiting.Entry> entries) {
+  /** Forgets a transaction's first so many items, which have left their lane. */
+  void forget(Waiting tx, int count) {
+    int sender = tx.sender();
+    List<Waiting.Entry> entries = tx.entries().subList(0, count);
     for (Waiting.Entry entry : entries) {
-      expiries.remove(entry.key());
-      if (entry.item() instanceof Item.HandOff handOff && handOff.version() != null) {
+      queued.remove(entry);
+      if (tx.first() instanceof Item.HandOff && entry.item() instanceof Item.HandOff handOff && handOff.version() != null) {
         shown.remove(handOff.terms().address());
       }
     }
@@ -188,18 +193,18 @@ final class TxQueue {
     return List.copyOf(byLoad);
   }
 
-  List<Stored> stored() {
-    return lanes.values().stream()
-        .flatMap(FairLane::all)
-        .map(
-            tx ->
-                new Stored(
-                    tx.arrival(),
-                    tx.sender(),
-                    tx.due(),
-                    tx.entries().stream().map(Waiting.Entry::item).toList(),
-                    tx.entries().stream().map(entry -> expiries.get(entry.key())).toList()))
-        .toList();
+  /** The transactions as they are now, for any thread to write later as {@link Stored}. */
+  List<Writable> stored() {
+    return lanes.values().stream().flatMap(FairLane::all).map(TxQueue::stored).toList();
+  }
+
+  private static Writable stored(Waiting tx) {
+    long[] expiries = new long[tx.entries().size()];
+    Arrays.setAll(expiries, i -> tx.entries().get(i).expiry);
+    return out -> {
+      List<Item> items = tx.entries().stream().map(Waiting.Entry::item).toList();
+      out.put(new Stored(tx.arrival(), tx.sender(), tx.due(), items, LongArrayList.wrap(expiries)));
+    };
   }
 
   void restoreArrivals(long count) {
@@ -220,10 +225,10 @@ final class TxQueue {
   }
 
   void restore(Stored tx) {
-    List<Waiting.Entry> entries =
-        tx.items.stream().map(item -> Waiting.Entry.of(tx.sender, item)).toList();
-    for (int i = 0; i < entries.size(); i++) {
-      remember(tx.sender, entries.get(i), tx.expiries.get(i));
+    List<Waiting.Entry> entries = new ArrayList<>(tx.items.size());
+    for (int i = 0; i < tx.items.size(); i++) {
+      entries.add(new Waiting.Entry(tx.sender, tx.items.get(i), tx.expiries.get(i)));
+      remember(entries.getLast(), tx.items.get(i));
     }
     Waiting waiting = new Waiting(tx.arrival, tx.sender, tx.due, entries);
     lane(waiting.lane()).add(waiting);
@@ -238,19 +243,19 @@ final class TxQueue {
       for (Lane lane : EVICTED_FIRST) {
         Waiting evicted = lane(lane).removeLast(worst.sender);
         if (evicted != null) {
-          forget(worst.sender, evicted.entries());
+          forget(evicted, evicted.entries().size());
           break;
         }
       }
     }
   }
 
-  private void remember(int sender, Waiting.Entry entry, long expiry) {
-    expiries.put(entry.key(), expiry);
-    if (entry.item() instanceof Item.HandOff handOff
+  private void remember(Waiting.Entry entry, Item item) {
+    queued.put(entry, entry);
+    if (item instanceof Item.HandOff handOff
         && handOff.version() != null
         && handOff.merged() == null) {
-      shown.put(handOff.terms().address(), new Shown(sender, handOff));
+      shown.put(handOff.terms().address(), entry);
     }
   }
 

@@ -1,11 +1,13 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 
 /**
@@ -13,32 +15,73 @@ import org.keelrow.protocol.doc.LeaseVersion;
  *
  * @param arrival its number in the order of arrival
  * @param due the earliest deadline among its hand-offs; 0 in other lanes
+ * @param first the item of its first entry
  */
-record Waiting(long arrival, int sender, long due, List<Entry> entries) {
+record Waiting(long arrival, int sender, long due, List<Entry> entries, Item first) {
   static final Comparator<Waiting> DUE_FIRST =
       Comparator.comparingLong(Waiting::due).thenComparingLong(Waiting::arrival);
 
-  /**
-   * An item, and the hash of it and its sender, by which a repeat is known.
-   *
-   * @param bytes its encoded size, and a flat charge for the queue's own records
-   */
-  record Entry(Hash key, Item item, int bytes) {
+  /** An item, encoded since that takes a quarter of the memory. A repeat is equal to it. */
+  static final class Entry implements Comparable<Entry> {
     private static final int BOOKKEEPING = 64;
 
-    static Entry of(int sender, Item item) {
-      byte[] encoded = new Out().count(sender).put(item).toBytes();
-      return new Entry(Hash.of(encoded), item, encoded.length + BOOKKEEPING);
+    /** Its sender's id, and the item. */
+    private final byte[] encoded;
+
+    private final int hash;
+
+    /** A repeat may raise it. Any thread may read it. */
+    volatile long expiry;
+
+    Entry(int sender, Item item, long expiry) {
+      this.encoded = new Out().count(sender).put(item).toBytes();
+      this.hash = Arrays.hashCode(encoded);
+      this.expiry = expiry;
+    }
+
+    int sender() {
+      return new In(encoded).id();
+    }
+
+    Item item() {
+      In in = new In(encoded);
+      in.id();
+      return Item.read(in);
     }
 
     /** The bytes of the item and of its sender's id. */
     int size() {
-      return bytes - BOOKKEEPING;
+      return encoded.length;
+    }
+
+    /** The same, with a flat charge for the queue's own records. */
+    int bytes() {
+      return encoded.length + BOOKKEEPING;
+    }
+
+    /** Keeps a map quick even if a sender makes hash codes collide. */
+    @Override
+    public int compareTo(Entry other) {
+      return Arrays.compare(encoded, other.encoded);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Entry entry && Arrays.equals(encoded, entry.encoded);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
     }
   }
 
+  Waiting(long arrival, int sender, long due, List<Entry> entries) {
+    this(arrival, sender, due, entries, entries.getFirst().item());
+  }
+
   Lane lane() {
-    return Lane.of(entries.getFirst().item);
+    return Lane.of(first);
   }
 
   /**
@@ -48,7 +91,7 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
    * order.
    */
   boolean waitsApart() {
-    return switch (entries.getFirst().item) {
+    return switch (first) {
       case Item.HandOff handOff -> handOff.version() == null || handOff.isBrief();
       case Item.ClaimLease claim ->
           claim.version() != null && claim.version().version() instanceof LeaseVersion.Closed;
@@ -58,7 +101,7 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
   }
 
   boolean isOfPayouts() {
-    return switch (entries.getFirst().item) {
+    return switch (first) {
       case Item.PayProxy _, Item.ReleasePot _, Item.CollectPot _ -> true;
       default -> false;
     };
