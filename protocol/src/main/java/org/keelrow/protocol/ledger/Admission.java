@@ -48,8 +48,13 @@ final class Admission {
     };
   }
 
-  /** Drops the items that are hopeless or already queued, and refuses if that is all of them. */
-  Checked.Items stillWanted(Checked.Items tx, long height) {
+  /**
+   * Drops the items that are hopeless or already queued, and refuses if that is all of them.
+   *
+   * @param replicated whether one replica has just done this. Short hand-offs are then left for their
+   *     block to judge, since the thread that makes blocks is the limit of a large exit.
+   */
+  Checked.Items stillWanted(Checked.Items tx, long height, boolean replicated) {
     Refusal.EXPIRED.unless(height <= tx.expiry(), "the transaction has expired");
     long funds = state.accounts.get(tx.sender()).free();
     // A repeat is worth replicating only to keep its queued copy from expiring soon.
@@ -57,7 +62,10 @@ final class Admission {
     return keep(
         tx,
         item -> {
-          long cents = centsFor(tx.sender(), item, height);
+          long cents =
+              replicated && item instanceof Item.ShortHandOff && keys.edition().packsTightly()
+                  ? network.params().bond()
+                  : centsFor(tx.sender(), item, height);
           Refusal.ALREADY_DONE.unless(queue.expiry(tx.sender(), item) < soon, "already queued");
           Refusal.INSUFFICIENT_FUNDS.unless(cents <= funds, "the account cannot pay for it");
         });
@@ -103,7 +111,7 @@ final class Admission {
             tx.items().getFirst() instanceof Item.HandOff
                 ? keep(all, this::requireCurrentForm)
                 : all,
-            height);
+            height, false);
     requireSender(tx);
     return keep(wanted, item -> requireSigned(tx.sender(), item));
   }

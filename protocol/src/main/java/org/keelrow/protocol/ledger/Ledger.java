@@ -122,7 +122,7 @@ public final class Ledger {
       switch (checked) {
         case Checked.Items tx -> {
           BareHandOffs.refuseAmong(tx.items(), state.leases);
-          queue.add(admission.stillWanted(tx, height + 1));
+          queue.add(admission.stillWanted(tx, height + 1, true));
         }
         case Checked.Defence defence -> answers.offer(defence);
       }
