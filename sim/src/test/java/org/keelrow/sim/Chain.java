@@ -1,7 +1,6 @@
 package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
@@ -98,7 +98,7 @@ final class Chain {
   }
 
   List<Status.Channel> channels() {
-    return IntStream.range(0, world.genesis.channels().size()).mapToObj(this::channel).toList();
+    return IntStream.range(0, world.genesis.channels().size()).mapToObj(ChannelEnds.in(this::channel)).toList();
   }
 
   /** Makes no blocks for a time. Submissions wait, as their senders would repeat them. */
@@ -157,7 +157,7 @@ final class Chain {
     }
     List<Item> items =
         tx.items().stream()
-            .<Item>map(item -> ((Item.ShortHandOff) item).expand(ledger::channel))
+            .<Item>map(item -> ((Item.ShortHandOff) item).expand(ChannelEnds.in(ledger::channel)))
             .toList();
     return new Tx(tx.sender(), tx.expiry(), items, tx.signature());
   }

@@ -2,7 +2,6 @@ package org.keelrow.protocol.chain;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -352,7 +351,7 @@ public sealed interface Item extends Writable {
     }
 
     /** The short form if it stands for exactly that hand-off, and otherwise the hand-off itself. */
-    public static Item orLong(FastHandOff whole, IntFunction<Status.@Nullable Channel> known) {
+    public static Item orLong(FastHandOff whole, ChannelEnds known) {
       LeaseTerms terms = whole.terms();
       var shorter =
           new ShortHandOff(
@@ -362,41 +361,17 @@ public sealed interface Item extends Writable {
               terms.stakes(),
               terms.armBy(),
               terms.nonce());
-      return terms.parties().equals(shorter.parties(known)) ? shorter : whole;
+      return terms.parties().equals(known.pathThrough(terms.channels())) ? shorter : whole;
     }
 
     /** The hand-off that it stands for. It is refused unless its channels make a path. */
-    public FastHandOff expand(IntFunction<Status.@Nullable Channel> known) {
-      List<Integer> parties = parties(known);
+    public FastHandOff expand(ChannelEnds known) {
+      List<Integer> parties = known.pathThrough(channels);
       if (parties == null) {
         throw Refusal.INVALID.because("the channels make no path");
       }
       return new FastHandOff(
           new LeaseTerms(contract, parties, channels, stakes, armBy, nonce), hop);
-    }
-
-    private @Nullable List<Integer> parties(IntFunction<Status.@Nullable Channel> known) {
-      Status.Channel first = known.apply(channels.get(0));
-      Status.Channel second = known.apply(channels.get(1));
-      if (first == null || second == null) {
-        return null;
-      }
-      boolean inward = first.second() == second.first() || first.second() == second.second();
-      int party = inward ? first.first() : first.second();
-      List<Integer> parties = new ArrayList<>(channels.size() + 1);
-      parties.add(party);
-      for (int id : channels) {
-        Status.Channel channel = known.apply(id);
-        if (channel == null || (channel.first() != party && channel.second() != party)) {
-          return null;
-        }
-        party = channel.peerOf(party);
-        if (parties.contains(party)) {
-          return null;
-        }
-        parties.add(party);
-      }
-      return parties;
     }
 
     @Override

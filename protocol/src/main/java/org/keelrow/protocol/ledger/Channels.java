@@ -1,14 +1,18 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Amounts;
@@ -56,6 +60,9 @@ final class Channels {
   private final Map<Integer, Held> byId = new ConcurrentHashMap<>();
   private final Set<Opening> opened = ConcurrentHashMap.newKeySet();
 
+  /** By id, or 0 past the last. A walk through the map to a status misses the cache four times. */
+  private volatile AtomicLongArray ends = new AtomicLongArray(0);
+
   Channels(Accounts accounts, Disputes disputes, Changes changes) {
     this.accounts = accounts;
     this.disputes = disputes;
@@ -81,6 +88,12 @@ final class Channels {
         held.status.first() == sender || held.status.second() == sender,
         "the sender is not a party of the channel");
     return held;
+  }
+
+  long endsOf(int id) {
+    AtomicLongArray known = ends;
+    long both = id < known.length() ? known.get(id) : 0;
+    return both == 0 ? ChannelEnds.UNKNOWN : both;
   }
 
   int count() {
@@ -243,11 +256,22 @@ final class Channels {
     Held old = byId.put(channel.id(), held);
     if (old == null) {
       opened.add(new Opening(channel.first(), channel.second(), channel.nonce()));
+      noteEnds(channel);
     }
     for (int account : channel.accounts()) {
       long before = old == null ? 0 : onDeposit(old.status, account);
       accounts.countInChannels(account, onDeposit(channel, account) - before);
     }
+  }
+
+  private void noteEnds(Status.Channel channel) {
+    Malformed.unless(channel.id() < byId.size(), "channels are numbered without gaps");
+    if (channel.id() >= ends.length()) {
+      long[] longer = new long[2 * channel.id() + 2];
+      Arrays.setAll(longer, id -> id < ends.length() ? ends.get(id) : 0);
+      ends = new AtomicLongArray(longer);
+    }
+    ends.set(channel.id(), ChannelEnds.of(channel));
   }
 
   /** Capped by what the channel holds, so that money passed through it gives no lasting weight. */

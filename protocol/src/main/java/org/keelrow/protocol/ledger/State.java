@@ -145,7 +145,7 @@ final class State {
       case Item.ShortHandOff handOff -> {
         Refusal.INVALID.unless(
             edition().packsTightly(), "the ledger's edition has no short hand-offs");
-        yield leases.handOffFast(sender, handOff.expand(this::channel), height);
+        yield leases.handOffFast(sender, handOff.expand(channels::endsOf), height);
       }
       case Item.ClaimPot claim -> leases.claimPot(sender, claim.lease(), claim.version(), height);
       case Item.ClaimContract claim -> contracts.claim(sender, claim, height);

@@ -8,9 +8,9 @@ import static org.keelrow.protocol.ledger.Market.H1;
 import static org.keelrow.protocol.ledger.Market.H2;
 import static org.keelrow.protocol.ledger.Market.STAKES;
 import static org.keelrow.protocol.ledger.Market.lease;
-
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -26,7 +26,7 @@ class ShortHandOffsTest {
     var model = new Market();
     for (LeaseTerms terms : List.of(lease(0), back)) {
       var whole = new Item.FastHandOff(terms, 1);
-      Item shorter = Item.ShortHandOff.orLong(whole, m.ledger::channel);
+      Item shorter = Item.ShortHandOff.orLong(whole, ChannelEnds.in(m.ledger::channel));
       assertThat(shorter.encode().length).isEqualTo(whole.encode().length - 6);
       assertThat(m.run(H1, shorter)).isEqualTo(model.run(H1, whole));
       assertThat(m.send(H2, whole)).isEqualTo(Refusal.ALREADY_DONE);
@@ -38,7 +38,7 @@ class ShortHandOffsTest {
     for (List<Integer> channels : List.of(List.of(2, 1, 0), List.of(0, 1, 1), List.of(0, 1, 9))) {
       var terms = new LeaseTerms(Hash.ZERO, List.of(A, H1, H2, B), channels, STAKES, ARM_BY, 0);
       var whole = new Item.FastHandOff(terms, 1);
-      assertThat(Item.ShortHandOff.orLong(whole, m.ledger::channel)).isSameAs(whole);
+      assertThat(Item.ShortHandOff.orLong(whole, ChannelEnds.in(m.ledger::channel))).isSameAs(whole);
     }
   }
 
@@ -57,7 +57,7 @@ class ShortHandOffsTest {
     assertThat(
             old.send(
                 H1,
-                Item.ShortHandOff.orLong(new Item.FastHandOff(lease(0), 1), old.ledger::channel)))
+                Item.ShortHandOff.orLong(new Item.FastHandOff(lease(0), 1), ChannelEnds.in(old.ledger::channel))))
         .isEqualTo(Refusal.INVALID);
   }
 }

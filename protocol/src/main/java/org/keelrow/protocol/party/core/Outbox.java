@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Submission;
@@ -139,7 +140,7 @@ public final class Outbox {
   private Item shortest(Item.FastHandOff handOff) {
     Directory directory = setup.directory();
     return directory.edition().packsTightly()
-        ? Item.ShortHandOff.orLong(handOff, directory::channel)
+        ? Item.ShortHandOff.orLong(handOff, ChannelEnds.in(directory::channel))
         : handOff;
   }
 
