@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,7 +99,7 @@ final class Chain {
   }
 
   List<Status.Channel> channels() {
-    return IntStream.range(0, world.genesis.channels().size()).mapToObj(ChannelEnds.in(this::channel)).toList();
+    return IntStream.range(0, world.genesis.channels().size()).mapToObj(this::channel).toList();
   }
 
   /** Makes no blocks for a time. Submissions wait, as their senders would repeat them. */

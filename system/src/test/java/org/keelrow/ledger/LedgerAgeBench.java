@@ -212,7 +212,7 @@ class LedgerAgeBench {
   }
 
   private void restart(TestNetwork net) throws Exception {
-    try (var processes = new ReplicaProcesses(folder, net, "-Xmx256m")) {
+    try (var processes = new ReplicaProcesses(folder, net, "-Xmx896m")) {
       long started = System.nanoTime();
       processes.start(0);
       net.settle();

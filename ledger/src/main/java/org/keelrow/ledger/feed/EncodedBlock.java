@@ -42,7 +42,8 @@ public final class EncodedBlock {
     this.starts = new int[count + 1];
     this.links = new IntArrayList(10 * count);
     lastLinks.defaultReturnValue(NO_LINK);
-    Out out = new Out(USUAL_STATUS_BYTES * (count + 1)).count(block.height()).counts(block.byLane());
+    Out out =
+        new Out(USUAL_STATUS_BYTES * (count + 1)).count(block.height()).counts(block.byLane());
     int index = 0;
     for (Status status : block.statuses()) {
       starts[index] = out.size();

@@ -2,6 +2,7 @@ package org.keelrow.ledger.proof;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -80,7 +81,10 @@ final class EveryItem {
     LeaseTerms collected = lease(contract, 2);
     run(A, new Item.FastHandOff(collected, 0));
     run(B, new Item.ClaimPot(collected.address(), term(collected, 1)));
-    run(A, Item.ShortHandOff.orLong(new Item.FastHandOff(lease(contract, 30), 0), ChannelEnds.in(ledger::channel)));
+    run(
+        A,
+        Item.ShortHandOff.orLong(
+            new Item.FastHandOff(lease(contract, 30), 0), ChannelEnds.in(ledger::channel)));
     LeaseTerms closed = lease(contract, 3);
     run(
         A,

@@ -1,7 +1,9 @@
 package org.keelrow.protocol.ledger;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Directory;
@@ -18,6 +20,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -51,14 +54,15 @@ final class Admission {
   /**
    * Drops the items that are hopeless or already queued, and refuses if that is all of them.
    *
-   * @param replicated whether one replica has just done this. Short hand-offs are then left for their
-   *     block to judge, since the thread that makes blocks is the limit of a large exit.
+   * @param replicated whether one replica has just done this. Short hand-offs are then left for
+   *     their block to judge, since the thread that makes blocks is the limit of a large exit.
    */
   Checked.Items stillWanted(Checked.Items tx, long height, boolean replicated) {
     Refusal.EXPIRED.unless(height <= tx.expiry(), "the transaction has expired");
     long funds = state.accounts.get(tx.sender()).free();
     // A repeat is worth replicating only to keep its queued copy from expiring soon.
     long soon = Math.min(tx.expiry(), height + network.params().window() / 3);
+    Set<Hash> released = new HashSet<>();
     return keep(
         tx,
         item -> {
@@ -67,6 +71,14 @@ final class Admission {
                   ? network.params().bond()
                   : centsFor(tx.sender(), item, height);
           Refusal.ALREADY_DONE.unless(queue.expiry(tx.sender(), item) < soon, "already queued");
+          if (item instanceof Item.ReleasePot(var signed) && keys.edition().packsTightly()) {
+            Release release = signed.body();
+            Refusal.ALREADY_DONE.unless(
+                queue.releases.expiry(tx.sender(), release.lease())
+                        < Math.min(soon, release.expiry())
+                    && released.add(release.lease()),
+                "a release of that lease is queued");
+          }
           Refusal.INSUFFICIENT_FUNDS.unless(cents <= funds, "the account cannot pay for it");
         });
   }
@@ -111,7 +123,8 @@ final class Admission {
             tx.items().getFirst() instanceof Item.HandOff
                 ? keep(all, this::requireCurrentForm)
                 : all,
-            height, false);
+            height,
+            false);
     requireSender(tx);
     return keep(wanted, item -> requireSigned(tx.sender(), item));
   }

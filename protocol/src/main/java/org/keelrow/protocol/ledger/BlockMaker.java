@@ -1,6 +1,7 @@
 package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -157,7 +158,8 @@ final class BlockMaker {
   /**
    * A place holds one transaction, or as many of one sender's hand-offs or payouts as it could have
    * sent in one. They fall due a few at a time, and others on the path send the same leases, so
-   * their transactions as sent would leave most places nearly empty.
+   * their transactions as sent would leave most places nearly empty. Most traders have only a few
+   * pots, so from the third edition on the payouts of other senders fill up such a place.
    */
   private final class Place implements FairLane.Place {
     private boolean packs;
@@ -165,6 +167,11 @@ final class BlockMaker {
     private int bytes = Tx.OVERHEAD;
     private long booked;
     private boolean full;
+    private boolean admitsOthers;
+
+    // What the senders before this one have put in.
+    private int othersItems;
+    private int othersBytes;
 
     /** Applies the acceptable items, up to the first that has no room or no budget. */
     @Override
@@ -177,6 +184,7 @@ final class BlockMaker {
         full = true;
         return tx;
       }
+      admitsOthers = tx.isOfPayouts() && state.edition().packsTightly();
       int done = 0;
       while (done < entries.size() && settle(tx.sender(), entries.get(done), shared)) {
         done++;
@@ -200,7 +208,20 @@ final class BlockMaker {
 
     @Override
     public double charge() {
-      return items > 0 ? 1 + extra() : 0;
+      if (othersItems == 0) {
+        return items > 0 ? 1 + extra() : 0;
+      }
+      return Math.max(
+          (double) (items - othersItems) / params.itemsPerTx(),
+          (double) (bytes - othersBytes) / Params.MAX_TX_BYTES);
+    }
+
+    @Override
+    public boolean nextSender() {
+      othersItems = items;
+      othersBytes = bytes;
+      full = false;
+      return admitsOthers && items < params.itemsPerTx();
     }
 
     /** The budget for windows that it used beyond one place's. */
@@ -210,13 +231,14 @@ final class BlockMaker {
 
     /** Applies or refuses an item. False if it must wait. */
     private boolean settle(int sender, Waiting.Entry entry, boolean shared) {
-      long fee = items > 0 ? 0 : params.fee();
+      long fee = items > othersItems ? 0 : params.fee();
       Plan plan = plan(sender, entry, fee);
       if (plan == null) {
         return true;
       }
       if (shared && (items == params.itemsPerTx() || bytes + entry.size() > Params.MAX_TX_BYTES)) {
         full = true;
+        admitsOthers = false;
         return false;
       }
       // Every place can still open one, so that a flood takes no more from others than its places.

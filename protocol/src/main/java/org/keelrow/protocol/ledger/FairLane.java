@@ -40,6 +40,9 @@ final class FairLane {
 
     /** The places that count against its sender; 0 while it is not taken. */
     double charge();
+
+    /** Goes on to another sender's payouts, if it holds payouts and has room for more. */
+    boolean nextSender();
   }
 
   /** A sender's transactions that draw on one budget, and so wait for it together. */
@@ -112,6 +115,7 @@ final class FairLane {
     private final NavigableSet<Turn> fair =
         new TreeSet<>(Comparator.comparingDouble(Turn::at).thenComparing(byHead));
     private final NavigableSet<Turn> urgent = new TreeSet<>(byHead);
+    private final NavigableSet<Turn> payouts = new TreeSet<>(fair.comparator());
     private final Set<Line> outOfBudget = new HashSet<>();
     private final double urgentUpTo;
     private boolean urgentIsNext;
@@ -132,27 +136,34 @@ final class FairLane {
      */
     boolean fillPlace(Place place) {
       while (!fair.isEmpty()) {
-        Turn turn = urgentIsNext && !urgent.isEmpty() ? urgent.first() : fair.first();
-        fair.remove(turn);
-        urgent.remove(turn);
-        int sender = turn.head.sender();
-        for (Waiting tx = turn.head; tx != null; tx = place.wantsMore() ? headOf(sender) : null) {
-          remove(tx);
-          Waiting rest = place.take(tx);
-          if (rest != null) {
-            add(rest);
-            if (!place.isFull()) {
-              outOfBudget.add(lineOf(rest));
-            }
-          }
-        }
-        line(sender, turn.used + place.charge());
+        give(urgentIsNext && !urgent.isEmpty() ? urgent.first() : fair.first(), place);
         if (place.charge() > 0) {
+          while (!payouts.isEmpty() && place.nextSender()) {
+            give(payouts.first(), place);
+          }
           urgentIsNext = !urgentIsNext;
           return true;
         }
       }
       return false;
+    }
+
+    private void give(Turn turn, Place place) {
+      fair.remove(turn);
+      urgent.remove(turn);
+      payouts.remove(turn);
+      int sender = turn.head.sender();
+      for (Waiting tx = turn.head; tx != null; tx = place.wantsMore() ? headOf(sender) : null) {
+        remove(tx);
+        Waiting rest = place.take(tx);
+        if (rest != null) {
+          add(rest);
+          if (!place.isFull()) {
+            outOfBudget.add(lineOf(rest));
+          }
+        }
+      }
+      line(sender, turn.used + place.charge());
     }
 
     private @Nullable Waiting headOf(int sender) {
@@ -168,6 +179,9 @@ final class FairLane {
       if (head != null) {
         Turn turn = new Turn(used / (double) weights.applyAsLong(sender), used, head);
         fair.add(turn);
+        if (head.isOfPayouts()) {
+          payouts.add(turn);
+        }
         if (turn.at <= urgentUpTo) {
           urgent.add(turn);
         }

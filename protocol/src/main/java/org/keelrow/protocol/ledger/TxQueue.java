@@ -1,6 +1,7 @@
 package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,6 +95,8 @@ final class TxQueue {
   /** By lease, a version in a queued hand-off. It only saves checking its signatures again. */
   private final Map<Hash, Waiting.Entry> shown = new ConcurrentHashMap<>();
 
+  final QueuedReleases releases = new QueuedReleases();
+
   private long bytes;
   private long arrivals;
 
@@ -173,7 +176,12 @@ final class TxQueue {
     List<Waiting.Entry> entries = tx.entries().subList(0, count);
     for (Waiting.Entry entry : entries) {
       queued.remove(entry);
-      if (tx.first() instanceof Item.HandOff && entry.item() instanceof Item.HandOff handOff && handOff.version() != null) {
+      if (tx.first() instanceof Item.ReleasePot) {
+        releases.remove(entry);
+      }
+      if (tx.first() instanceof Item.HandOff
+          && entry.item() instanceof Item.HandOff handOff
+          && handOff.version() != null) {
         shown.remove(handOff.terms().address());
       }
     }
@@ -252,6 +260,9 @@ final class TxQueue {
 
   private void remember(Waiting.Entry entry, Item item) {
     queued.put(entry, entry);
+    if (item instanceof Item.ReleasePot) {
+      releases.add(entry);
+    }
     if (item instanceof Item.HandOff handOff
         && handOff.version() != null
         && handOff.merged() == null) {

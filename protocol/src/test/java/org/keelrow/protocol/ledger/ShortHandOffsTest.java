@@ -8,6 +8,7 @@ import static org.keelrow.protocol.ledger.Market.H1;
 import static org.keelrow.protocol.ledger.Market.H2;
 import static org.keelrow.protocol.ledger.Market.STAKES;
 import static org.keelrow.protocol.ledger.Market.lease;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.ChannelEnds;
@@ -38,7 +39,8 @@ class ShortHandOffsTest {
     for (List<Integer> channels : List.of(List.of(2, 1, 0), List.of(0, 1, 1), List.of(0, 1, 9))) {
       var terms = new LeaseTerms(Hash.ZERO, List.of(A, H1, H2, B), channels, STAKES, ARM_BY, 0);
       var whole = new Item.FastHandOff(terms, 1);
-      assertThat(Item.ShortHandOff.orLong(whole, ChannelEnds.in(m.ledger::channel))).isSameAs(whole);
+      assertThat(Item.ShortHandOff.orLong(whole, ChannelEnds.in(m.ledger::channel)))
+          .isSameAs(whole);
     }
   }
 
@@ -57,7 +59,8 @@ class ShortHandOffsTest {
     assertThat(
             old.send(
                 H1,
-                Item.ShortHandOff.orLong(new Item.FastHandOff(lease(0), 1), ChannelEnds.in(old.ledger::channel))))
+                Item.ShortHandOff.orLong(
+                    new Item.FastHandOff(lease(0), 1), ChannelEnds.in(old.ledger::channel))))
         .isEqualTo(Refusal.INVALID);
   }
 }
