@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.protocol.codec.Blob;
@@ -24,7 +25,6 @@ final class Batcher {
   /** The least time from one entry to the next, when someone is waiting. */
   static final Duration PROMPTLY = Duration.ofMillis(2);
 
-  private static final int BATCH_BYTES = 512 << 10;
   private static final Refused NO_QUORUM =
       Refusal.OVERLOADED.because("this replica cannot reach a quorum");
 
@@ -34,6 +34,8 @@ final class Batcher {
 
   private final ReplicatedLog<Chain.Applied> log;
   private final BlockSigner signer;
+  private final LongSupplier applyingNanos;
+  private final BatchLimit limit = new BatchLimit();
 
   /** Bounded by the {@link WaitingRoom}. */
   private final Queue<Waiting> queue = new ArrayDeque<>();
@@ -42,9 +44,15 @@ final class Batcher {
   private long lastNanos = System.nanoTime();
   private long paceNanos = Long.MAX_VALUE;
 
-  Batcher(ReplicatedLog<Chain.Applied> log, BlockSigner signer) {
+  Batcher(ReplicatedLog<Chain.Applied> log, BlockSigner signer, LongSupplier applyingNanos) {
+    this.applyingNanos = applyingNanos;
     this.signer = signer;
     this.log = log;
+  }
+
+  /** The bytes of one kind of traffic that fill the entry under way and the next. */
+  int room() {
+    return 2 * limit.bytes();
   }
 
   /** Replicates a verified submission, and tells what the ledger's queue made of it. */
@@ -77,10 +85,12 @@ final class Batcher {
   void appendNext() throws InterruptedException {
     Batch batch = awaitBatch();
     List<Waiting> submissions = batch.submissions();
-    Optional<List<Receipt>> receipts =
-        log.append(signer.batchOf(submissions.stream().map(Waiting::verified).toList()).encode())
-            .map(Chain.Applied::receipts);
+    byte[] entry = signer.batchOf(submissions.stream().map(Waiting::verified).toList()).encode();
+    long started = System.nanoTime() - applyingNanos.getAsLong();
+    Optional<List<Receipt>> receipts = log.append(entry).map(Chain.Applied::receipts);
+    limit.replicated(entry.length, System.nanoTime() - applyingNanos.getAsLong() - started);
     if (receipts.isEmpty()) {
+      limit.failed();
       submissions.forEach(waiting -> waiting.receipt().completeExceptionally(NO_QUORUM));
       batch.applied().completeExceptionally(NO_QUORUM);
       return;
@@ -98,7 +108,7 @@ final class Batcher {
     }
     List<Waiting> submissions = new ArrayList<>();
     int bytes = 0;
-    while (!queue.isEmpty() && bytes < BATCH_BYTES) {
+    while (!queue.isEmpty() && bytes < limit.bytes()) {
       submissions.add(queue.remove());
       bytes += submissions.getLast().verified().size();
     }

@@ -59,6 +59,8 @@ final class Chain implements Machine<Chain.Applied> {
   record Applied(
       List<Receipt> receipts, long height, Blob outcome, Recording.@Nullable Tip history) {}
 
+  final BusyTime applying = new BusyTime();
+
   private final RuleBook book;
   private final Genesis genesis;
   private final Feed feed;
@@ -103,6 +105,7 @@ final class Chain implements Machine<Chain.Applied> {
   public Applied apply(byte[] entry) {
     // A replica has not caught up while its disk lacks part of the state.
     cold.awaitOpen();
+    applying.start();
     Out outcome = new Out();
     List<Receipt> receipts = List.of();
     switch (In.decode(entry, Entry::read)) {
@@ -134,6 +137,7 @@ final class Chain implements Machine<Chain.Applied> {
       }
     }
     receipts.forEach(receipt -> outcome.flag(receipt.isQueued()));
+    applying.stop();
     return new Applied(receipts, ledger.height(), new Blob(outcome.toBytes()), tip());
   }
 

@@ -59,7 +59,8 @@ final class Intake {
     this.batcher = batcher;
     this.room =
         new WaitingRoom(
-            Math.min((long) threads * BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 64));
+            Math.min((long) threads * BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 64),
+            batcher::room);
   }
 
   /** Fails as a whole if any part finds no room, so that the client tries another replica. */

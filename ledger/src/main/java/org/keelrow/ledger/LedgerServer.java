@@ -102,7 +102,7 @@ public final class LedgerServer implements AutoCloseable {
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
     var signer = new BlockSigner(attestor, links.self(), archive);
-    var batcher = new Batcher(log, signer);
+    var batcher = new Batcher(log, signer, chain.applying::nanos);
     var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
     this.desk =
         new Desk(

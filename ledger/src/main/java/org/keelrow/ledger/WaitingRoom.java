@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Receipt;
@@ -19,9 +20,6 @@ import org.keelrow.protocol.codec.Blob;
 final class WaitingRoom {
   /** While both wait, answers are checked at this many times the rate of transactions. */
   private static final int ANSWERS_FIRST = 8;
-
-  /** What may be past this room and not yet replicated. The log takes that in order of arrival. */
-  private static final int BYTES_UNDER_WAY = 1 << 20;
 
   /** A submission, which may be checked once {@code synced} is done. */
   record Job(
@@ -47,7 +45,11 @@ final class WaitingRoom {
   private final long bytesPerLine;
   private final List<Line> lines = Stream.of(Traffic.values()).map(_ -> new Line()).toList();
 
-  WaitingRoom(long bytesPerLine) {
+  /** What may be past this room and not yet replicated. The log takes that in order of arrival. */
+  private final IntSupplier bytesUnderWay;
+
+  WaitingRoom(long bytesPerLine, IntSupplier bytesUnderWay) {
+    this.bytesUnderWay = bytesUnderWay;
     this.bytesPerLine = bytesPerLine;
   }
 
@@ -73,7 +75,7 @@ final class WaitingRoom {
 
   synchronized void finished(Job job) {
     Line line = lineOf(job.traffic);
-    if (line.underWay >= BYTES_UNDER_WAY) {
+    if (line.jobs.size() > 0) {
       notifyAll();
     }
     line.underWay -= job.bytes();
@@ -91,7 +93,9 @@ final class WaitingRoom {
   private @Nullable Job poll() {
     for (Line line : lines.stream().sorted(Comparator.comparingLong(one -> one.charged)).toList()) {
       Job job =
-          line.underWay < BYTES_UNDER_WAY ? line.jobs.poll(next -> next.synced.isDone()) : null;
+          line.underWay < bytesUnderWay.getAsInt()
+              ? line.jobs.poll(next -> next.synced.isDone())
+              : null;
       if (job != null) {
         // A line that had nothing ready saves up no turns.
         lines.forEach(other -> other.charged = Math.max(other.charged, line.charged));

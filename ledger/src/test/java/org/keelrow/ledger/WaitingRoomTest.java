@@ -19,7 +19,7 @@ class WaitingRoomTest {
   private static final CompletableFuture<Void> SYNCED = CompletableFuture.completedFuture(null);
 
   /** For 100 of the jobs below. */
-  private final WaitingRoom room = new WaitingRoom(100 * 1000);
+  private final WaitingRoom room = new WaitingRoom(100 * 1000, () -> 1 << 20);
 
   @Test
   void aHostThatFloodsOverManyConnectionsIsRefusedAndTheOtherIsNot() throws Exception {
