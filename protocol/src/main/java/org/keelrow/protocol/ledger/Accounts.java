@@ -45,6 +45,11 @@ final class Accounts {
     return balance;
   }
 
+  /** It costs no miss of the cache, as {@link #get} does. */
+  void requireKnown(int account) {
+    Refusal.NOT_FOUND.unless(account < balances.size(), "no such account");
+  }
+
   Collection<Status.Balance> balances() {
     return balances.values();
   }

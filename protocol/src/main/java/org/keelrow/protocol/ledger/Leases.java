@@ -349,7 +349,7 @@ final class Leases {
     Hash address = terms.address();
     Held held = find(address);
     if (held == null) {
-      terms.parties().forEach(accounts::get);
+      terms.parties().forEach(accounts::requireKnown);
       return new Held(
           terms,
           new Status.Lease(address, terms.parties(), null, null, null, null, null, 0),
