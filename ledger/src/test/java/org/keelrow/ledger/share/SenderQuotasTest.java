@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -62,6 +64,27 @@ class SenderQuotasTest {
     assertThat(flood(HAND_OFF)).isBetween(990, 1010);
     changeLeases(4000, null);
     assertThat(flood(HAND_OFF)).isBetween(990, 1010);
+  }
+
+  /** The longest complete hand-off is under 900 bytes, with its transaction. */
+  @ParameterizedTest
+  @CsvSource({"12000, 1, 900", "400000, 19, 16384", "400000, 300, 16384"})
+  void oneSenderOfAWholeExitKeepsEveryBlockFull(int leases, int itemsPerTx, int txBytes) {
+    var tx = new Checked.Items(HUB, 100, List.of(HAND_OFF));
+    int queued = 0;
+    for (int left = Math.ceilDiv(leases, itemsPerTx); left > 0; ) {
+      var balance = new Status.Balance(HUB, 1000, 0, feesPaid, 0, 0);
+      // Each is sent three times, as if it had nearly expired twice.
+      while (queued < left && quotas.take(tx, 3 * txBytes, balance)) {
+        queued++;
+      }
+      int places = Math.min(left, Params.DEFAULT.blockCap());
+      assertThat(queued).isGreaterThanOrEqualTo(places);
+      queued -= places;
+      left -= places;
+      feesPaid += (long) places * itemsPerTx;
+      changeLeases(places * itemsPerTx, null);
+    }
   }
 
   /** Sends full transactions until one is refused, and counts the others. */
