@@ -125,6 +125,7 @@ final class Inspection {
         handOffs += ending != null && ending.isHandOff() ? 1 : 0;
       }
     }
+    evidence.ledger().payouts.report(report.withObjectProperty("pots"), book, evidence.requests());
     deadlines.report(report.putObject("deadlines"));
     report
         .putObject("totals")

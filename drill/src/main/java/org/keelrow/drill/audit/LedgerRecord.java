@@ -30,6 +30,7 @@ public final class LedgerRecord implements Observer {
   private final Map<Hash, Status.Contract> contracts = new ConcurrentHashMap<>();
   private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
   private final Map<Hash, List<ContractVersion>> floors = new ConcurrentHashMap<>();
+  final PotPayouts payouts = new PotPayouts();
   private final DisputeLog disputes;
   private volatile long height = -1;
   private long lastBlockAt;
@@ -60,7 +61,10 @@ public final class LedgerRecord implements Observer {
           bonded += balance.bonded() - (before == null ? 0 : before.bonded());
         }
         case Status.Channel channel -> channels.put(channel.id(), channel);
-        case Status.Lease lease -> leases.put(lease.address(), lease);
+        case Status.Lease lease -> {
+          leases.put(lease.address(), lease);
+          payouts.onStatus(lease, block.height());
+        }
         case Status.Contract contract -> {
           if (!contract.equals(contracts.put(contract.address(), contract)) && contract.thawed()) {
             floors
@@ -179,6 +183,6 @@ public final class LedgerRecord implements Observer {
         .put("fullest_block", fullest)
         .put("longest_gap_ms", longestGap / 1_000_000);
     disputes.report(report.putObject("disputes"), staleWon);
-    disputes.reportPots(report.putObject("pots"));
+    disputes.reportPots(report.withObjectProperty("pots"));
   }
 }
