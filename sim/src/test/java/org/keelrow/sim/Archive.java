@@ -188,6 +188,7 @@ final class Archive {
   private void note(Item item) {
     switch (item) {
       case Item.ClaimChannel claim -> note(claim.version());
+      case Item.WithdrawAlone ask -> note(ask.version());
       case Item.ClaimLease claim -> note(note(claim.terms()), claim.version());
       case Item.ClaimContract claim -> {
         note(claim.terms());

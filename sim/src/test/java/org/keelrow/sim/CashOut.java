@@ -131,7 +131,7 @@ final class CashOut {
         }
       }
       for (LeaseView lease : host.leases()) {
-        if (lease.locked() != 0) {
+        if (lease.locked() != 0 && !lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)) {
           return Optional.of(describe(host, lease));
         }
       }

@@ -41,6 +41,7 @@ final class Cheats {
   private final Informers informers;
   private final TailCheats tail;
   private final ThawCheats thaws;
+  private final LoneCheats lone;
   private final MandateCheats mandates;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
@@ -80,6 +81,7 @@ final class Cheats {
     informers = new Informers(world, loot, claims, forgeries);
     tail = new TailCheats(world, loot, claims, forgeries);
     thaws = new ThawCheats(world, loot, claims, forgeries);
+    lone = new LoneCheats(world, loot, claims);
     mandates = new MandateCheats(world, loot, claims, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
@@ -125,6 +127,7 @@ final class Cheats {
     }
     informers.onBlock();
     thaws.onBlock(block);
+    lone.onBlock(block);
     soon(mandates::onBlock);
     soon(switchedAsks::step);
     soon(claims.fast::handOffLate);
@@ -188,6 +191,7 @@ final class Cheats {
       return harassment.passes(letter);
     }
     replays.onLetter(letter);
+    lone.onLetter(letter);
     if (!harassment.passes(letter)
         || !underpayments.passes(letter)
         || !plots.passes(letter)

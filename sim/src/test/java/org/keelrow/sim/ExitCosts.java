@@ -57,6 +57,7 @@ final class ExitCosts {
     if (dispute != null
         && window != null
         && window.opened() == world.height()
+        && !(status instanceof Status.Channel channel && channel.isUsable())
         && isAnHonestHub(window.sender())) {
       if (status instanceof Status.Lease lease && lease.isBeingJudged()) {
         take(new Step(window.sender(), "pot claim", lease.address()));

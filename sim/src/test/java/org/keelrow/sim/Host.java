@@ -217,6 +217,13 @@ final class Host {
     return all;
   }
 
+  long withdrawnAlone(int channel) {
+    return events().stream()
+        .filter(event -> event.channel() == channel && event.text().equals(Event.ALONE))
+        .mapToLong(Event::amount)
+        .sum();
+  }
+
   List<LeaseView> leases() {
     List<LeaseView> all = new ArrayList<>();
     views().leases(Hash.ZERO, all::add);

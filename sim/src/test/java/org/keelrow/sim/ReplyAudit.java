@@ -144,9 +144,10 @@ final class ReplyAudit {
     long in = done(c -> c instanceof Command.Deposit(int id, long n) && id == channel.id() ? n : 0);
     long out =
         done(c -> c instanceof Command.Withdraw(int id, long n) && id == channel.id() ? n : 0);
+    long alone = world.host(account).withdrawnAlone(channel.id());
+    long putBack = channel.deposited().of(side) - opened.deposits().of(side) - in;
     Check.REPLIES_TRUE.that(
-        channel.deposited().of(side) == opened.deposits().of(side) + in
-            && channel.withdrawn().of(side) == out,
+        putBack >= 0 && putBack <= alone && channel.withdrawn().of(side) == out + alone,
         "%s reported deposits of %d and withdrawals of %d: %s",
         world.host(account),
         in,

@@ -37,7 +37,7 @@ final class Subject {
   /** Where the dispute about an object stands; null for statuses that cannot be disputed. */
   static @Nullable Dispute dispute(@Nullable Status status) {
     return switch (status) {
-      case Status.Channel c -> new Dispute(c.id(), c.shown(), c.window(), c.closed());
+      case Status.Channel c -> new Dispute(c.id(), c.shown(), c.answerWindow(), c.closed());
       case Status.Lease l ->
           new Dispute(l.address(), l.shownRank(), l.window(), l.verdict() != null);
       case Status.Contract c ->

@@ -40,7 +40,7 @@ public sealed interface Answer extends Submission {
     public boolean beats(Status status) {
       return status instanceof Status.Channel channel
           && channel.id() == version.body().channel()
-          && channel.window() != null
+          && channel.answerWindow() != null
           && channel.shown() < version.body().number();
     }
 

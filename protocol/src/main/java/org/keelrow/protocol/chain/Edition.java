@@ -69,6 +69,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
     return number >= 3;
   }
 
+  /** Whether a party can withdraw from an open channel without its neighbour. */
+  public boolean hasLoneWithdrawals() {
+    return number > LATEST; // Until the books and the audit know them.
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

@@ -61,11 +61,18 @@ public sealed interface Item extends Writable {
       case ShortHandOff.TAG -> ShortHandOff.read(in);
       case 18 -> new ClaimPot(Hash.read(in), in.maybe(SignedLease::read));
       case ThawContract.TAG -> new ThawContract(Cosigned.read(in, Thaw::read));
+      case WithdrawAlone.TAG ->
+          new WithdrawAlone(
+              in.id(),
+              in.count(),
+              in.cents(),
+              in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
+      case ProveProxy.TAG -> new ProveProxy(in.id(), Proven.read(in));
       default -> throw new Malformed("unknown item");
     };
   }
 
-  /** A proxy and its Merkle proof in the version at which its channel closed. */
+  /** A proxy and its Merkle proof in the version of its channel that the ledger shows. */
   record Proven(Proxy proxy, List<Hash> siblings) implements Writable {
     static Proven read(In in) {
       return new Proven(Proxy.read(in), in.list(MerkleTree.MAX_DEPTH, Hash::read));
@@ -395,6 +402,36 @@ public sealed interface Item extends Writable {
     @Override
     public void write(Out out) {
       out.u8(12).count(channel).put(proxy);
+    }
+  }
+
+  /**
+   * Starts to take money out of an open channel without the other side's signature.
+   *
+   * @param sequence how many lone withdrawals the channel has had. Otherwise anyone could repeat
+   *     this once its version is revoked, and so burn its sender's bond
+   * @param total all that the sender will then have withdrawn
+   */
+  record WithdrawAlone(
+      int channel, long sequence, long total, @Nullable Cosigned<ChannelVersion> version)
+      implements Item {
+    static final int TAG = 30;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).count(channel).count(sequence).count(total).maybe(version);
+    }
+  }
+
+  /**
+   * Lets lone withdrawals from an open channel draw on what a proxy pays by its lease's verdict.
+   */
+  record ProveProxy(int channel, Proven proxy) implements Item {
+    static final int TAG = 31;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).count(channel).put(proxy);
     }
   }
 

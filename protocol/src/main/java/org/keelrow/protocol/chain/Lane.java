@@ -14,7 +14,12 @@ public enum Lane {
   public static Lane of(Item item) {
     return switch (item) {
       case Item.HandOff _, Item.FastHandOff _, Item.ShortHandOff _ -> HAND_OFFS;
-      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ -> CLAIMS;
+      case Item.ClaimChannel _,
+          Item.ClaimLease _,
+          Item.ClaimContract _,
+          Item.ClaimPot _,
+          Item.WithdrawAlone _ ->
+          CLAIMS;
       default -> REST;
     };
   }

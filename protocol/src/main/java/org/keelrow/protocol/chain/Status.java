@@ -30,7 +30,7 @@ public sealed interface Status extends Writable {
       case 1 -> Listing.read(in, false);
       case Listing.WITH_A_RISE -> Listing.read(in, true);
       case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
-      case 3 -> Channel.read(in, false);
+      case 3 -> Channel.read(in, 3);
       case 4 -> Lease.read(in, false);
       case 5 -> Contract.read(in, false);
       case Contract.THAWABLE -> Contract.read(in, true);
@@ -38,7 +38,8 @@ public sealed interface Status extends Writable {
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
       case Fixing.TAG -> Fixing.read(in);
-      case 9 -> Channel.read(in, true);
+      case 9 -> Channel.read(in, 9);
+      case Channel.WITHDRAWN_ALONE -> Channel.read(in, Channel.WITHDRAWN_ALONE);
       case 10 -> Lease.read(in, true);
       default -> throw new Malformed("unknown status");
     };
@@ -173,8 +174,11 @@ public sealed interface Status extends Writable {
       long shown,
       Amounts owed,
       int unjudged,
-      int barred)
+      int barred,
+      LoneWithdrawals lone)
       implements Status {
+    static final int WITHDRAWN_ALONE = 23;
+
     /** One that has had no fast hand-off. */
     public Channel(
         int id,
@@ -190,11 +194,25 @@ public sealed interface Status extends Writable {
         long shown,
         Amounts owed) {
       this(
-          id, first, second, nonce, deposited, withdrawn, holds, floor, window, closed, shown, owed,
-          0, 0);
+          id,
+          first,
+          second,
+          nonce,
+          deposited,
+          withdrawn,
+          holds,
+          floor,
+          window,
+          closed,
+          shown,
+          owed,
+          0,
+          0,
+          LoneWithdrawals.NONE);
     }
 
-    static Channel read(In in, boolean extended) {
+    static Channel read(In in, int tag) {
+      boolean extended = tag != 3;
       Channel channel =
           new Channel(
               in.id(),
@@ -210,13 +228,19 @@ public sealed interface Status extends Writable {
               in.count(),
               Amounts.read(in),
               extended ? in.id() : 0,
-              extended ? in.id() : 0);
-      Malformed.unless(channel.isExtended() == extended, "a channel's status in the wrong layout");
+              extended ? in.id() : 0,
+              tag == WITHDRAWN_ALONE ? LoneWithdrawals.read(in) : LoneWithdrawals.NONE);
+      Malformed.unless(channel.tag() == tag, "a channel's status in the wrong layout");
       return channel;
     }
 
-    private boolean isExtended() {
-      return unjudged > 0 || barred > 0;
+    private int tag() {
+      return lone.count() > 0 ? WITHDRAWN_ALONE : unjudged > 0 || barred > 0 ? 9 : 3;
+    }
+
+    /** The window in which a higher version can be shown: a claim's, or a lone withdrawal's. */
+    public @Nullable Window answerWindow() {
+      return window != null ? window : lone.window();
     }
 
     /** Whether this party may send no more fast hand-offs from it. */
@@ -248,16 +272,13 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(isExtended() ? 9 : 3)
-          .count(id)
-          .count(first)
-          .count(second)
-          .count(nonce)
-          .put(deposited)
-          .put(withdrawn);
+      out.u8(tag()).count(id).count(first).count(second).count(nonce).put(deposited).put(withdrawn);
       out.count(holds).count(floor).maybe(window).flag(closed).count(shown).put(owed);
-      if (isExtended()) {
+      if (tag() != 3) {
         out.count(unjudged).count(barred);
+      }
+      if (tag() == WITHDRAWN_ALONE) {
+        out.put(lone);
       }
     }
   }

@@ -47,6 +47,9 @@ public record Event(
   /** The text of an {@code UNLOCKED} that leaves a stub, whose removal is an {@code INTEREST}. */
   public static final String STUB = "handed off; the interest waits for the verdict";
 
+  /** The text of a {@code WITHDRAWN} that needed no signature of the neighbour's. */
+  public static final String ALONE = "alone, for what an absent neighbour owes";
+
   /** Ends the text of a {@code HANDED_OFF} that was fast. */
   public static final String UNJUDGED = " (unjudged)";
 

@@ -44,6 +44,9 @@ public record LeaseView(
     long backBy,
     long waitsFrom,
     String reason) {
+  /** What it waits for once a hub has withdrawn alone all that it is owed. */
+  public static final String WITHDRAWN_ALONE =
+      "the neighbour to come back and remove the proxy; its payout has been withdrawn alone already";
 
   /** Where a lease is in its life. */
   public enum Stage {

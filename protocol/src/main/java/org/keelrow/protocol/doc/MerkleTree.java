@@ -39,6 +39,15 @@ public final class MerkleTree {
     return overlay(changes, false);
   }
 
+  /** A copy with these slots changed. */
+  public MerkleTree with(NavigableMap<Integer, Hash> changes) {
+    MerkleTree copy = new MerkleTree();
+    copy.words = words.clone();
+    copy.capacity = capacity;
+    copy.apply(changes);
+    return copy;
+  }
+
   public void apply(NavigableMap<Integer, Hash> changes) {
     overlay(changes, true);
   }

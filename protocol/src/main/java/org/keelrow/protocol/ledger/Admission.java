@@ -191,6 +191,9 @@ final class Admission {
       case Item.Withdraw(var withdrawal) -> isByChannel(withdrawal, withdrawal.body().channel());
       case Item.ClaimChannel claim ->
           claim.version() == null || isByChannel(claim.version(), claim.channel());
+      case Item.WithdrawAlone ask ->
+          ask.version() == null || isByChannel(ask.version(), ask.channel());
+      case Item.ProveProxy _ -> true;
       case Item.ClaimContract claim ->
           claim.version() == null || isByEnds(claim.version(), claim.terms());
       case Item.ClaimLease claim ->

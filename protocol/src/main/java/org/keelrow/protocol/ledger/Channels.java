@@ -1,15 +1,19 @@
 package org.keelrow.protocol.ledger;
 
 import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.LoneWithdrawals;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -41,6 +45,10 @@ final class Channels {
     /** Refuses unless the proxy is in the version at which the channel closed. */
     void requireProxy(Item.Proven proven) {
       Refusal.WRONG_STATE.unless(status.closed(), "the channel is not closed");
+      requireShown(proven);
+    }
+
+    void requireShown(Item.Proven proven) {
       Refusal.INVALID.unless(
           MerkleTree.proves(shown().root(), proven.proxy().leaf(), proven.siblings()),
           "the proxy is not in the version that stood");
@@ -144,10 +152,8 @@ final class Channels {
     Refusal.INSUFFICIENT_FUNDS.unless(more <= channel.holds(), "the channel holds less");
     return Plan.of(
         () -> {
-          accounts.credit(item.side() == Side.FIRST ? channel.first() : channel.second(), more);
           Edit edit = new Edit(held);
-          edit.withdrawn = edit.withdrawn.plus(Amounts.seenBy(item.side(), more, 0));
-          edit.holds -= more;
+          edit.withdraw(item.side(), more);
           edit.floor = Math.max(edit.floor, item.floor());
           edit.save();
         });
@@ -155,25 +161,97 @@ final class Channels {
 
   Plan claim(int sender, Item.ClaimChannel item, long height) {
     Held held = own(sender, item.channel());
-    Cosigned<ChannelVersion> version = item.version();
-    long number = version == null ? 0 : version.body().number();
-    Refusal.INVALID.unless(
-        version == null || (number > 0 && version.body().channel() == item.channel()),
-        "not a version of this channel");
+    long number = numberOf(item.version(), item.channel());
     (number > held.status.shown() ? Refusal.DISPUTED : Refusal.ALREADY_DONE)
         .unless(held.status.isUsable(), "the channel has been claimed");
+    return opening(
+        held,
+        Dispute.Kind.CHANNEL,
+        item.version(),
+        sender,
+        height,
+        (edit, window) -> {
+          edit.window = window;
+          edit.lone = edit.lone.ended();
+        });
+  }
+
+  /**
+   * It is rationed, since the last version but one costs its proposer no bond and needs an answer.
+   */
+  Plan withdrawAlone(int sender, Item.WithdrawAlone item, long height) {
+    Refusal.INVALID.unless(
+        accounts.directory().edition().hasLoneWithdrawals(),
+        "the ledger's edition has no lone withdrawals");
+    Held held = own(sender, item.channel());
+    Status.Channel channel = held.status;
+    Refusal.ALREADY_DONE.unless(
+        item.sequence() == channel.lone().count(), "it is not the channel's next lone withdrawal");
+    Refusal.ALREADY_DONE.unless(
+        item.total() > channel.withdrawn().of(channel.sideOf(sender)),
+        "that much has been withdrawn");
+    Refusal.DISPUTED.unless(
+        channel.isUsable() && channel.lone().window() == null,
+        "the channel has been claimed, or is being withdrawn from");
+    return opening(
+            held,
+            Dispute.Kind.LONE_WITHDRAWAL,
+            item.version(),
+            sender,
+            height,
+            (edit, window) -> edit.lone = edit.lone.asking(window, item.total()))
+        .rationedIf(true);
+  }
+
+  /** Ends a lone withdrawal's window, and pays as much of it as is its sender's. */
+  void payWithdrawal(int id) {
+    Held held = get(id);
+    disputes.end(Dispute.keyOf(id));
+    Edit edit = new Edit(held);
+    Side side = held.status.sideOf(requireNonNull(edit.lone.window()).sender());
+    long own = held.shown().free(edit.deposited, edit.withdrawn).plus(edit.lone.proved()).of(side);
+    long asked = edit.lone.total() - edit.withdrawn.of(side);
+    edit.withdraw(side, Math.clamp(Math.min(asked, own), 0, edit.holds));
+    edit.lone = edit.lone.ended();
+    edit.save();
+  }
+
+  /** Adds to each side's proved sum. */
+  void prove(int id, Amounts shares) {
+    Edit edit = new Edit(get(id));
+    edit.lone = edit.lone.withProved(edit.lone.proved().plus(shares));
+    edit.save();
+  }
+
+  /** To show less than a lone withdrawal has shown means that version. */
+  private Plan opening(
+      Held held,
+      Dispute.Kind kind,
+      @Nullable Cosigned<ChannelVersion> version,
+      int sender,
+      long height,
+      BiConsumer<Edit, Status.Window> effect) {
+    int id = held.status.id();
+    long number = Math.max(numberOf(version, id), held.status.shown());
     Refusal.EXPIRED.unless(number >= held.status.floor(), "a withdrawal has retired that version");
     return disputes.opening(
-        new Disputes.Claim(
-            Dispute.keyOf(item.channel()), Dispute.Kind.CHANNEL, number, AnswerSizes.CHANNEL),
+        new Disputes.Claim(Dispute.keyOf(id), kind, number, AnswerSizes.CHANNEL),
         sender,
         height,
         window -> {
           Edit edit = new Edit(held);
-          edit.window = window;
-          edit.signed = version;
+          edit.raiseTo(version);
+          effect.accept(edit, window);
           edit.save();
         });
+  }
+
+  private static long numberOf(@Nullable Cosigned<ChannelVersion> version, int channel) {
+    long number = version == null ? 0 : version.body().number();
+    Refusal.INVALID.unless(
+        version == null || (number > 0 && version.body().channel() == channel),
+        "not a version of this channel");
+    return number;
   }
 
   void create(int first, int second, long nonce, Amounts deposits) {
@@ -199,7 +277,7 @@ final class Channels {
 
   void show(Cosigned<ChannelVersion> version) {
     Edit edit = new Edit(get(version.body().channel()));
-    edit.signed = version;
+    edit.raiseTo(version);
     edit.save();
   }
 
@@ -221,9 +299,15 @@ final class Channels {
     edit.save();
   }
 
-  void drawPot(int id, long total) {
-    Edit edit = new Edit(get(id));
-    edit.holds -= total;
+  /** The sender pays what the channel lacks, and is owed that. */
+  void drawPot(int id, long total, int sender, long lacks) {
+    Held held = get(id);
+    Edit edit = new Edit(held);
+    edit.holds -= total - lacks;
+    if (lacks > 0) {
+      accounts.credit(sender, -lacks);
+      edit.pay(Amounts.seenBy(held.status.sideOf(sender), lacks, 0));
+    }
     edit.save();
   }
 
@@ -297,6 +381,7 @@ final class Channels {
     private Amounts owed;
     private int unjudged;
     private int barred;
+    private LoneWithdrawals lone;
     private @Nullable Cosigned<ChannelVersion> signed;
 
     Edit(Held held) {
@@ -310,10 +395,27 @@ final class Channels {
       owed = old.owed();
       unjudged = old.unjudged();
       barred = old.barred();
+      lone = old.lone();
       signed = held.signed;
     }
 
-    void pay(Amounts due) {
+    void raiseTo(@Nullable Cosigned<ChannelVersion> version) {
+      if (version != null && (signed == null || version.body().number() > signed.body().number())) {
+        signed = version;
+        lone = lone.withProved(Amounts.NONE);
+      }
+    }
+
+    void withdraw(Side side, long cents) {
+      accounts.credit(side == Side.FIRST ? old.first() : old.second(), cents);
+      withdrawn = withdrawn.plus(Amounts.seenBy(side, cents, 0));
+      holds -= cents;
+    }
+
+    /** A negative sum adds to a side's debt, and a positive one pays that off first. */
+    void pay(Amounts gross) {
+      Amounts due = gross.minus(lone.debts());
+      lone = lone.withDebts(Amounts.NONE.minus(due));
       owed =
           new Amounts(
               payOut(old.first(), owed.first() + Math.max(0, due.first())),
@@ -345,7 +447,8 @@ final class Channels {
               shown,
               owed,
               unjudged,
-              barred);
+              barred,
+              lone);
       Channels.this.save(new Held(status, signed));
     }
   }

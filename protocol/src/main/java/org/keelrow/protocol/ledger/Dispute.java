@@ -41,7 +41,8 @@ record Dispute(
     BARE_HAND_OFF,
 
     /** It judges a fast hand-off's pot. */
-    POT_CLAIM
+    POT_CLAIM,
+    LONE_WITHDRAWAL
   }
 
   enum Line {

@@ -2,6 +2,8 @@ package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -25,13 +27,24 @@ final class Leases {
    *
    * @param proof the highest version shown, signed; encoded, because that halves its memory. Empty
    *     if a brief hand-off showed it
+   * @param provedIn by hop, the last version of its channel in which its proxy was proved. Empty if
+   *     none was
    */
-  record Held(LeaseTerms terms, Status.Lease status, Blob proof) implements Table.Value {
+  record Held(LeaseTerms terms, Status.Lease status, Blob proof, List<Long> provedIn)
+      implements Table.Value {
+    /** It stands where a status has its tag, and no status has this one. */
+    private static final int PROVED = 0;
+
     static Held read(In in) {
+      LeaseTerms terms = LeaseTerms.read(in);
+      List<Long> provedIn =
+          in.skips(PROVED) ? in.list(LeaseTerms.MAX_HUBS + 1, In::count) : List.of();
       return new Held(
-          LeaseTerms.read(in),
-          Status.read(in, Status.Lease.class),
-          Blob.read(in, AnswerSizes.LARGEST));
+          terms, Status.read(in, Status.Lease.class), Blob.read(in, AnswerSizes.LARGEST), provedIn);
+    }
+
+    long provedIn(int hop) {
+      return provedIn.isEmpty() ? 0 : provedIn.get(hop);
     }
 
     @Nullable SignedLease signed() {
@@ -45,7 +58,7 @@ final class Leases {
 
     @Override
     public Held withoutSignatures() {
-      return new Held(terms, status, Blob.EMPTY);
+      return new Held(terms, status, Blob.EMPTY, provedIn);
     }
 
     @Override
@@ -55,7 +68,11 @@ final class Leases {
 
     @Override
     public void write(Out out) {
-      out.put(terms).put(status).put(proof);
+      out.put(terms);
+      if (!provedIn.isEmpty()) {
+        out.u8(PROVED).counts(provedIn);
+      }
+      out.put(status).put(proof);
     }
   }
 
@@ -168,20 +185,21 @@ final class Leases {
     Channels.Held channel = channelFor(sender, terms, hop);
     Held held = withNoPot(terms);
     requireGrounds(item, held.status.address(), versionFor(item), channel, height);
-    requireFunds(channel.status(), terms);
+    long lacks = shortfall(channel.status(), item);
     return disputes
         .opening(
             claimOn(held, Dispute.Kind.HAND_OFF, 0),
             sender,
             height,
             window -> {
-              channels.drawPot(channel.status().id(), terms.total());
+              channels.drawPot(channel.status().id(), terms.total(), sender, lacks);
               Edit edit = new Edit(held);
               edit.raiseTo(item.version(), !item.isBrief());
               edit.pot = new Status.Pot(hop, height);
               edit.window = window;
               edit.save();
             })
+        .alsoSpending(lacks)
         .endingLateIf(item.isBrief())
         .at(priceOf(held));
   }
@@ -248,6 +266,15 @@ final class Leases {
     Edit edit = new Edit(held);
     edit.paidHops |= 1 << hop;
     edit.save();
+  }
+
+  /** Its status does not show this, since only the channel's parties care. */
+  void markProved(Held held, int hop, long version) {
+    List<Long> versions =
+        IntStream.rangeClosed(0, held.terms.hubs())
+            .mapToObj(j -> j == hop ? version : held.provedIn(j))
+            .toList();
+    restore(new Held(held.terms, held.status, held.proof, versions));
   }
 
   void markPotPaid(Held held, Amounts split) {
@@ -323,6 +350,19 @@ final class Leases {
         signed.version().rank() > held.status.shownRank(), "the ledger holds as high a version");
   }
 
+  /**
+   * What the sender adds to the pot from its account. Otherwise a neighbour could withdraw alone
+   * under one version, close at another that gives it a cent less, and so block this hand-off for
+   * good.
+   */
+  private static long shortfall(Status.Channel channel, Item.HandOff item) {
+    long lacks = Math.max(0, item.terms().total() - channel.holds());
+    if (item.proxy() == null || lacks > channel.lone().debts().total()) {
+      requireFunds(channel, item.terms());
+    }
+    return lacks;
+  }
+
   private static void requireFunds(Status.Channel channel, LeaseTerms terms) {
     Refusal.INSUFFICIENT_FUNDS.unless(
         channel.holds() >= terms.total(), "the channel holds less than the lease's total");
@@ -353,7 +393,8 @@ final class Leases {
       return new Held(
           terms,
           new Status.Lease(address, terms.parties(), null, null, null, null, null, 0),
-          Blob.EMPTY);
+          Blob.EMPTY,
+          List.of());
     }
     Refusal.ALREADY_DONE.unless(held.status.verdict() == null, "the lease has its verdict");
     return held;
@@ -373,6 +414,7 @@ final class Leases {
   private final class Edit {
     private final LeaseTerms terms;
     private final Hash address;
+    private final List<Long> provedIn;
     private Blob proof;
     private @Nullable LeaseVersion shown;
     private Status.@Nullable Window window;
@@ -387,6 +429,7 @@ final class Leases {
       terms = held.terms;
       address = held.status.address();
       proof = held.proof;
+      provedIn = held.provedIn;
       shown = held.status.shown();
       window = held.status.window();
       pot = held.status.pot();
@@ -440,7 +483,7 @@ final class Leases {
               paidHops,
               unjudged,
               potReturned);
-      restore(new Held(terms, status, proof));
+      restore(new Held(terms, status, proof, provedIn));
       changes.note(address, status);
     }
   }

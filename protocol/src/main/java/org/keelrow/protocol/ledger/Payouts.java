@@ -43,24 +43,32 @@ final class Payouts {
         !proxy.isStub() || accounts.directory().edition().hasTail(),
         "the ledger's edition has no stubs");
     Leases.Held lease = leases.get(proxy.lease());
-    LeaseTerms terms = lease.terms();
-    int hop =
-        IntStream.range(0, terms.channels().size())
-            .filter(j -> Leases.carries(channel.status(), terms, j))
-            .findFirst()
-            .orElseThrow(() -> Refusal.INVALID.because("the lease does not cross the channel"));
+    int hop = hopOf(lease.terms(), channel);
     Refusal.ALREADY_DONE.unless(!lease.status().hasPaid(hop), "the proxy has been paid");
-    Verdict verdict = lease.status().verdict();
-    if (verdict == null) {
-      throw Refusal.NOT_READY.because("the lease has no verdict");
-    }
+    Amounts shares = shares(proxy, lease, hop, channel);
     channel.requireProxy(item.proxy());
     return Plan.of(
         () -> {
-          Amounts byPath = proxy.pays(terms, hop, verdict);
-          Side left = channel.status().sideOf(terms.parties().get(hop));
-          channels.pay(item.channel(), Amounts.seenBy(left, byPath.first(), byPath.second()));
+          channels.pay(item.channel(), shares);
           leases.markProxyPaid(lease, hop);
+        });
+  }
+
+  /** The proxy stays in its channel, so it counts once under each version that is shown. */
+  Plan proveProxy(int sender, Item.ProveProxy item) {
+    Channels.Held channel = channels.own(sender, item.channel());
+    Refusal.DISPUTED.unless(channel.status().isUsable(), "the channel has been claimed");
+    channel.requireShown(item.proxy());
+    Proxy proven = item.proxy().proxy();
+    Leases.Held lease = leases.get(proven.lease());
+    int hop = hopOf(lease.terms(), channel);
+    long version = channel.status().shown();
+    Refusal.ALREADY_DONE.unless(lease.provedIn(hop) < version, "the proxy has been proved");
+    Amounts shares = shares(proven, lease, hop, channel);
+    return Plan.of(
+        () -> {
+          channels.prove(item.channel(), shares);
+          leases.markProved(lease, hop, version);
         });
   }
 
@@ -83,6 +91,24 @@ final class Payouts {
             && contract.terms().second() == terms.parties().getLast();
     long gain = backs ? gain(contract, height) : 0;
     return Plan.of(() -> payPot(lease, terms.splitByGain(gain)));
+  }
+
+  private static int hopOf(LeaseTerms terms, Channels.Held channel) {
+    return IntStream.range(0, terms.channels().size())
+        .filter(j -> Leases.carries(channel.status(), terms, j))
+        .findFirst()
+        .orElseThrow(() -> Refusal.INVALID.because("the lease does not cross the channel"));
+  }
+
+  /** What a proxy pays each side of its channel. */
+  private static Amounts shares(Proxy proxy, Leases.Held lease, int hop, Channels.Held channel) {
+    Verdict verdict = lease.status().verdict();
+    if (verdict == null) {
+      throw Refusal.NOT_READY.because("the lease has no verdict");
+    }
+    Amounts byPath = proxy.pays(lease.terms(), hop, verdict);
+    Side left = channel.status().sideOf(lease.terms().parties().get(hop));
+    return Amounts.seenBy(left, byPath.first(), byPath.second());
   }
 
   private long gain(Contracts.Held contract, long height) {

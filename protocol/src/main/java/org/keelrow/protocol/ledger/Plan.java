@@ -29,6 +29,10 @@ record Plan(
     return new Plan(cents, 0, 0, false, false, _ -> effect.run());
   }
 
+  Plan alsoSpending(long more) {
+    return new Plan(cents + more, price, answerBytes, mayEndLate, rationed, effect);
+  }
+
   Plan endingLateIf(boolean allowed) {
     return new Plan(cents, price, answerBytes, allowed, rationed, effect);
   }

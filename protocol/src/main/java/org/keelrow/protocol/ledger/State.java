@@ -139,6 +139,8 @@ final class State {
       case Item.Withdraw withdraw ->
           channels.withdraw(sender, withdraw.withdrawal().body(), height);
       case Item.ClaimChannel claim -> channels.claim(sender, claim, height);
+      case Item.WithdrawAlone ask -> channels.withdrawAlone(sender, ask, height);
+      case Item.ProveProxy proof -> payouts.proveProxy(sender, proof);
       case Item.ClaimLease claim -> leases.claim(sender, claim, height);
       case Item.HandOff handOff -> leases.handOff(sender, handOff, height);
       case Item.FastHandOff handOff -> leases.handOffFast(sender, handOff, height);
@@ -165,6 +167,7 @@ final class State {
     for (Dispute dispute : disputes.endingAt(height)) {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
+        case LONE_WITHDRAWAL -> channels.payWithdrawal(Dispute.channelOf(dispute.key()));
         case CONTRACT -> contracts.freeze(dispute.key());
         case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.decide(dispute.key());
       }
@@ -173,7 +176,7 @@ final class State {
 
   Status statusOf(Dispute dispute) {
     return switch (dispute.kind()) {
-      case CHANNEL -> channels.get(Dispute.channelOf(dispute.key())).status();
+      case CHANNEL, LONE_WITHDRAWAL -> channels.get(Dispute.channelOf(dispute.key())).status();
       case CONTRACT -> contracts.get(dispute.key()).status();
       case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.get(dispute.key()).status();
     };

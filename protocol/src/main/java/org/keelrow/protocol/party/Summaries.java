@@ -81,7 +81,7 @@ final class Summaries {
         closing += channel.withdrawing() + (channel.isUsable() ? 0 : own);
         open++;
       }
-      owed += channel.owed();
+      owed += channel.owed() - channel.status().lone().debts().of(channel.side());
     }
     LeaseFigures leases = machines.leases.figures();
     return new Summary(

@@ -31,7 +31,7 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   /** Null if the status has no open window. */
   static @Nullable Watched of(Status status, long height) {
     return switch (status) {
-      case Status.Channel channel -> of(status, channel.window(), channel.shown(), height);
+      case Status.Channel channel -> of(status, channel.answerWindow(), channel.shown(), height);
       case Status.Lease lease -> of(status, lease.window(), lease.shownRank(), height);
       case Status.Contract contract ->
           of(status, contract.window(), contract.shown().number(), height);

@@ -74,7 +74,7 @@ final class ChannelClaims {
   /** Rule 8. A party does not answer its own claim: nothing has counted for it since. */
   static void answer(ChannelContext c, ChannelState channel) {
     Answer answer = channel.answer();
-    Status.Window window = channel.status().window();
+    Status.Window window = channel.status().answerWindow();
     if (answer != null
         && window != null
         && window.sender() != c.account

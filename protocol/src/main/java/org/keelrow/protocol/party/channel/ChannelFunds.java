@@ -26,7 +26,9 @@ final class ChannelFunds {
       return;
     }
     Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
-    Refusal.OVERLOADED.unless(channel.withdrawals.own() == null, "another withdrawal is under way");
+    Refusal.OVERLOADED.unless(
+        channel.withdrawals.own() == null && channel.advances.request() == null,
+        "another withdrawal is under way");
     long free = channel.leastFree(channel.side);
     Refusal.INSUFFICIENT_FUNDS.unless(
         amount <= free, "the channel has " + Amounts.dollars(free) + " free");
@@ -100,7 +102,18 @@ final class ChannelFunds {
       c.journal.money(Event.Kind.DEPOSITED, Hash.ZERO, channel.id(), deposited, 0, deposited, "");
     }
     if (withdrawn > 0) {
-      c.journal.money(Event.Kind.WITHDRAWN, Hash.ZERO, channel.id(), -withdrawn, 0, withdrawn, "");
+      boolean alone = channel.advances.request() != null;
+      if (alone) {
+        channel.advances.onWithdrawn(withdrawn);
+      }
+      c.journal.money(
+          Event.Kind.WITHDRAWN,
+          Hash.ZERO,
+          channel.id(),
+          -withdrawn,
+          0,
+          withdrawn,
+          alone ? Event.ALONE : "");
     }
   }
 
@@ -124,7 +137,7 @@ final class ChannelFunds {
   private static void rebalance(ChannelContext c, ChannelState channel) {
     Policy.Rebalancing marks = c.policy().rebalancing();
     c.low.remove(channel);
-    if (marks.high() == 0 || !channel.isUsable()) {
+    if (marks.high() == 0 || !channel.isUsable() || !channel.advances.isEmpty()) {
       return;
     }
     long free = channel.leastFree(channel.side);

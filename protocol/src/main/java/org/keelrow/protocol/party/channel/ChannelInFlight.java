@@ -27,4 +27,14 @@ final class ChannelInFlight {
 
   /** No claim or answer is repeated before this height. */
   long repeatAt;
+
+  /** Null unless the neighbour has lately owed this hub a payout. */
+  @Nullable Debtor debtor;
+
+  Debtor debtor() {
+    if (debtor == null) {
+      debtor = new Debtor();
+    }
+    return debtor;
+  }
 }

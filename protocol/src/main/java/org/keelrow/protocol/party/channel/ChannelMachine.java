@@ -192,6 +192,7 @@ public final class ChannelMachine {
     }
     presence.onHeard(c, from);
     probes.onHeard(from);
+    ChannelAdvances.onHeard(c, channel);
     repayments.onMessage(channel, message);
   }
 
@@ -233,6 +234,8 @@ public final class ChannelMachine {
       }
       case LeaseToChannel.CountWanted _ -> channel.markReady();
       case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
+      case LeaseToChannel.PayoutOwed _ -> ChannelAdvances.onOwed(c, channel);
+      case LeaseToChannel.ProxyDecided e -> ChannelAdvances.onDecided(c, channel, e);
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
       case LeaseToChannel.ProbeWanted _ -> probes.want(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
@@ -279,8 +282,13 @@ public final class ChannelMachine {
       ChannelVersions.resend(c, channel);
       ChannelClaims.repeat(c, channel);
       ChannelFunds.atBlock(c, channel);
+      boolean collecting = ChannelAdvances.atBlock(c, channel);
       boolean quiet =
-          channel.isUsable() && !channel.versions.isAwaiting() && channel.withdrawals.isEmpty();
+          !collecting
+              && channel.status().lone().window() == null
+              && channel.isUsable()
+              && !channel.versions.isAwaiting()
+              && channel.withdrawals.isEmpty();
       if (quiet || channel.status().closed()) {
         c.busy.remove(channel);
       } else {

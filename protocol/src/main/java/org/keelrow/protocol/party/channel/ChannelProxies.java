@@ -59,6 +59,7 @@ final class ChannelProxies {
     }
     for (Change change : changes) {
       c.port.send(new ChannelToLease.ProxyCounts(change.lease(), channel, change, held.number()));
+      ChannelAdvances.onChange(c, channel, change);
       if (change.pays() != null) {
         slots.free(change.slot());
       } else if (!slots.isTaken(change.slot())) {

@@ -121,6 +121,7 @@ public final class ChannelRecord {
     UnwrittenRemovals unwritten =
         in.isDone() ? UnwrittenRemovals.none() : UnwrittenRemovals.read(in);
     long heardAt = in.isDone() ? 0 : in.count();
+    Advances advances = in.isDone() ? Advances.none() : Advances.read(in);
 
     boolean open = claimedAt == 0 && !claimedHere && status.isUsable();
     ChannelState channel =
@@ -130,6 +131,7 @@ public final class ChannelRecord {
             versions,
             new Counted(counted, unapplied, overtaken, lastOvertaken, removalsGiven),
             withdrawals,
+            advances,
             unwritten,
             reason,
             proxies,
@@ -157,8 +159,10 @@ public final class ChannelRecord {
     }
     out.text(channel.reason()).count(channel.proxies());
 
+    boolean hasAdvances = !channel.advances.isEmpty();
     boolean hasTheRest =
-        channel.handOffUntil().isPresent()
+        hasAdvances
+            || channel.handOffUntil().isPresent()
             || channel.unwritten.hadAnyAfter(0)
             || channel.heardAt() > 0;
     if (counted.lastOvertaken() > 0 || channel.writtenOff() > 0 || hasTheRest) {
@@ -167,8 +171,11 @@ public final class ChannelRecord {
     if (hasTheRest) {
       out.count(Heights.stored(channel.handOffUntil())).put(channel.unwritten);
     }
-    if (channel.heardAt() > 0) {
+    if (channel.heardAt() > 0 || hasAdvances) {
       out.count(channel.heardAt());
+    }
+    if (hasAdvances) {
+      out.put(channel.advances);
     }
     return out.toBytes();
   }

@@ -35,6 +35,7 @@ final class ChannelState extends Defended implements ChannelFacts {
   final Versions<ChannelVersion, Change> versions;
   final Counted counted;
   final Withdrawals withdrawals;
+  final Advances advances;
   final UnwrittenRemovals unwritten;
   final ChannelInFlight inFlight = new ChannelInFlight();
 
@@ -52,6 +53,7 @@ final class ChannelState extends Defended implements ChannelFacts {
       Versions<ChannelVersion, Change> versions,
       Counted counted,
       Withdrawals withdrawals,
+      Advances advances,
       UnwrittenRemovals unwritten,
       String reason,
       int proxies,
@@ -64,6 +66,7 @@ final class ChannelState extends Defended implements ChannelFacts {
     this.versions = own(versions);
     this.counted = own(counted);
     this.withdrawals = own(withdrawals);
+    this.advances = own(advances);
     this.unwritten = own(unwritten);
     this.reason = reason;
     this.proxies = proxies;
@@ -95,6 +98,7 @@ final class ChannelState extends Defended implements ChannelFacts {
         new Versions<>(seen.sideOf(account), initial, null),
         new Counted(initial, List.of(), List.of(), 0, List.of()),
         new Withdrawals(null, null, 0),
+        Advances.none(),
         UnwrittenRemovals.none(),
         "",
         0,
@@ -184,7 +188,9 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   // Its money.
 
-  /** Each side's free balance in a version. A withdrawal is spent from the moment it is signed. */
+  /**
+   * Each side's free balance in a version. A withdrawal is spent once it is signed or asked for.
+   */
   Amounts free(ChannelVersion version) {
     Amounts withdrawn =
         Amounts.seenBy(
@@ -217,6 +223,34 @@ final class ChannelState extends Defended implements ChannelFacts {
   @Override
   public long withdrawing() {
     return status.closed() ? 0 : withdrawn(side, withdrawals.own()) - status.withdrawn().of(side);
+  }
+
+  @Override
+  public boolean neighbourIsInDebt() {
+    return status.lone().count() > 0 && leastFree(side.other()) < 0;
+  }
+
+  @Override
+  public long awayFrom(long resumedAt, int window) {
+    Debtor debtor = inFlight.debtor;
+    return debtor != null && debtor.isPinged()
+        ? Math.max(debtor.silentSince, resumedAt) + window
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean hasWithdrawnFor(int slot) {
+    return isUsable() && advances.isPaid(slot);
+  }
+
+  @Override
+  public boolean isWithdrawingFor(int slot) {
+    return advances.request() != null && advances.isAsked(slot);
+  }
+
+  /** A version that it signed during its own lone withdrawal could cost it the bond. */
+  boolean maySign() {
+    return isUsable() && advances.request() == null;
   }
 
   @Override
@@ -400,7 +434,9 @@ final class ChannelState extends Defended implements ChannelFacts {
     expect(
         status.closed() || inFlight.slots.tree.root().equals(counted.version().root()),
         "rule 3: the tree is that of the version which counts");
-    expect(!isUsable() || leastFree(side) >= 0, "rule 2: it signs no debt of its own");
+    expect(
+        !maySign() || status.lone().count() > 0 || leastFree(side) >= 0,
+        "rule 2: it signs no debt of its own");
   }
 
   @Override
@@ -424,6 +460,12 @@ final class ChannelState extends Defended implements ChannelFacts {
   }
 
   private long withdrawn(Side of, @Nullable Withdrawal signed) {
-    return Math.max(status.withdrawn().of(of), signed == null ? 0 : signed.total());
+    Advances.Request own = of == side && !status.closed() ? advances.request() : null;
+    long alone =
+        own != null
+            ? own.total()
+            : status.lone().askedBy(of == Side.FIRST ? status.first() : status.second());
+    return Math.max(
+        Math.max(status.withdrawn().of(of), alone), signed == null ? 0 : signed.total());
   }
 }

@@ -49,7 +49,7 @@ final class ChannelVersions {
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
       sendAcceptance(c, channel);
     } else if (reception != Versions.Reception.IGNORE && channel.isUsable()) {
-      if (!channel.isCurrent() || reception == Versions.Reception.KEEP) {
+      if (!channel.isCurrent() || !channel.maySign() || reception == Versions.Reception.KEEP) {
         channel.inFlight.parked = proposal;
       } else if (c.isBy(channel.peer(), proposal.signature(), version.digest(c.network))) {
         consider(c, channel, proposal, reception == Versions.Reception.CONSIDER);
@@ -105,7 +105,7 @@ final class ChannelVersions {
   /** Proposes what the leases want or, to kill a refused version, no change at all. */
   static void propose(ChannelContext c, ChannelState channel) {
     Versions<ChannelVersion, Change> versions = channel.versions;
-    if (!channel.isUsable() || !channel.isCurrent() || !versions.mayPropose()) {
+    if (!channel.maySign() || !channel.isCurrent() || !versions.mayPropose()) {
       return;
     }
     List<Change> changes = new ArrayList<>();
@@ -128,7 +128,7 @@ final class ChannelVersions {
         continue;
       }
       ChannelVersion with = lease.movement(channel, change).applyTo(next);
-      if (!isAffordable(channel, with)) {
+      if (!isAffordable(channel, next, with)) {
         c.port.send(new ChannelToLease.NoCapacity(address, false));
         continue;
       }
@@ -186,7 +186,8 @@ final class ChannelVersions {
             change.removal() == null || isRemoval(c, channel, change.lease(), change.removal()),
             "not the neighbour's removal");
         ChannelVersion with = lease.movement(channel, change).applyTo(next);
-        Refusal.NO_CAPACITY.unless(isAffordable(channel, with), "a balance would be negative");
+        Refusal.NO_CAPACITY.unless(
+            isAffordable(channel, next, with), "a balance would be negative");
         next = with;
       } catch (Refused refused) {
         objections.add(new Objection(i, refused.code()));
@@ -260,8 +261,13 @@ final class ChannelVersions {
         root);
   }
 
-  private static boolean isAffordable(ChannelState channel, ChannelVersion version) {
-    return channel.free(version).covers(Amounts.NONE);
+  /** A lone withdrawal may have left a balance negative, and no change may make that worse. */
+  private static boolean isAffordable(
+      ChannelState channel, ChannelVersion before, ChannelVersion version) {
+    Amounts was = channel.free(before);
+    return channel
+        .free(version)
+        .covers(new Amounts(Math.min(0, was.first()), Math.min(0, was.second())));
   }
 
   private static boolean isRemoval(

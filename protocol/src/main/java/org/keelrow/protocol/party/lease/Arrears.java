@@ -1,7 +1,10 @@
 package org.keelrow.protocol.party.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ChannelFacts;
@@ -11,6 +14,9 @@ import org.keelrow.protocol.party.seam.LeaseToChannel;
  * When a neighbour has owed a proxy's payout for too long. An honest one may be waiting for a
  * verdict whose claim is queued behind the ledger's ration, and a closed channel would pay nothing
  * without that verdict either. So a party gets the verdict first, and only then claims the channel.
+ *
+ * <p>A hub closes no channel on a neighbour that is merely away. It withdraws alone what it is
+ * owed.
  */
 final class Arrears {
   private Arrears() {}
@@ -23,7 +29,7 @@ final class Arrears {
   static boolean needAVerdict(LeaseContext c, LeaseState lease, @Nullable Verdict grounds) {
     if (grounds != null && mayAwaitTheRation(lease)) {
       for (int hop : lease.hops()) {
-        if (isOverdue(c, lease, hop, grounds)) {
+        if (isOverdue(c, lease, hop, grounds) || isPressing(c, lease, hop, grounds)) {
           return true;
         }
       }
@@ -31,11 +37,122 @@ final class Arrears {
     return false;
   }
 
+  /**
+   * Has a hub's channel find out whether the neighbour is away, and if so tells it what the proxy
+   * pays.
+   *
+   * @param repeat whether the neighbour has had time to pay
+   */
+  static void collect(LeaseContext c, LeaseState lease, Verdict grounds, boolean repeat) {
+    if (mayWithdrawAlone(c, lease) && (repeat || lease.verdict() != null)) {
+      for (int hop : lease.hops()) {
+        if (lease.proxy(hop) != null && c.channelOf(lease, hop).isUsable()) {
+          collect(c, lease, hop, grounds, repeat);
+        }
+      }
+    }
+  }
+
+  private static void collect(
+      LeaseContext c, LeaseState lease, int hop, Verdict grounds, boolean repeat) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    if (repeat && isOwed(lease, hop, grounds)) {
+      c.port.send(new LeaseToChannel.PayoutOwed(channel.id()));
+      if (!isAway(c, channel)) {
+        lease.wakeBy(channel.awayFrom(c.resumedAt(), c.margins.window()));
+      }
+    }
+    if (lease.verdict() != null
+        && (isAway(c, channel) || channel.status().lone().window() != null)) {
+      Placed placed = requireNonNull(lease.proxies.on(hop));
+      c.port.send(
+          new LeaseToChannel.ProxyDecided(
+              channel.id(),
+              placed.slot(),
+              placed.proxy(),
+              shares(lease, channel, placed.proxy()),
+              isPressing(c, lease, hop, grounds)));
+    }
+  }
+
+  /** Whether a hub has its money, and only waits for the neighbour to come back. */
+  static boolean canWait(LeaseContext c, LeaseState lease, int hop) {
+    return isWithdrawn(c.channelOf(lease, hop), lease, hop) && isAway(c, c.channelOf(lease, hop));
+  }
+
+  static boolean isWithdrawn(ChannelFacts channel, LeaseState lease, int hop) {
+    Placed placed = lease.proxies.on(hop);
+    return placed != null && channel.hasWithdrawnFor(placed.slot());
+  }
+
+  /**
+   * Whether a hub needs a lone withdrawal, and so a verdict. Interest waits until it is overdue,
+   * unless it can join one.
+   */
+  static boolean isPressing(LeaseContext c, LeaseState lease, int hop, @Nullable Verdict grounds) {
+    return grounds != null
+        && mayWithdrawAlone(c, lease)
+        && isAway(c, c.channelOf(lease, hop))
+        && isOwed(lease, hop, grounds)
+        && (!isOwedOnlyInterest(lease, hop, grounds) || isOverdue(c, lease, hop, grounds));
+  }
+
+  static Amounts shares(LeaseState lease, ChannelFacts channel, Proxy proxy) {
+    int hop = lease.hopIn(channel.id());
+    Amounts byPath = proxy.pays(lease.terms, hop, requireNonNull(lease.verdict()));
+    return Amounts.seenBy(
+        channel.status().sideOf(lease.partyAt(hop)), byPath.first(), byPath.second());
+  }
+
+  /** Whether to claim a channel in which a proxy was signed for, but never came to count. */
+  static boolean closeForAHalfSignedProxy(LeaseContext c, LeaseState lease, ChannelFacts channel) {
+    if (!mayWithdrawAlone(c, lease)) {
+      return true;
+    }
+    c.port.send(new LeaseToChannel.PingWanted(channel.id()));
+    return isAwakeOrGoneForGood(c, lease, channel);
+  }
+
   /** Whether to claim a hop's channel. */
   static boolean closeTheChannel(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
     return !mayAwaitTheRation(lease)
         && (!isOwedOnlyInterest(lease, hop, grounds) || refusesOrHasGone(c, lease, hop, grounds))
-        && isOverdue(c, lease, hop, grounds);
+        && isOverdue(c, lease, hop, grounds)
+        && !(mayWithdrawAlone(c, lease) && isSpared(c, lease, hop, grounds));
+  }
+
+  /**
+   * A lone withdrawal that is under way gets time to end, and a hub that has just started gets time
+   * for one.
+   */
+  private static boolean isSpared(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    if (isWithdrawn(channel, lease, hop)) {
+      return !isAwakeOrGoneForGood(c, lease, channel);
+    }
+    boolean trying =
+        channel.isWithdrawingFor(requireNonNull(lease.proxies.on(hop)).slot())
+            || !c.port.hasStayed(channel.peer(), c.margins.window());
+    return trying && c.height() < overdueFrom(c, lease, grounds) + c.margins.leastPatience();
+  }
+
+  private static boolean isAwakeOrGoneForGood(
+      LeaseContext c, LeaseState lease, ChannelFacts channel) {
+    return c.port.hasStayed(channel.peer(), c.margins.leastPatience())
+        || c.height() >= lease.since() + c.margins.retention();
+  }
+
+  private static boolean mayWithdrawAlone(LeaseContext c, LeaseState lease) {
+    return lease.isHub() && c.directory.edition().hasLoneWithdrawals();
+  }
+
+  private static boolean isAway(LeaseContext c, ChannelFacts channel) {
+    return channel.isUsable() && c.height() >= channel.awayFrom(c.resumedAt(), c.margins.window());
+  }
+
+  private static boolean isOwed(LeaseState lease, int hop, Verdict grounds) {
+    Proxy proxy = lease.proxy(hop);
+    return proxy != null && proxy.pays(lease.terms, hop, grounds).of(lease.sideOn(hop)) > 0;
   }
 
   /** Whether a hand-off leaves a hub nothing in this proxy but interest, or its reserve of that. */
@@ -66,8 +183,7 @@ final class Arrears {
   }
 
   private static boolean isOverdue(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
-    Proxy proxy = lease.proxy(hop);
-    if (proxy == null || proxy.pays(lease.terms, hop, grounds).of(lease.sideOn(hop)) <= 0) {
+    if (!isOwed(lease, hop, grounds)) {
       return false;
     }
     long from = overdueFrom(c, lease, grounds);

@@ -172,7 +172,7 @@ final class LeaseChecks {
         && switch (version) {
           case LeaseVersion.Active active -> maySignTerm(c, lease, active);
           case LeaseVersion.Closed closed ->
-              agreesToClose(c, lease, closed) && isReserved(lease, closed);
+              agreesToClose(c, lease, closed) && isReserved(c, lease, closed);
         };
   }
 
@@ -193,12 +193,13 @@ final class LeaseChecks {
   }
 
   /** A close after a torn renewal may owe more than the held term's reserve. */
-  private static boolean isReserved(LeaseState lease, LeaseVersion.Closed closed) {
+  private static boolean isReserved(LeaseContext c, LeaseState lease, LeaseVersion.Closed closed) {
     if (!lease.isHub()) {
       return true;
     }
     Proxy left = lease.proxy(lease.position - 1);
-    return (left == null ? 0 : left.funded()) >= closed.verdict().interestOn(lease.position - 1);
+    return (left == null ? 0 : left.funded()) >= closed.verdict().interestOn(lease.position - 1)
+        && !c.channelOf(lease, lease.position - 1).neighbourIsInDebt();
   }
 
   private static boolean maySignTerm(
@@ -221,6 +222,7 @@ final class LeaseChecks {
       Proxy proxy = lease.proxy(hop);
       if (proxy == null
           || !c.channelOf(lease, hop).isUsable()
+          || c.channelOf(lease, hop).neighbourIsInDebt()
           || (hop < lease.position
               && proxy.funded() < LeaseInterest.reserveFor(lease.terms, version, hop, c.params))
           || (lease.isFirst()

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.lease;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
@@ -91,7 +92,10 @@ final class LeaseClaims {
     if (lease.verdict() != null || lease.window() != null || lease.unjudged() != null) {
       return;
     }
-    if (lease.agreement().closed() != null && inClosedChannel) {
+    if (lease.agreement().closed() != null
+        && (inClosedChannel
+            || Arrays.stream(lease.hops())
+                .anyMatch(hop -> Arrears.isPressing(c, lease, hop, Grounds.toRemove(c, lease))))) {
       claim(c, lease, lease.agreement().closed(), lease.since(), repeat);
     } else if (lease.heldRank() == 0
         && (lease.round.hasSigned()

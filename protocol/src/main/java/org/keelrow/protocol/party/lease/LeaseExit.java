@@ -197,7 +197,7 @@ final class LeaseExit {
       }
       boolean taken =
           channel.status().closed() ? lease.proxy(hop) != null : c.height() < term.deadline();
-      if (taken && channel.status().holds() >= lease.terms.total()) {
+      if (taken && channel.status().holds() + mayAdd(c, channel) >= lease.terms.total()) {
         submit(c, lease, term, channel, hop);
         return;
       }
@@ -237,7 +237,8 @@ final class LeaseExit {
           channel.isUsable() ? whatFailed(lease) : "channel " + channel.id() + " is being closed");
       HandOffsUnderWay.save(c, lease, channel, expiry + c.margins.window());
     }
-    if (c.fastHandOffs.choose(c, lease, term, channel)) {
+    boolean isShort = channel.status().holds() < lease.terms.total();
+    if (!isShort && c.fastHandOffs.choose(c, lease, term, channel)) {
       // One that landed after the deadline would lose its bond.
       c.outbox.submit(
           new Item.FastHandOff(lease.terms, hop),
@@ -249,9 +250,21 @@ final class LeaseExit {
     boolean proves =
         channel.status().closed()
             && (c.directory.edition().isFirst()
+                || isShort
                 || c.height() + c.margins.window() >= term.deadline());
     Item.Proven proxy = proves ? LeaseClaims.prove(channel, lease, hop) : null;
     c.outbox.submit(new Item.HandOff(lease.terms, hop, lease.best(), proxy), expiry);
+  }
+
+  /**
+   * What this party can add to a pot from its account, since a side's debt has left the closed
+   * channel short.
+   */
+  private static long mayAdd(LeaseContext c, ChannelFacts channel) {
+    return Math.clamp(
+        c.self.balance().free() - c.params.bond() - c.params.fee(),
+        0,
+        channel.status().lone().debts().total());
   }
 
   private static int troubleOn(LeaseContext c, LeaseState lease, int hop, long since) {

@@ -99,14 +99,19 @@ public final class LeaseViews implements SavedProxies {
   private LeaseView view(LeaseState lease) {
     Verdict verdict = Grounds.likelyVerdict(lease, params);
     long locked = 0;
+    long withdrawn = 0;
     for (int hop : lease.hops()) {
       Proxy proxy = lease.proxy(hop);
       if (proxy != null
           && !WriteOffs.hasComeBack(channel(lease.terms.channels().get(hop)), lease, hop)) {
-        locked += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+        long own = ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+        locked += own;
+        withdrawn +=
+            Arrears.isWithdrawn(channel(lease.terms.channels().get(hop)), lease, hop) ? own : 0;
       }
     }
     LeaseView.Stage stage = lease.inFlight.counted.stage();
+    boolean advanced = locked > 0 && withdrawn == locked;
     return new LeaseView(
         lease.address,
         lease.terms,
@@ -123,8 +128,8 @@ public final class LeaseViews implements SavedProxies {
         lease.status() == null || lease.status().potPaid() == null
             ? lease.inFlight.counted.inPot()
             : 0,
-        waitingFor(lease),
-        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
+        advanced ? LeaseView.WITHDRAWN_ALONE : waitingFor(lease),
+        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease) + (advanced ? margins.retention() : 0),
         Math.max(lease.since(), lease.ending.closingSince().orElse(lease.terms.armBy())),
         lease.reason());
   }

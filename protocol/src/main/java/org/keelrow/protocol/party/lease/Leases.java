@@ -47,6 +47,9 @@ final class Leases {
       }
     }
     LeaseProxies.advance(c, lease, verdict, repeat);
+    if (verdict != null) {
+      Arrears.collect(c, lease, verdict, repeat);
+    }
     LeaseClaims.advance(c, lease, repeat);
     Status.Unjudged pot = lease.unjudged();
     if (pot != null) {
@@ -140,6 +143,8 @@ final class Leases {
             .anyMatch(
                 hop ->
                     c.channelOf(lease, hop).mayChange(lease.address)
+                        // A lone withdrawal may yet be paid by a version that has its proxy.
+                        || c.channelOf(lease, hop).status().lone().window() != null
                         || (lease.proxies.on(hop) != null
                             && c.channelOf(lease, hop).proxies() > 0));
     if (needed) {

@@ -1,6 +1,8 @@
 package org.keelrow.protocol.party.lease;
 
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.Movement;
@@ -36,5 +38,10 @@ record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
   @Override
   public Movement movement(ChannelFacts channel, Change change) {
     return ProxyMoney.movement(lease, channel, change);
+  }
+
+  @Override
+  public Amounts shares(ChannelFacts channel, Proxy proxy) {
+    return Arrears.shares(lease, channel, proxy);
   }
 }

@@ -38,6 +38,26 @@ public interface ChannelFacts {
   /** What both parties have free in the version that counts, by the ledger's withdrawals. */
   long totalFree();
 
+  /**
+   * Whether a version that could stand leaves the neighbour less than it has withdrawn or asked
+   * for.
+   */
+  boolean neighbourIsInDebt();
+
+  /**
+   * When a neighbour that owes a payout will have answered no ping for a window, or {@link
+   * Long#MAX_VALUE} if none is unanswered.
+   *
+   * @param resumedAt this party could hear nothing before that height
+   */
+  long awayFrom(long resumedAt, int window);
+
+  /** Whether this hub has withdrawn alone what the proxy in this slot owes it. */
+  boolean hasWithdrawnFor(int slot);
+
+  /** Whether it has begun to. */
+  boolean isWithdrawingFor(int slot);
+
   /** How many proxies have been neither removed nor paid. */
   int proxies();
 

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.seam;
 
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
 
 /** What a lease tells one of its channels. */
@@ -15,6 +16,18 @@ public sealed interface LeaseToChannel {
 
   /** Only the channel's close can free the lease's money, or the neighbour has cheated. */
   record ClaimWanted(int channel, String reason) implements LeaseToChannel {}
+
+  /** The neighbour owes this hub a payout, and has not made it at once. */
+  record PayoutOwed(int channel) implements LeaseToChannel {}
+
+  /**
+   * The neighbour is away, and the ledger has the verdict for this proxy.
+   *
+   * @param shares what it pays each side of the channel
+   * @param pressing whether it is worth a lone withdrawal by itself
+   */
+  record ProxyDecided(int channel, int slot, Proxy proxy, Amounts shares, boolean pressing)
+      implements LeaseToChannel {}
 
   /** The lease needs to know whether the neighbour is there. */
   record PingWanted(int channel) implements LeaseToChannel {}

@@ -1,6 +1,8 @@
 package org.keelrow.protocol.party.seam;
 
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.message.Change;
 
 /** A read-only view of what a lease wants of its proxy in a channel, and what it allows. */
@@ -21,4 +23,7 @@ public interface ProxyFacts {
   void check(ChannelFacts channel, Change change);
 
   Movement movement(ChannelFacts channel, Change change);
+
+  /** What such a proxy pays each side of the channel. The ledger must have the verdict. */
+  Amounts shares(ChannelFacts channel, Proxy proxy);
 }
