@@ -112,12 +112,7 @@ final class Operations {
     Deal deal = contract.deal();
     contracts.retire(contract);
     Request.Builder command = Requests.settle(contract.id(), contract.position.gainAt(price(deal)));
-    run.driver()
-        .offer(
-            eitherEnd(deal),
-            command,
-            deal,
-            due,
+    ask(contract, eitherEnd(deal), command, due,
             (result, at) -> {
               contract.closed = Requests.isDone(result);
               if (!contract.closed && !contracts.isMature(contract)) {
@@ -229,16 +224,11 @@ final class Operations {
             ? Resizes.unwind(contract.position, price(deal))
             : Resizes.topUp(contract.position, asker);
     contract.busy = true;
-    run.driver()
-        .offer(
-            deal.end(asker),
-            Requests.update(contract.id(), operation),
-            deal,
-            due,
+    ask(contract, deal.end(asker), Requests.update(contract.id(), operation), due,
             (result, at) -> {
               contract.busy = false;
               if (Requests.isDone(result)) {
-                contract.position = contract.position.after(operation);
+                contract.position = contract.position.after(operation); contract.seenVersion = result.getNumber();
               }
               conclude("a resize", resizes, contract, result, at - due, () -> resize(due));
             });
@@ -255,7 +245,11 @@ final class Operations {
     return !hubs.equals(deal.hubs()) && !run.chain().isClaimed(left, deal.second());
   }
 
-  /** All are due at once, and each index's contracts are marked at one price. */
+  private void ask(Contract contract, int end, Request.Builder request, long due, Driver.Callback done) {
+new SeenVersions(run).ask(contract, end, request, (command, callback) -> run.driver().offer(end, command, contract.deal(), due, callback), done);
+}
+
+/** All are due at once, and each index's contracts are marked at one price. */
   void markAll(long due) {
     if (phase.markIndexes() == 0) {
       return;
