@@ -74,7 +74,9 @@ export function channelsPanel(party, width) {
     content: paged('ListChannels', 'channels', { party }, (channels) =>
       table(channels, {
         With: (row) => [row.peer.name, html('small', {}, `channel ${row.id}`)],
-        '>Free': (row) => [dollars(row.free), html('small', {}, `theirs ${dollars(row.peer_free)}`)],
+        '>Free': (row) => [dollars(row.free), html('small', {}, `theirs ${dollars(row.peer_free)}`),
+          row.dispute?.kind === 'LONE_WITHDRAWAL' ? html('small', {}, `${row.dispute.sender.name} is withdrawing alone`)
+          : row.free < 0 && html('small', {}, 'withdrawn ahead of repayment')],
         '>Proxies': (row) => `${row.proxies}`,
         '>': (row) => (row.stage === 'OPEN' ? channelActions(party, row)
           : [badge(row.stage), html('small', { class: 'wrap' }, row.reason)]),

@@ -47,7 +47,15 @@ class BackByTest {
     world.run(lease().waitsFrom() + PATIENCE - blocksLeft - 1 - world.height());
     scene.restart(HUB);
 
-    assertThat(world.runUntil(LEASE, () -> lease().locked() == 0)).isTrue();
+    assertThat(
+            world.runUntil(
+                LEASE,
+                () ->
+                    lease().locked()
+                        <= lease().terms().channels().stream()
+                            .mapToLong(world.host(HUB)::withdrawnAlone)
+                            .sum()))
+        .isTrue();
     assertThat(world.height()).isLessThanOrEqualTo(promised);
   }
 

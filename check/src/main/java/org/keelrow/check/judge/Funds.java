@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Split;
 
@@ -11,7 +12,7 @@ import org.keelrow.api.v1.Split;
 final class Funds {
   private Funds() {}
 
-  static void check(History history, Verdict verdict) {
+  static void check(History history, Events events, Verdict verdict) {
     Map<String, Long> deposited = new HashMap<>();
     Map<String, Long> withdrawn = new HashMap<>();
     for (History.Seen<Channel> seen : history.opening(history.channels, Funds::side)) {
@@ -44,12 +45,20 @@ final class Funds {
     for (History.Seen<Channel> seen : history.closing(history.channels, Funds::side)) {
       Channel channel = seen.value();
       Long in = deposited.remove(side(seen));
-      long out = withdrawn.getOrDefault(side(seen), 0L);
+      long alone =
+          events.of(seen.party()).values().stream()
+              .filter(
+                  event ->
+                      event.getKind() == PartyEvent.Kind.WITHDRAWN
+                          && event.getChannel() == channel.getId()
+                          && !event.getText().isEmpty())
+              .mapToLong(PartyEvent::getAmount)
+              .sum();
+      long out = withdrawn.getOrDefault(side(seen), 0L) + alone;
+      long putBack = in == null ? -1 : own(channel, channel.getDeposited()) - in;
       verdict.that(
           Promise.FUNDS,
-          in != null
-              && in == own(channel, channel.getDeposited())
-              && out == own(channel, channel.getWithdrawn()),
+          putBack >= 0 && putBack <= alone && out == own(channel, channel.getWithdrawn()),
           side(seen),
           "was told of deposits of",
           in,

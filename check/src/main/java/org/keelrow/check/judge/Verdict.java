@@ -27,7 +27,7 @@ public final class Verdict {
     Asks.check(history, verdict);
     Prices.check(history, events, verdict);
     Statements.check(history, events, verdict);
-    Funds.check(history, verdict);
+    Funds.check(history, events, verdict);
     history.posts.check(history, verdict);
     Moves.check(history, events, verdict);
     List<Contracts.Gain> gains = Contracts.check(history, verdict);

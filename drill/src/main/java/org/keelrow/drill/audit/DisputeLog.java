@@ -1,6 +1,7 @@
 package org.keelrow.drill.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class DisputeLog {
   private final Set<Object> answered = new HashSet<>();
   private final Set<Hash> unjudged = new HashSet<>();
   private final Set<Hash> upholding = new HashSet<>();
+  private final BitSet withdrawing = new BitSet();
   private long fast;
   private long returned;
   private long claims;
@@ -36,8 +38,10 @@ final class DisputeLog {
 
   void onStatus(Status status, long height) {
     switch (status) {
-      case Status.Channel channel ->
-          follow(status, channel(channel.id()), channel.window(), channel.shown(), height);
+      case Status.Channel channel -> {
+        follow(status, channel(channel.id()), channel.window(), channel.shown(), height);
+        withdrawing.set(channel.id(), channel.lone().window() != null);
+      }
       case Status.Contract contract ->
           follow(status, contract.address(), contract.window(), contract.shown().number(), height);
       case Status.Lease lease -> {
@@ -50,7 +54,7 @@ final class DisputeLog {
 
   /** How many windows are open, other than those in which a pot is about to be upheld. */
   int open() {
-    return open.size() - upholding.size();
+    return open.size() - upholding.size() + withdrawing.cardinality();
   }
 
   int unjudged() {

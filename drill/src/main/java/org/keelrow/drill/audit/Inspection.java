@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,7 @@ final class Inspection {
     Deadlines deadlines = new Deadlines(readAt, renewedLate, findings::add);
     long interest = 0;
     long handOffs = 0;
+    Set<Integer> named = run.scenario().namedHubs();
     for (LeasePapers lease : book.all()) {
       LeaseVersion.Active term = lease.term();
       Ending ending = book.ending(lease);
@@ -135,6 +137,22 @@ final class Inspection {
             "channels_closed",
             evidence.ledger().channels().stream().filter(Status.Channel::closed).count())
         .put("stubs", stubbed.size())
+        .put(
+            "lone_withdrawals",
+            evidence.ledger().channels().stream()
+                .mapToLong(channel -> channel.lone().count())
+                .sum())
+        .put(
+            "withdrawn_cents",
+            evidence.ledger().channels().stream()
+                .mapToLong(channel -> channel.withdrawn().total())
+                .sum())
+        .put(
+            "bystanders_channels_closed",
+            evidence.ledger().channels().stream()
+                .filter(
+                    channel -> channel.closed() && Collections.disjoint(channel.accounts(), named))
+                .count())
         .put("frozen", frozen)
         .put(
             "thawed",

@@ -248,17 +248,18 @@ final class PartyCheck {
     if (cashedOut) {
       found.add(Finding.of(Finding.Kind.HELD_UP, name, "not closed at party %d", party));
     }
-    if (!statement.hasHad(id, channel.getFree() - deposit(id))) {
-      expect(name, "free", deposit(id) + statement.change(id), channel.getFree());
+    if (!statement.hasHad(id, channel.getFree())) {
+      expect(name, "free", statement.free(id), channel.getFree());
     }
+    expect(name, "deposited less withdrawn", funds(id), statement.free(id) - statement.change(id));
     Cosigned<ChannelVersion> signed = Exports.channelVersion(channel);
     if (signed == null) {
-      expect(name, "free with no signed version", deposit(id), channel.getFree());
+      expect(name, "free with no signed version", funds(id), channel.getFree());
     } else if (signed.body().number() == channel.getVersion()) {
       ChannelVersion version = signed.body();
       Side side = ledger.channel(id).sideOf(party);
       long byVersion =
-          deposit(id) + side.pick(version.net(), -version.net()) - version.locked().of(side);
+          funds(id) + side.pick(version.net(), -version.net()) - version.locked().of(side);
       expect(name, "free by the signed version", channel.getFree(), byVersion);
       Blob key = evidence.genesis().accounts().get(channel.getPeer().getId()).key();
       if (!signed
@@ -282,7 +283,9 @@ final class PartyCheck {
   private void checkLedger(List<Integer> own) {
     long owed = evidence.genesis().accounts().get(party).balance();
     for (int id : own) {
-      owed += ledger.channel(id).closed() ? deposit(id) + statement.change(id) : 0;
+      Status.Channel channel = ledger.channel(id);
+      long debt = channel.lone().debts().of(channel.sideOf(party));
+      owed += deposit(id) + (channel.closed() ? statement.change(id) + debt : -funds(id));
     }
     for (Proxied proxy : standing) {
       Status.Lease status = ledger.lease(proxy.lease().address());
@@ -338,6 +341,12 @@ final class PartyCheck {
               .costing(party, stake));
     }
     return 0;
+  }
+
+  /** What it has put in by now. A hub withdraws alone what an absent neighbour owes it. */
+  private long funds(int id) {
+    Status.Channel channel = ledger.channel(id);
+    return channel.deposited().minus(channel.withdrawn()).of(channel.sideOf(party));
   }
 
   private long deposit(int channel) {

@@ -54,12 +54,14 @@ final class Statement {
   final Set<Hash> renewedLate = new HashSet<>();
 
   private final Map<Integer, Long> changeByChannel = new HashMap<>();
-  private final Map<Integer, Set<Long>> formerChanges = new HashMap<>();
+  private final Map<Integer, Long> freeByChannel = new HashMap<>();
+  private final Map<Integer, Set<Long>> formerlyFree = new HashMap<>();
   private boolean remembering;
 
   void add(PartyEvent event) {
     switch (event.getKind()) {
       case LOCKED, INTEREST, UNLOCKED -> move(event);
+      case DEPOSITED, WITHDRAWN -> changeFree(event);
       case PROXY_PAID -> {
         Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
         if (line != null) {
@@ -87,10 +89,13 @@ final class Statement {
     return changeByChannel.getOrDefault(channel, 0L);
   }
 
-  /** Whether the channel's sum has had this value at any time since {@link #rememberFromNow}. */
-  boolean hasHad(int channel, long change) {
-    return change == change(channel)
-        || formerChanges.getOrDefault(channel, Set.of()).contains(change);
+  /** Whether the free balance has had this value at any time since {@link #rememberFromNow}. */
+  boolean hasHad(int channel, long free) {
+    return free == free(channel) || formerlyFree.getOrDefault(channel, Set.of()).contains(free);
+  }
+
+  long free(int channel) {
+    return freeByChannel.getOrDefault(channel, 0L);
   }
 
   private void move(PartyEvent event) {
@@ -106,9 +111,15 @@ final class Statement {
       line.removed = unlocks && !line.stubbed;
       line.ended = unlocks ? Moment.of(event) : Moment.NEVER;
     }
-    if (remembering) {
-      formerChanges.computeIfAbsent(channel, _ -> new HashSet<>()).add(change(channel));
-    }
     changeByChannel.merge(channel, event.getChange(), Long::sum);
+    changeFree(event);
+  }
+
+  private void changeFree(PartyEvent event) {
+    int channel = event.getChannel();
+    if (remembering) {
+      formerlyFree.computeIfAbsent(channel, _ -> new HashSet<>()).add(free(channel));
+    }
+    freeByChannel.merge(channel, event.getChange(), Long::sum);
   }
 }

@@ -20,6 +20,7 @@ import org.keelrow.drill.run.Bulk;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.Contracts;
 import org.keelrow.drill.run.Desks;
+import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.scenario.Scenario;
@@ -112,14 +113,18 @@ final class Operations {
     Deal deal = contract.deal();
     contracts.retire(contract);
     Request.Builder command = Requests.settle(contract.id(), contract.position.gainAt(price(deal)));
-    ask(contract, eitherEnd(deal), command, due,
-            (result, at) -> {
-              contract.closed = Requests.isDone(result);
-              if (!contract.closed && !contracts.isMature(contract)) {
-                contracts.revive(contract);
-              }
-              conclude("a close", closes, contract, result, at - due, () -> close(due));
-            });
+    ask(
+        contract,
+        eitherEnd(deal),
+        command,
+        due,
+        (result, at) -> {
+          contract.closed = Requests.isDone(result);
+          if (!contract.closed && !contracts.isMature(contract)) {
+            contracts.revive(contract);
+          }
+          conclude("a close", closes, contract, result, at - due, () -> close(due));
+        });
   }
 
   void handOff(long due) {
@@ -224,14 +229,19 @@ final class Operations {
             ? Resizes.unwind(contract.position, price(deal))
             : Resizes.topUp(contract.position, asker);
     contract.busy = true;
-    ask(contract, deal.end(asker), Requests.update(contract.id(), operation), due,
-            (result, at) -> {
-              contract.busy = false;
-              if (Requests.isDone(result)) {
-                contract.position = contract.position.after(operation); contract.seenVersion = result.getNumber();
-              }
-              conclude("a resize", resizes, contract, result, at - due, () -> resize(due));
-            });
+    ask(
+        contract,
+        deal.end(asker),
+        Requests.update(contract.id(), operation),
+        due,
+        (result, at) -> {
+          contract.busy = false;
+          if (Requests.isDone(result)) {
+            contract.position = contract.position.after(operation);
+            contract.seenVersion = result.getNumber();
+          }
+          conclude("a resize", resizes, contract, result, at - due, () -> resize(due));
+        });
   }
 
   private boolean isUsable(Deal deal, List<Integer> hubs) {
@@ -245,11 +255,18 @@ final class Operations {
     return !hubs.equals(deal.hubs()) && !run.chain().isClaimed(left, deal.second());
   }
 
-  private void ask(Contract contract, int end, Request.Builder request, long due, Driver.Callback done) {
-new SeenVersions(run).ask(contract, end, request, (command, callback) -> run.driver().offer(end, command, contract.deal(), due, callback), done);
-}
+  private void ask(
+      Contract contract, int end, Request.Builder request, long due, Driver.Callback done) {
+    new SeenVersions(run)
+        .ask(
+            contract,
+            end,
+            request,
+            (command, callback) -> run.driver().offer(end, command, contract.deal(), due, callback),
+            done);
+  }
 
-/** All are due at once, and each index's contracts are marked at one price. */
+  /** All are due at once, and each index's contracts are marked at one price. */
   void markAll(long due) {
     if (phase.markIndexes() == 0) {
       return;

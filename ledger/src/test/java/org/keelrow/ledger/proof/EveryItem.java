@@ -17,6 +17,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -98,6 +99,14 @@ final class EveryItem {
             List.of(sign(A, SignedLease.removalDigest(network, stale.address())))));
 
     var proxy = new Proxy(closed.address(), 10, 0);
+    run(
+        HUB,
+        new Item.WithdrawAlone(
+            0,
+            0,
+            In.MAX_CENTS,
+            cosigned(new ChannelVersion(0, 4, 0, 0, proxy.locks(closed), proxy.leaf()), HUB)));
+    run(HUB, new Item.ProveProxy(0, new Item.Proven(proxy, List.of())));
     run(
         A,
         new Item.ClaimChannel(

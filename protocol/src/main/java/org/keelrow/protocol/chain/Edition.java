@@ -71,7 +71,7 @@ public record Edition(int number, List<String> contracts) implements Writable {
 
   /** Whether a party can withdraw from an open channel without its neighbour. */
   public boolean hasLoneWithdrawals() {
-    return number > LATEST; // Until the books and the audit know them.
+    return number >= 3;
   }
 
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */

@@ -61,12 +61,16 @@ public final class MoneyReport {
   private boolean addChannel(ChannelView view) {
     Status.Channel status = view.status();
     String id = Integer.toString(status.id());
+    Status.Window window = status.answerWindow();
     add(
         lock(Lock.Kind.CHANNEL, view.withdrawing())
             .setId(id)
             .setWhy("being withdrawn from the channel with " + names.nameOf(view.peer()))
-            .setWaitingFor("the neighbour's signature and a block, or else its expiry"),
-        Math.max(view.withdrawalExpiry(), status.window() == null ? 0 : status.window().end()));
+            .setWaitingFor(
+                status.lone().askedBy(status.peerOf(view.peer())) > 0
+                    ? "the lone withdrawal's window to end"
+                    : "the neighbour's signature and a block, or else its expiry"),
+        Math.max(view.withdrawalExpiry(), window == null ? 0 : window.end()));
     if (view.claiming()) {
       add(
           lock(Lock.Kind.CHANNEL, view.free())

@@ -46,6 +46,7 @@ public final class ChannelRecord {
         applied.isPresent() ? channel.versions.held() : channel.counted.version();
     Amounts free = channel.status().closed() ? Amounts.NONE : channel.free(counted);
     Withdrawal own = channel.withdrawals.own();
+    Advances.Request alone = channel.advances.request();
     return new ChannelView(
         channel.status(),
         channel.side,
@@ -56,7 +57,7 @@ public final class ChannelRecord {
         free.of(channel.side.other()),
         channel.owed(),
         channel.withdrawing(),
-        own == null ? 0 : own.expiry(),
+        own != null ? own.expiry() : alone != null ? alone.expiry() : 0,
         applied.orElse(channel.proxies()),
         channel.versions.pending().size(),
         channel.phase() instanceof ChannelPhase.Claiming,

@@ -33,7 +33,8 @@ final class LeaseProxies {
       if (verdict != null
           && proxy == null
           && c.height() >= c.outOfPatience(lease.since())
-          && channel.mayChange(lease.address)) {
+          && channel.mayChange(lease.address)
+          && Arrears.closeForAHalfSignedProxy(c, lease, channel)) {
         c.claim(channel, "the neighbour left a proxy half signed: " + lease.address);
       }
       boolean due = verdict != null ? proxy != null : wanted(c, lease, hop) != null;
@@ -54,7 +55,11 @@ final class LeaseProxies {
         c.outbox.send(
             channel.peer(), new LeaseMessage.Complete(lease.terms, lease.agreement().closed()));
       }
-      lease.wakeBy(c.margins.retry(lease.since(), c.height()));
+
+      lease.wakeBy(
+          Arrears.canWait(c, lease, hop)
+              ? c.height() + c.margins.patience()
+              : c.margins.retry(lease.since(), c.height()));
       if (verdict != null && Arrears.closeTheChannel(c, lease, hop, verdict)) {
         c.claim(channel, "the neighbour would not pay out lease " + lease.address);
       }

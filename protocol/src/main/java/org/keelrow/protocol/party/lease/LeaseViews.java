@@ -129,7 +129,7 @@ public final class LeaseViews implements SavedProxies {
             ? lease.inFlight.counted.inPot()
             : 0,
         advanced ? LeaseView.WITHDRAWN_ALONE : waitingFor(lease),
-        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease) + (advanced ? margins.retention() : 0),
+        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
         Math.max(lease.since(), lease.ending.closingSince().orElse(lease.terms.armBy())),
         lease.reason());
   }

@@ -1,0 +1,284 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.STAKE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+
+/** A hub gets its money from a neighbour that is away, and their channel stays open. */
+class LoneWithdrawalsTest {
+  private static final int HUB = PATH.getFirst();
+  private static final int NEXT = PATH.getLast();
+  private static final int WINDOW = 12;
+  private static final int LEASE = 80 * WINDOW;
+
+  private final Scene scene =
+      new Scene(
+          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500));
+  private final World world = scene.world;
+  private final int id = scene.channel(ALICE, HUB).id();
+  private final List<Item> sent = new ArrayList<>();
+  private Predicate<Wires.Letter> isLost = _ -> false;
+
+  LoneWithdrawalsTest() {
+    world.wires.gates.add(letter -> !isLost.test(letter));
+    world.chain.readers.add(
+        submission -> {
+          if (submission instanceof Tx tx) {
+            sent.addAll(tx.items());
+          }
+        });
+  }
+
+  @Test
+  void aHubLeavesWhileBothEndsSleepAndPutsTheMoneyBackWhenTheyWake() {
+    Hash lease = lend();
+    long deposited = channel().deposited().total();
+    List.of(ALICE, BOB).forEach(end -> world.host(end).kill());
+    handOff(lease);
+    world.run(2 * WINDOW + 8);
+    assertThat(withdrawnAlone()).isBetween(2 * STAKE, 2 * STAKE + STAKE / 100);
+    assertThat(sent).noneMatch(Item.ProveProxy.class::isInstance);
+
+    world.run(3 * LEASE);
+    assertThat(channel().lone().count()).isOne();
+    wake();
+    assertThat(channel().deposited().total() - deposited).isEqualTo(withdrawnAlone());
+    scene.audit();
+  }
+
+  @Test
+  void aHubWithNothingFreeProvesItsProxiesAndGoesNegative() {
+    List<Hash> leases = List.of(lend(), lend(), lend());
+    emptyTheHubsSide();
+    world.host(ALICE).kill();
+    leases.forEach(this::handOff);
+    world.run(5 * WINDOW);
+
+    assertThat(withdrawnAlone()).isGreaterThanOrEqualTo(6 * STAKE);
+    assertThat(view(HUB).free()).isEqualTo(-withdrawnAlone());
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void interestAloneIsWithdrawnOnceItIsOverdue() {
+    Hash lease = lend();
+    world.host(ALICE).kill();
+    scene.done(scene.clients.ask(HUB, new Command.HandOff(lease)));
+    world.run(LEASE / 8 - WINDOW);
+    assertThat(channel().lone().count()).isZero();
+    world.run(5 * WINDOW);
+
+    assertThat(withdrawnAlone()).isPositive().isEqualTo(scene.summary(HUB).reserved());
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void aChannelThatIsClosedMeanwhilePaysNobodyTwice() {
+    Hash lease = lend();
+    emptyTheHubsSide();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(3 * WINDOW);
+    scene.done(scene.clients.ask(HUB, new Command.CloseChannel(id, "")));
+    world.run(3 * WINDOW);
+
+    assertThat(withdrawnAlone()).isPositive();
+    world.host(ALICE).start();
+    scene.audit();
+  }
+
+  @Test
+  void aRepaymentThatTheSleeperSignedAndNeverSentStrandsNothing() {
+    List<Hash> leases = List.of(lend(), lend());
+    emptyTheHubsSide();
+    isLost = letter -> letter.from() == ALICE;
+    // Alice's own proposal would cross the hub's.
+    world.host(ALICE).feedTicks = 900;
+    handOff(leases.getFirst());
+    assertThat(world.runUntil(WINDOW, () -> view(ALICE).proxies() == 1)).isTrue();
+    world.host(ALICE).kill();
+    handOff(leases.getLast());
+    world.run(5 * WINDOW);
+
+    assertThat(channel().shown()).isGreaterThan(view(HUB).version().number());
+    assertThat(withdrawnAlone()).isGreaterThanOrEqualTo(4 * STAKE);
+    isLost = _ -> false;
+    wake();
+    scene.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 14, 15, 16, 17, 18, 24, 28, 29, 30, 40})
+  void aHubThatRestartsWithdrawsOnce(int after) {
+    Hash lease = lend();
+    emptyTheHubsSide();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(after);
+    scene.restart(HUB);
+    world.run(LEASE / 4);
+
+    assertThat(withdrawnAlone()).isBetween(2 * STAKE, 2 * STAKE + STAKE / 100);
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void aSleeperThatWakesInTheWindowCostsTheHubNoBond() {
+    List<Hash> leases = List.of(lend(), lend());
+    world.host(ALICE).kill();
+    leases.forEach(
+        lease -> {
+          handOff(lease);
+          world.run(4);
+        });
+    assertThat(world.runUntil(3 * WINDOW, () -> channel().lone().window() != null)).isTrue();
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void aLeaseThatClosedAsTheEndFellAsleepIsShownToTheLedger() {
+    Hash lease = lend();
+    Hash contract = world.archive.terms(lease).contract();
+    isLost = letter -> letter.message() instanceof ChannelMessage about && about.channel() == id;
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
+    world.run(1);
+    world.host(ALICE).kill();
+    world.run(3 * WINDOW);
+
+    assertThat(withdrawnAlone()).isGreaterThanOrEqualTo(STAKE);
+    isLost = _ -> false;
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void anOpenThatAnEndSleepsThroughClosesNoChannel() {
+    isLost =
+        letter -> {
+          if (letter.to() == BOB && letter.message() instanceof LeaseMessage.Offer) {
+            world.host(BOB).kill();
+          }
+          return false;
+        };
+    askToOpen();
+    world.run(2 * LEASE);
+
+    scene.assertEveryChannelIsOpen();
+    isLost = _ -> false;
+    wake();
+    scene.audit();
+  }
+
+  @Test
+  void aNeighbourThatWakesAndStillRefusesHasItsChannelClosed() {
+    Hash lease = lend();
+    isLost = letter -> letter.message() instanceof ChannelMessage about && about.channel() == id;
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(LEASE / 4);
+    scene.assertEveryChannelIsOpen();
+    for (int block = 0; block < 6 * WINDOW; block++) {
+      world.host(HUB).receive(ALICE, new ChannelMessage.Ping(id, false));
+      world.run(1);
+    }
+    assertThat(channel().isUsable()).isFalse();
+  }
+
+  @Test
+  void whatANeighbourAsksForCannotBeLocked() {
+    world.host(ALICE).blinkers = LoneWithdrawalsTest::empty;
+    assertThat(world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, In.MAX_CENTS, null)))
+        .isNull();
+    world.run(2);
+    askToOpen();
+    world.run(3);
+
+    assertThat(view(HUB).proxies()).isZero();
+  }
+
+  /** Alice has her proxy signed before the hub has seen her ask for the money in it. */
+  @Test
+  void noLeaseArmsWhileTheNeighbourIsInDebt() {
+    world.host(ALICE).blinkers = LoneWithdrawalsTest::empty;
+    isLost = letter -> letter.message() instanceof LeaseMessage.Signatures;
+    Clients.Request open = askToOpen();
+    world.run(1);
+    world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, In.MAX_CENTS, null));
+    world.run(2);
+    assertThat(view(HUB).proxies()).isOne();
+    isLost = _ -> false;
+    world.run(WINDOW - 4);
+
+    assertThat(open.isDone()).isFalse();
+  }
+
+  private static Block empty(Block block) {
+    return new Block(block.height(), false, block.byLane(), List.of());
+  }
+
+  private Clients.Request askToOpen() {
+    return scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(STAKE, STAKE), LEASE);
+  }
+
+  private Hash lend() {
+    Hash contract = scene.done(askToOpen()).contract();
+    world.run(WINDOW);
+    return scene.view(ALICE, contract).version().lease();
+  }
+
+  private void emptyTheHubsSide() {
+    scene.done(scene.clients.ask(HUB, new Command.Withdraw(id, view(HUB).free())));
+  }
+
+  private void handOff(Hash lease) {
+    scene.done(scene.clients.ask(NEXT, new Command.HandOff(lease)));
+  }
+
+  private void wake() {
+    List.of(ALICE, BOB).forEach(end -> world.host(end).start());
+    world.run(3 * WINDOW);
+    scene.assertEveryChannelIsOpen();
+    assertThat(view(HUB).proxies()).isZero();
+    assertThat(view(HUB).free()).isNotNegative();
+    assertThat(view(HUB).free() + view(ALICE).free()).isEqualTo(channel().holds());
+  }
+
+  private long withdrawnAlone() {
+    return world.host(HUB).withdrawnAlone(id);
+  }
+
+  private ChannelView view(int party) {
+    return requireNonNull(world.host(party).views().channel(id));
+  }
+
+  private Status.Channel channel() {
+    return world.chain.channel(id);
+  }
+}
