@@ -24,6 +24,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 
@@ -237,6 +238,51 @@ class LoneWithdrawalsTest {
     world.run(WINDOW - 4);
 
     assertThat(open.isDone()).isFalse();
+  }
+
+  @Test
+  void aSleepersKeepersAnswerAStaleVersion() {
+    lend();
+    long free = view(HUB).free();
+    world.host(ALICE).kill();
+    world.host(HUB).kill();
+    world.chain.submitNow(HUB, new Item.WithdrawAlone(id, 0, In.MAX_CENTS, null));
+    world.run(WINDOW + 2);
+
+    assertThat(channel().withdrawn().total()).isEqualTo(free);
+  }
+
+  @Test
+  void aHubLeavesWhatTheOtherLeasesNeedOfAChannelWhoseNeighbourIsInDebt() {
+    List<Hash> leases = List.of(lend(), lend(), lend());
+    world.host(ALICE).kill();
+    world.host(HUB).answers = false;
+    world.host(HUB).keepers.watching = false;
+    world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, view(ALICE).free() + STAKE, null));
+    world.run(WINDOW + 2);
+    world.host(ALICE).start();
+    emptyTheHubsSide();
+    world.host(ALICE).kill();
+    handOff(leases.getFirst());
+    world.run(4 * WINDOW);
+
+    assertThat(withdrawnAlone()).isPositive();
+    assertThat(channel().holds()).isGreaterThanOrEqualTo(4 * STAKE);
+  }
+
+  @Test
+  void noLeaseIsForgottenInAWindow() {
+    Hash lease = lend();
+    scene.done(
+        scene.clients.ask(ALICE, new Command.Settle(world.archive.terms(lease).contract(), 0L)));
+    var term =
+        (LeaseVersion.Active) requireNonNull(world.host(HUB).leases().getFirst().term()).version();
+    world.run(term.deadline() + WINDOW / 2 - world.height());
+    world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, 1, view(ALICE).signed()));
+    world.run(WINDOW - 1);
+    assertThat(world.host(HUB).leases()).hasSize(1);
+    world.run(LEASE / 4);
+    assertThat(world.host(HUB).leases()).isEmpty();
   }
 
   private static Block empty(Block block) {
