@@ -62,7 +62,13 @@ final class ChannelAdvances {
     }
   }
 
-  /** Says whether the next block must come here too. */
+  /** For a withdrawal that the owner has asked for, and that the free balance allows for already. */
+static void askForTheOwner(ChannelContext c, ChannelState channel, long total) {
+Debtor debtor = channel.inFlight.debtor();
+if (ownInEveryVersion(c, channel, debtor) >= 0) { ask(c, channel, debtor, total); }
+}
+
+/** Says whether the next block must come here too. */
   static boolean atBlock(ChannelContext c, ChannelState channel) {
     Advances advances = channel.advances;
     if (!channel.isUsable() || (channel.inFlight.debtor == null && advances.isEmpty())) {
@@ -95,9 +101,7 @@ final class ChannelAdvances {
 
   private static void begin(ChannelContext c, ChannelState channel, Debtor debtor) {
     Status.Channel status = channel.status();
-    if (!channel.isCurrent()
-        || channel.withdrawals.own() != null
-        || status.lone().window() != null) {
+    if (!channel.mayWithdrawAlone() || channel.withdrawals.own() != null) {
       return;
     }
     Advances advances = channel.advances;
@@ -112,13 +116,10 @@ final class ChannelAdvances {
     debtor.pressing = false;
     long total = Math.min(advances.target(), withdrawn + ownInEveryVersion(c, channel, debtor));
     if (total > withdrawn) {
-      var request =
-          new Advances.Request(status.lone().count(), total, c.height() + c.margins.window());
-      advances.begin(request);
-      debtor.proofsRepeat = false;
-      follow(c, channel, debtor, request);
-    }
-  }
+      ask(c, channel, debtor, total); } }
+
+private static void ask(ChannelContext c, ChannelState channel, Debtor debtor, long total) {
+var request = new Advances.Request(channel.status().lone().count(), total, c.height() + c.margins.window()); channel.advances.begin(request); debtor.proofsRepeat = false; debtor.nextTry = 0; follow(c, channel, debtor, request); }
 
   private static void follow(
       ChannelContext c, ChannelState channel, Debtor debtor, Advances.Request request) {

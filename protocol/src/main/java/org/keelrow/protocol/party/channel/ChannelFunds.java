@@ -81,7 +81,7 @@ final class ChannelFunds {
     Withdrawal own = channel.withdrawals.own();
     if (own == null) {
       rebalance(c, channel);
-    } else if (isOver(c, channel, own)) {
+    } else if (isOver(c, channel, own) && !isGoingAlone(channel, own)) {
       if (hasLanded(channel, own)) {
         c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(channel.id()));
       } else {
@@ -90,7 +90,7 @@ final class ChannelFunds {
             new Reply.Failed(Refusal.EXPIRED, "the withdrawal expired before it was in a block"));
       }
       channel.withdrawals.ownEnded();
-    } else if (channel.isUsable() && (own.expiry() - c.height()) % 3 == 0) {
+    } else if (goesAlone(c, channel, own)) { ChannelAdvances.askForTheOwner(c, channel, own.total()); } else if (channel.isUsable() && (own.expiry() - c.height()) % 3 == 0) {
       sign(c, channel, own);
     }
   }
@@ -102,7 +102,7 @@ final class ChannelFunds {
       c.journal.money(Event.Kind.DEPOSITED, Hash.ZERO, channel.id(), deposited, 0, deposited, "");
     }
     if (withdrawn > 0) {
-      boolean alone = channel.advances.request() != null;
+      boolean alone = channel.advances.request() != null && channel.withdrawals.own() == null;
       if (alone) {
         channel.advances.onWithdrawn(withdrawn);
       }
@@ -142,7 +142,7 @@ final class ChannelFunds {
     }
     long free = channel.leastFree(channel.side);
     long middle = (marks.low() + marks.high()) / 2;
-    long id = Requests.idOf("rebalance", out -> out.count(channel.id()));
+    long id = rebalancingId(channel);
     if (free > marks.high() && canPay(c, c.params.fee())) {
       withdraw(c, channel, id, free - middle);
     } else if (free < marks.low() && c.isChosen(channel.status())) {
@@ -152,7 +152,19 @@ final class ChannelFunds {
     }
   }
 
-  private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {
+  private static long rebalancingId(ChannelState channel) { return Requests.idOf("rebalance", out -> out.count(channel.id())); }
+
+/** An owner's withdrawal does without a silent neighbour, in time to be paid before it expires. */
+private static boolean goesAlone(ChannelContext c, ChannelState channel, Withdrawal own) {
+int window = c.margins.window();
+long silentSince = Math.max(own.expiry() - 2L * window, Math.max(c.resumedAt(), c.lastHeard.getOrDefault(channel.peer(), 0L)));
+return c.directory.edition().hasLoneWithdrawals() && channel.mayWithdrawAlone() && c.height() >= silentSince + window * 2L / 3
+&& channel.withdrawals.request() != rebalancingId(channel) && canPay(c, c.params.fee() + c.params.bond());
+}
+
+private static boolean isGoingAlone(ChannelState channel, Withdrawal own) { return channel.isUsable() && channel.advances.request() != null && !hasLanded(channel, own); }
+
+private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {
     return channel.status().withdrawn().of(withdrawal.side()) >= withdrawal.total();
   }
 
