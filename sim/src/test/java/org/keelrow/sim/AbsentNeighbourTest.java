@@ -8,7 +8,9 @@ import static org.keelrow.sim.Scene.STAKE;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
@@ -26,13 +28,27 @@ class AbsentNeighbourTest {
   private static final int LEASE = 80 * WINDOW;
   private static final int PATIENCE = LEASE / 8;
 
+  /** Under edition 3 the hub withdraws alone instead; see {@link LoneWithdrawalsTest}. */
+  private static final String EDITION_2 = "edition-2";
+
   private final Scene scene =
       new Scene(
-          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500));
+          1,
+          false,
+          new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500),
+          List.of(),
+          Chain.BOOK.latest().numbered(2));
   private final World world = scene.world;
 
   @BeforeEach
-  void lend() {
+  void begin(TestInfo test) {
+    if (!test.getTags().contains(EDITION_2)) {
+      world.chain.ledger.adopt(Chain.BOOK.latest());
+    }
+    lend();
+  }
+
+  private void lend() {
     Route route = new Route(List.of(HUB), 0, 0, true);
     scene.done(scene.askToOpen(ALICE, route, new Amounts(STAKE, STAKE), 2 * LEASE));
     world.run(WINDOW);
@@ -91,6 +107,7 @@ class AbsentNeighbourTest {
   }
 
   @Test
+  @Tag(EDITION_2)
   void aHubCollectsInterestFromAnEndThatStaysAwayForAWholeLease() {
     handOffWithInterestOwed();
     world.run(LEASE - 3 * WINDOW);
@@ -125,6 +142,7 @@ class AbsentNeighbourTest {
   }
 
   @Test
+  @Tag(EDITION_2)
   void theAbsentEndsNewestLeaseHasRunOutBeforeItsChannelIsClosedForInterest() {
     Hash older = lease().address();
     world.run(LEASE / 4);
@@ -136,6 +154,7 @@ class AbsentNeighbourTest {
   }
 
   @Test
+  @Tag(EDITION_2)
   void aHubIsNotPromisedItsInterestSoonerThanItMayWaitForIt() {
     world.run(LEASE / 4);
     long whileLive = lease().backBy();

@@ -98,21 +98,24 @@ class LoneWithdrawalsTest {
     scene.audit();
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true})
-void anOwnersWithdrawalDoesWithoutAnAbsentNeighbourAndPaysOnce(boolean backInTheWindow) {
-world.host(HUB).kill();
-Clients.Request withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(id, 777));
-assertThat(world.runUntil(WINDOW, () -> channel().lone().window() != null)).isTrue();
-if (backInTheWindow) { world.host(HUB).start(); }
-scene.done(withdrawal);
-world.host(HUB).start();
-wake();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnersWithdrawalDoesWithoutAnAbsentNeighbourAndPaysOnce(boolean backInTheWindow) {
+    world.host(HUB).kill();
+    Clients.Request withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(id, 777));
+    assertThat(world.runUntil(WINDOW, () -> channel().lone().window() != null)).isTrue();
+    if (backInTheWindow) {
+      world.host(HUB).start();
+    }
+    scene.done(withdrawal);
+    world.host(HUB).start();
+    wake();
 
-assertThat(channel().withdrawn().total()).isEqualTo(777);
-scene.audit();
-}
+    assertThat(channel().withdrawn().total()).isEqualTo(777);
+    scene.audit();
+  }
 
-@Test
+  @Test
   void aChannelThatIsClosedMeanwhilePaysNobodyTwice() {
     Hash lease = lend();
     emptyTheHubsSide();

@@ -72,7 +72,11 @@ final class LeaseText {
   static String dispute(Dispute dispute, Times times) {
     return "%s by %s; its window ends %s"
         .formatted(
-            dispute.getKind() == Dispute.Kind.HAND_OFF ? "hand-off" : "claim",
+            switch (dispute.getKind()) {
+              case HAND_OFF -> "hand-off";
+              case LONE_WITHDRAWAL -> "lone withdrawal";
+              default -> "claim";
+            },
             dispute.getSender().getName(),
             times.when(dispute.getEnd()));
   }

@@ -230,7 +230,11 @@ public record ViewMapping(Host host, Names names) {
   /** The status's open window, if it has one. */
   Optional<Dispute> dispute(@Nullable Status status) {
     return switch (status) {
-      case Status.Channel channel -> dispute(Dispute.Kind.CHANNEL, channel.id(), channel.window());
+      case Status.Channel channel ->
+          dispute(
+              channel.isUsable() ? Dispute.Kind.LONE_WITHDRAWAL : Dispute.Kind.CHANNEL,
+              channel.id(),
+              channel.answerWindow());
       case Status.Lease lease ->
           dispute(
               lease.pot() == null ? Dispute.Kind.LEASE : Dispute.Kind.HAND_OFF,

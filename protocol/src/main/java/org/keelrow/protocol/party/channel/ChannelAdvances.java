@@ -62,13 +62,17 @@ final class ChannelAdvances {
     }
   }
 
-  /** For a withdrawal that the owner has asked for, and that the free balance allows for already. */
-static void askForTheOwner(ChannelContext c, ChannelState channel, long total) {
-Debtor debtor = channel.inFlight.debtor();
-if (ownInEveryVersion(c, channel, debtor) >= 0) { ask(c, channel, debtor, total); }
-}
+  /**
+   * For a withdrawal that the owner has asked for, and that the free balance allows for already.
+   */
+  static void askForTheOwner(ChannelContext c, ChannelState channel, long total) {
+    Debtor debtor = channel.inFlight.debtor();
+    if (ownInEveryVersion(c, channel, debtor) >= 0) {
+      ask(c, channel, debtor, total);
+    }
+  }
 
-/** Says whether the next block must come here too. */
+  /** Says whether the next block must come here too. */
   static boolean atBlock(ChannelContext c, ChannelState channel) {
     Advances advances = channel.advances;
     if (!channel.isUsable() || (channel.inFlight.debtor == null && advances.isEmpty())) {
@@ -116,10 +120,19 @@ if (ownInEveryVersion(c, channel, debtor) >= 0) { ask(c, channel, debtor, total)
     debtor.pressing = false;
     long total = Math.min(advances.target(), withdrawn + ownInEveryVersion(c, channel, debtor));
     if (total > withdrawn) {
-      ask(c, channel, debtor, total); } }
+      ask(c, channel, debtor, total);
+    }
+  }
 
-private static void ask(ChannelContext c, ChannelState channel, Debtor debtor, long total) {
-var request = new Advances.Request(channel.status().lone().count(), total, c.height() + c.margins.window()); channel.advances.begin(request); debtor.proofsRepeat = false; debtor.nextTry = 0; follow(c, channel, debtor, request); }
+  private static void ask(ChannelContext c, ChannelState channel, Debtor debtor, long total) {
+    var request =
+        new Advances.Request(
+            channel.status().lone().count(), total, c.height() + c.margins.window());
+    channel.advances.begin(request);
+    debtor.proofsRepeat = false;
+    debtor.nextTry = 0;
+    follow(c, channel, debtor, request);
+  }
 
   private static void follow(
       ChannelContext c, ChannelState channel, Debtor debtor, Advances.Request request) {

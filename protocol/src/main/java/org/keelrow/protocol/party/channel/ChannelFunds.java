@@ -90,7 +90,9 @@ final class ChannelFunds {
             new Reply.Failed(Refusal.EXPIRED, "the withdrawal expired before it was in a block"));
       }
       channel.withdrawals.ownEnded();
-    } else if (goesAlone(c, channel, own)) { ChannelAdvances.askForTheOwner(c, channel, own.total()); } else if (channel.isUsable() && (own.expiry() - c.height()) % 3 == 0) {
+    } else if (goesAlone(c, channel, own)) {
+      ChannelAdvances.askForTheOwner(c, channel, own.total());
+    } else if (channel.isUsable() && (own.expiry() - c.height()) % 3 == 0) {
       sign(c, channel, own);
     }
   }
@@ -152,19 +154,31 @@ final class ChannelFunds {
     }
   }
 
-  private static long rebalancingId(ChannelState channel) { return Requests.idOf("rebalance", out -> out.count(channel.id())); }
+  private static long rebalancingId(ChannelState channel) {
+    return Requests.idOf("rebalance", out -> out.count(channel.id()));
+  }
 
-/** An owner's withdrawal does without a silent neighbour, in time to be paid before it expires. */
-private static boolean goesAlone(ChannelContext c, ChannelState channel, Withdrawal own) {
-int window = c.margins.window();
-long silentSince = Math.max(own.expiry() - 2L * window, Math.max(c.resumedAt(), c.lastHeard.getOrDefault(channel.peer(), 0L)));
-return c.directory.edition().hasLoneWithdrawals() && channel.mayWithdrawAlone() && c.height() >= silentSince + window * 2L / 3
-&& channel.withdrawals.request() != rebalancingId(channel) && canPay(c, c.params.fee() + c.params.bond());
-}
+  /**
+   * An owner's withdrawal does without a silent neighbour, in time to be paid before it expires.
+   */
+  private static boolean goesAlone(ChannelContext c, ChannelState channel, Withdrawal own) {
+    int window = c.margins.window();
+    long silentSince =
+        Math.max(
+            own.expiry() - 2L * window,
+            Math.max(c.resumedAt(), c.lastHeard.getOrDefault(channel.peer(), 0L)));
+    return c.directory.edition().hasLoneWithdrawals()
+        && channel.mayWithdrawAlone()
+        && c.height() >= silentSince + window * 2L / 3
+        && channel.withdrawals.request() != rebalancingId(channel)
+        && canPay(c, c.params.fee() + c.params.bond());
+  }
 
-private static boolean isGoingAlone(ChannelState channel, Withdrawal own) { return channel.isUsable() && channel.advances.request() != null && !hasLanded(channel, own); }
+  private static boolean isGoingAlone(ChannelState channel, Withdrawal own) {
+    return channel.isUsable() && channel.advances.request() != null && !hasLanded(channel, own);
+  }
 
-private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {
+  private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {
     return channel.status().withdrawn().of(withdrawal.side()) >= withdrawal.total();
   }
 

@@ -248,9 +248,11 @@ final class ChannelState extends Defended implements ChannelFacts {
     return advances.request() != null && advances.isAsked(slot);
   }
 
-  boolean mayWithdrawAlone() { return maySign() && isCurrent() && status.lone().window() == null; }
+  boolean mayWithdrawAlone() {
+    return maySign() && isCurrent() && status.lone().window() == null;
+  }
 
-/** A version that it signed during its own lone withdrawal could cost it the bond. */
+  /** A version that it signed during its own lone withdrawal could cost it the bond. */
   boolean maySign() {
     return isUsable() && advances.request() == null;
   }
