@@ -58,12 +58,16 @@ class ExitWorkTest {
   }
 
   private void openFromEachEvenTraderToTheNext(int count, Integer... hubs) {
+    openInEachPair(0, count, hubs);
+  }
+
+  private void openInEachPair(int from, int count, Integer... hubs) {
     Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 1_000_000).toBlob();
     Route route = Route.via(List.of(hubs));
     int all = contracts.size() + count;
     for (int i = contracts.size(); i < all; i++) {
-      int first = 2 * (i % PAIRS);
-      Command.Open open = new Command.Open(first + 1, BalanceRules.NAME, terms, "", route);
+      int first = 2 * (i % PAIRS) + from;
+      Command.Open open = new Command.Open(first ^ 1, BalanceRules.NAME, terms, "", route);
       parties.get(first).party().onCommand(i, "open-" + i, open);
       contracts.add(open.terms(first, "open-" + i).address());
     }
@@ -235,6 +239,18 @@ class ExitWorkTest {
     IntStream.range(0, TRADERS).forEach(parties::restart);
     run(8);
     assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void leasesThatRunOppositeWaysShareAVersion() {
+    openInEachPair(1, LEASES, RIGHT_HUB, DEAD_HUB, LEFT_HUB);
+    run(2 * parties.network.params().window());
+    parties.watcher = this::count;
+    closeChannelsOfTheDeadHub();
+    run(1);
+
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * LEASES);
+    assertThat(work.get("versions")).isEqualTo(TRADERS);
   }
 
   @Test

@@ -41,8 +41,7 @@ final class LeaseProxies {
       if (!due || !channel.isUsable()) {
         continue;
       }
-      // CLOSED travels rightwards, so the right party is the one that knows that both have it.
-      if (verdict == null || hop < lease.position || repeat) {
+      if (verdict == null || proposesRemoval(lease, hop) || repeat) {
         var wanted = new LeaseToChannel.ProxyWanted(channel.id(), lease.address);
         if (repeat
             || !lease.inFlight.repaying
@@ -64,6 +63,13 @@ final class LeaseProxies {
         c.claim(channel, "the neighbour would not pay out lease " + lease.address);
       }
     }
+  }
+
+  /** CLOSED travels rightwards, so the right party is the one that knows that both have it. */
+  private static boolean proposesRemoval(LeaseState lease, int hop) {
+    return lease.unjudged() == null
+        ? hop < lease.position
+        : Repayments.proposerOn(lease.terms.parties(), hop) == lease.position;
   }
 
   /** The change to propose now, if any. A new proxy takes the given slot. */

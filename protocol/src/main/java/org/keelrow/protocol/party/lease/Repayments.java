@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,21 @@ final class Repayments {
       c.leases.savedElsewhere(lease);
       c.recount(lease);
     }
+  }
+
+  /**
+   * The position of the party that proposes a hop's removal after a fast hand-off. It is the same
+   * party whichever way a lease runs, so that one version serves both ways and no proposals cross.
+   * An end goes before a hub, and hubs share the work.
+   */
+  static int proposerOn(List<Integer> parties, int hop) {
+    if (hop == 0 || hop == parties.size() - 2) {
+      return hop == 0 ? 0 : hop + 1;
+    }
+    int left = parties.get(hop);
+    int right = parties.get(hop + 1);
+    boolean lowerProposes = (left ^ right) % 2 == 0;
+    return (left < right) == lowerProposes ? hop : hop + 1;
   }
 
   /** Asks for a removal that was held back. A lease that has left memory needs it no longer. */

@@ -15,9 +15,9 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
 
 /**
- * The statuses that leases have not taken in yet, by the neighbour on the left. This party proposes
- * the removals on that side, so one version carries all that waits for a channel. A party that is
- * several blocks behind therefore needs fewer versions, which helps it to catch up.
+ * The statuses that leases have not taken in yet, by the neighbour to which this party proposes the
+ * removal, so that one version carries all that waits for a channel. A party that is several blocks
+ * behind therefore needs fewer versions, which helps it to catch up.
  */
 final class UnseenStatuses {
   private final int account;
@@ -47,10 +47,26 @@ final class UnseenStatuses {
   /** It replaces any earlier status of its lease. */
   void add(Status.Lease status) {
     if (byAddress.put(status.address(), status) == null) {
-      int position = status.accounts().indexOf(account);
-      int neighbour = status.accounts().get(position > 0 ? position - 1 : 1);
-      byNeighbour.computeIfAbsent(neighbour, _ -> new ArrayDeque<>(2)).add(status.address());
+      byNeighbour
+          .computeIfAbsent(neighbourOf(status), _ -> new ArrayDeque<>(2))
+          .add(status.address());
     }
+  }
+
+  /** The party's own account stands for none. */
+  private int neighbourOf(Status.Lease status) {
+    List<Integer> path = status.accounts();
+    int position = path.indexOf(account);
+    Status.Pot pot = status.pot();
+    if (pot == null || status.unjudged() == null) {
+      return path.get(position > 0 ? position - 1 : 1);
+    }
+    for (int hop = Math.max(0, position - 1); hop <= Math.min(position, path.size() - 2); hop++) {
+      if (hop != pot.hop() && Repayments.proposerOn(path, hop) == position) {
+        return path.get(hop == position ? hop + 1 : hop);
+      }
+    }
+    return account;
   }
 
   /** Keeps a removal for its neighbour's turn, and says whether that has one to come. */
