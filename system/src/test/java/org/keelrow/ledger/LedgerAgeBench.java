@@ -212,7 +212,7 @@ class LedgerAgeBench {
   }
 
   private void restart(TestNetwork net) throws Exception {
-    try (var processes = new ReplicaProcesses(folder, net, "-Xmx896m")) {
+    try (var processes = new ReplicaProcesses(folder, net, "-Xmx1g")) {
       long started = System.nanoTime();
       processes.start(0);
       net.settle();

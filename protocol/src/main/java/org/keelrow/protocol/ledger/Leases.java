@@ -401,7 +401,7 @@ final class Leases {
   }
 
   private long priceOf(Held held) {
-    boolean isNew = find(held.status.address()) == null;
+    boolean isNew = !table.has(held.status.address());
     return isNew ? Prices.ofRecord(accounts.directory().edition(), params) : 0;
   }
 

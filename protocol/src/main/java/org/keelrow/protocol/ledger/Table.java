@@ -87,6 +87,10 @@ final class Table<H extends Table.Value> {
     return slot == null ? decodeCold(cold.find(address)) : decode(slot.row);
   }
 
+  boolean has(Hash address) {
+    return byAddress.containsKey(address) || decodeCold(cold.find(address)) != null;
+  }
+
   H get(Hash address) {
     H held = find(address);
     if (held == null) {
