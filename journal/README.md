@@ -24,7 +24,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Hand-offs and exits
 
-- [edition-3](edition-3.md): The next edition's rules, which so far only the simulator follows.
+- [edition-3](edition-3.md): The tail of an exit, and contracts that thaw.
+- [lone-withdrawals](lone-withdrawals.md): Collecting from a neighbour that sleeps, without closing its channel.
 - [fast-hand-offs](fast-hand-offs.md): Today's design, which funds a pot first and judges it later.
 - [review-of-the-fast-exit](review-of-the-fast-exit.md): Five ways to keep an honest party waiting, and their cures.
 - [hand-off-size](hand-off-size.md): The first choice of what a hand-off shows, since reversed.

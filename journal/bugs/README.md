@@ -229,7 +229,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
 - [read-11](read-11.md): An account that listed another node's identity held up that node's ends.
 - [read-12](read-12.md): One dead replica and one restart stop a ledger of three.
-- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (narrowed, open).
+- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes froze its contract for good.
 - [read-13](read-13.md): Two ways out of a double fault dropped confirmed data with no word.
 - [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
 - [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.
