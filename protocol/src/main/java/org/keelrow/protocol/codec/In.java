@@ -95,7 +95,7 @@ public final class In {
   }
 
   public long upTo(long most) {
-    long value = varint();
+    long value = at < bytes.length && bytes[at] >= 0 ? bytes[at++] : varint();
     Malformed.unless(value >= 0 && value <= most, "number out of range");
     return value;
   }
@@ -123,6 +123,9 @@ public final class In {
   }
 
   public String text(int longestBytes) {
+    if (skips(0)) {
+      return "";
+    }
     byte[] raw = bytes(longestBytes);
     String text = new String(raw, StandardCharsets.UTF_8);
     Malformed.unless(Arrays.equals(raw, text.getBytes(StandardCharsets.UTF_8)), "not UTF-8");

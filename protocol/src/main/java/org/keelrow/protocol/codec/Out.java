@@ -1,5 +1,6 @@
 package org.keelrow.protocol.codec;
 
+import java.security.MessageDigest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -13,11 +14,23 @@ public final class Out {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int FIRST_BYTES = 128;
+  private static final int LARGEST_SPARE = 8192;
+  private static final byte[] NONE = {};
+
+  /**
+   * The buffer that this thread last finished with. Most values are written, copied or hashed, and
+   * dropped, and a fresh buffer for each would push the parties out of the processor's caches.
+   */
+  private static final ThreadLocal<byte[][]> SPARE = ThreadLocal.withInitial(() -> new byte[][] {NONE});
+
   private byte[] bytes;
   private int size;
 
   public Out() {
-    this(128);
+    byte[][] spare = SPARE.get();
+    bytes = spare[0].length == 0 ? new byte[FIRST_BYTES] : spare[0];
+    spare[0] = NONE;
   }
 
   /** For a value whose size is roughly known. */
@@ -40,7 +53,7 @@ public final class Out {
     if (value < 0) {
       throw new IllegalArgumentException("negative count " + value);
     }
-    return varint(value);
+    return value < 0x80 ? u8((int) value) : varint(value);
   }
 
   public Out signed(long value) {
@@ -85,6 +98,9 @@ public final class Out {
   }
 
   public Out list(Collection<? extends Writable> values) {
+    if (values.isEmpty()) {
+      return u8(0);
+    }
     count(values.size());
     for (Writable value : values) {
       value.write(this);
@@ -106,7 +122,25 @@ public final class Out {
 
   public byte[] toBytes() {
     // A full array is never written again, so a value that ends in a long run needs no copy.
-    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    if (size < bytes.length) {
+      giveUpBufferFor(Arrays.copyOf(bytes, size));
+    }
+    return bytes;
+  }
+
+  /** Adds what has been written to a digest, and is then empty. */
+  public void drainInto(MessageDigest digest) {
+    digest.update(bytes, 0, size);
+    giveUpBufferFor(NONE);
+  }
+
+  private void giveUpBufferFor(byte[] content) {
+    if (size < bytes.length && bytes.length <= LARGEST_SPARE) {
+      byte[][] spare = SPARE.get();
+      spare[0] = bytes.length > spare[0].length ? bytes : spare[0];
+    }
+    bytes = content;
+    size = content.length;
   }
 
   private Out varint(long value) {
@@ -122,7 +156,11 @@ public final class Out {
 
   private void room(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));
+      grow(more);
     }
+  }
+
+  private void grow(int more) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));
   }
 }

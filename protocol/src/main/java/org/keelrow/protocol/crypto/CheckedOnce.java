@@ -27,7 +27,7 @@ public final class CheckedOnce implements Scheme {
   public Verifier verifier(Blob publicKey) {
     Verifier key = scheme.verifier(publicKey);
     return (digest, signature) -> {
-      Hash check = Hash.of(new Out().put(publicKey).put(digest).raw(signature).toBytes());
+      Hash check = Hash.of(new Out().put(publicKey).put(digest).raw(signature));
       long[] words = {check.w0(), check.w1(), check.w2(), check.w3()};
       int at = WORDS * (int) check.spread(SLOTS);
       if (hasPassed(words, at)) {

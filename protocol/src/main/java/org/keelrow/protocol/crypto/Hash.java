@@ -1,5 +1,9 @@
 package org.keelrow.protocol.crypto;
 
+import java.security.DigestException;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -13,10 +17,35 @@ import org.keelrow.protocol.codec.Writable;
 public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comparable<Hash> {
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
-  private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Hash::sha256);
+  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
+
+  private static final class Hasher {
+    final MessageDigest sha = sha256();
+    private final byte[] sum = new byte[32];
+
+    Hash finish() {
+      try {
+        sha.digest(sum, 0, sum.length);
+      } catch (DigestException e) {
+        throw new IllegalStateException(e);
+      }
+      return new Hash((long) WORD.get(sum, 0), (long) WORD.get(sum, 8), (long) WORD.get(sum, 16), (long) WORD.get(sum, 24));
+    }
+  }
 
   public static Hash of(byte[] content) {
-    return read(new In(SHA.get().digest(content)));
+    Hasher hasher = HASHER.get();
+    hasher.sha.update(content);
+    return hasher.finish();
+  }
+
+  /** The same for what has been written, which it takes away. */
+  public static Hash of(Out content) {
+    Hasher hasher = HASHER.get();
+    content.drainInto(hasher.sha);
+    return hasher.finish();
   }
 
   public static Hash read(In in) {
@@ -32,7 +61,7 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
 
   /** The digest of the parts that this one covers, and one more. */
   public Hash extend(byte[] part) {
-    return of(new Out().put(this).put(of(part)).toBytes());
+    return of(new Out().put(this).put(of(part)));
   }
 
   public boolean isZero() {
@@ -51,7 +80,16 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
 
   @Override
   public byte[] encode() {
-    return ByteBuffer.allocate(32).putLong(w0).putLong(w1).putLong(w2).putLong(w3).array();
+    return into(new byte[32], 0);
+  }
+
+  /** Writes it from this offset on, and returns the array. */
+  public byte[] into(byte[] bytes, int at) {
+    WORD.set(bytes, at, w0);
+    WORD.set(bytes, at + 8, w1);
+    WORD.set(bytes, at + 16, w2);
+    WORD.set(bytes, at + 24, w3);
+    return bytes;
   }
 
   @Override

@@ -29,11 +29,15 @@ public enum Domain {
   public static final int FORMAT = 1;
 
   public Hash address(Writable content) {
-    return Hash.of(new Out().u8(FORMAT).choice(this).put(content).toBytes());
+    return Hash.of(begin().put(content));
   }
 
   /** What is signed: it binds the network as well. */
   public Hash digest(Hash network, Writable content) {
-    return address(out -> out.put(network).put(content));
+    return Hash.of(begin().put(network).put(content));
+}
+
+private Out begin() {
+return new Out().u8(FORMAT).choice(this);
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.doc;
 
+import org.keelrow.protocol.codec.Out;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -144,10 +145,6 @@ public final class MerkleTree {
       return one.isZero() ? other : one;
     }
     boolean ordered = one.compareTo(other) <= 0;
-    return Hash.of(
-        ByteBuffer.allocate(64)
-            .put((ordered ? one : other).encode())
-            .put((ordered ? other : one).encode())
-            .array());
+    return Hash.of(new Out().put(ordered ? one : other).put(ordered ? other : one));
   }
 }
