@@ -151,14 +151,15 @@ public final class Engine {
         hosted.party.onMessage(from, message);
       }
     }
-    queueIfWork(hosted);
+    countMail(hosted);
+    queue.offerInput(hosted);
   }
 
   /** A command for a loaded party. The reply, with the same ticket, may be long in coming. */
   public void onCommand(int account, long ticket, String requestId, Command command) {
     Hosted hosted = parties.get(account);
     hosted.party.onCommand(ticket, requestId, command);
-    queueIfWork(hosted);
+    queue.offerInput(hosted);
   }
 
   /** The same for an update that gives way to other commands, which may overtake it. */

@@ -65,15 +65,21 @@ final class RunQueue<M extends RunQueue.Member> {
   /** Gives a party a place for each kind of work that it has. */
   void offer(M party) {
     Member member = party;
-    if (!member.inputQueued && member.hasInput()) {
-      add(party);
-    }
+offerInput(party);
     if (!member.backlogQueued && member.hasBacklog()) {
       member.backlogQueued = true;
       long now = now();
       backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
       long slack = member.isHandingOff() ? -SLACK_NANOS : member.hasLedgerWork() ? 0 : SLACK_NANOS;
       backlog.add(new Entry<>(now + slack, entries++, party));
+    }
+  }
+
+  /** The same after mail or a command, which brings no backlog. */
+  void offerInput(M party) {
+    Member member = party;
+    if (!member.inputQueued && member.hasInput()) {
+      add(party);
     }
   }
 

@@ -33,11 +33,16 @@ public final class Party {
   /** A sweep reads this many records in the time of one that is due. */
   private static final int READS_A_STEP = 8;
 
-  private sealed interface Input {}
+  private sealed interface Input {
+/** Whether it can reach the other machines only through the contract machine. */
+boolean isForAContract();
+}
 
-  private record Delivery(int from, Message message) implements Input {}
+  private record Delivery(int from, Message message) implements Input {
+@Override public boolean isForAContract() {return message instanceof ContractMessage;}}
 
-  private record Order(long ticket, String requestId, Command command) implements Input {}
+  private record Order(long ticket, String requestId, Command command) implements Input {
+@Override public boolean isForAContract() {return command instanceof Command.OnContract || command instanceof Command.Open;}}
 
   private final LedgerTime time = new LedgerTime();
   private final MachineContext c;
@@ -51,8 +56,15 @@ public final class Party {
   private final EarlyMessages early = new EarlyMessages();
 
   private int inboxWeight;
+  private long renewals;
 
   private boolean blockIsNew;
+
+  /** Only a block brings statuses, so most flushes need not look for any. */
+  private boolean mayHaveStatuses;
+
+  /** The last batch that may have written a channel or a lease. */
+  private long fundingWrittenIn;
 
   /** Reads the party's records from the store, to rebuild its Merkle trees and its agenda. */
   public Party(Setup setup) {
@@ -81,6 +93,8 @@ public final class Party {
    *     after {@link Journal#bookedThrough}; null if it is no snapshot
    */
   public void onBlock(long height, List<Status> statuses, @Nullable List<Posting> missed) {
+    machines.fundingIsIdle = false;
+    mayHaveStatuses |= missed != null || !statuses.isEmpty();
     boolean inStep = !machines.channels.hasStatusesWaiting();
     if (inStep) {
       machines.leases.bookPayouts();
@@ -122,6 +136,7 @@ public final class Party {
             || machines.account.needsBlocks()
             || machines.contracts.hasRecordsInMemory()
             || machines.leases.needsBlocks();
+    noteIfFundingIsIdle();
   }
 
   /** A message, which the host has made sure is from that account's node. */
@@ -135,6 +150,7 @@ public final class Party {
   /** A command. The reply, with the same ticket, may be long in coming. */
   public void onCommand(long ticket, String requestId, Command command) {
     if (command instanceof Command.Summarise(boolean saved)) {
+machines.fundingIsIdle = false;
       summaries.ask(ticket, saved);
     } else if (inbox.size() < MOST_WAITING) {
       inbox.add(new Order(ticket, requestId, command));
@@ -146,9 +162,13 @@ public final class Party {
 
   /** The writes of this batch and all before it are saved. */
   public void onSaved(long batch) {
+    boolean hasFunding = !c.batches.isSaved(fundingWrittenIn);
     c.batches.onSaved(batch);
+    if (hasFunding) {
+    machines.fundingIsIdle = false;
     machines.channels.onSaved(batch);
     machines.leases.onSaved(batch);
+    }
     machines.contracts.onSaved(batch);
     c.requests.table.saved(batch, _ -> {});
   }
@@ -156,6 +176,7 @@ public final class Party {
   /** A record that was refused {@link Credit} may ask again. */
   public void onCredit(Credit.Subject subject) {
     if (subject.isLease()) {
+machines.fundingIsIdle = false;
       machines.leases.wakeNow(subject.address());
     } else {
       machines.contracts.wakeNow(subject.address());
@@ -169,7 +190,7 @@ public final class Party {
 
   /** How many renewals it has completed as a first end since it started. */
   public long renewals() {
-    return machines.leases.renewals();
+    return renewals;
   }
 
   /** How many statuses of leases and contracts it has yet to take in. */
@@ -191,7 +212,7 @@ public final class Party {
    * Whether it has work that blocks have brought or made due, which takes a full {@link #flush}.
    */
   public boolean hasBackgroundWork() {
-    return hasLedgerWork() || hasBacklog() || sweep.isDue(c);
+    return hasLedgerWork() || machines.contracts.hasDue(c.height()) || sweep.isDue(c);
   }
 
   /** Whether it is in the middle of sending fast hand-offs, which then go before its statuses. */
@@ -201,13 +222,15 @@ public final class Party {
 
   /** Whether that work may hold a hand-off, a repayment, a claim or an answer to one. */
   public boolean hasLedgerWork() {
+    return machines.contracts.hasOverdue() || !c.outbox.isEmpty() || (!machines.fundingIsIdle && fundingHasBacklog());
+  }
+
+  private boolean fundingHasBacklog() {
     return blockIsNew
-        || machines.contracts.hasOverdue()
-        || machines.hasStatusesWaiting()
+        || mayHaveStatuses
         || machines.leases.hasDue(c.height())
         || machines.channels.hasRepaymentsWaiting()
-        || machines.leases.hasPotsToClaim()
-        || !c.outbox.isEmpty();
+        || machines.leases.hasPotsToClaim();
   }
 
   /**
@@ -215,13 +238,24 @@ public final class Party {
    */
   public boolean hasInput() {
     return !inbox.isEmpty()
-        || summaries.isAskedFor()
-        || machines.hasReady()
-        || c.outbox.hasReplies()
-        || c.self.isDirty()
+        || c.outbox.hasReplies() || machines.contracts.hasReady() || machines.contracts.hasChanges()
+        || (!machines.fundingIsIdle && fundingHasInput());
+  }
+
+  private boolean fundingHasInput() {
+    return machines.channels.hasReady()
+        || machines.leases.hasReady()
         || machines.channels.hasChanges()
         || machines.leases.hasChanges()
-        || machines.contracts.hasChanges();
+        || c.self.isDirty()
+        || summaries.isAskedFor();
+  }
+
+  private void noteIfFundingIsIdle() {
+    mayHaveStatuses = mayHaveStatuses && machines.hasStatusesWaiting();
+    machines.fundingIsIdle = machines.fundingIsIdle || !(fundingHasInput() || fundingHasBacklog());
+    assert mayHaveStatuses == machines.hasStatusesWaiting();
+    assert machines.fundingIsIdle != (fundingHasInput() || fundingHasBacklog());
   }
 
   /**
@@ -235,11 +269,15 @@ public final class Party {
    */
   public Effects flush(boolean fresh, int mostInputs, int mostDue) {
     c.offers.forget();
+    if (mayHaveStatuses) {
     if (!takeChannelsAndBalance()) {
       return effects();
     }
     machines.contracts.takeStatuses(mostDue);
     machines.leases.takeStatuses(isHandingOff() ? 0 : mostDue);
+    } else if (!machines.fundingIsIdle) {
+      machines.channels.squareClosed();
+    }
     if (fresh) {
       work(mostInputs, mostDue);
       // In an exit statuses keep coming, and hand-offs must not wait for the last of them.
@@ -261,24 +299,30 @@ public final class Party {
   }
 
   private void work(int mostInputs, int mostDue) {
-    machines.leases.limitReady();
     long longAgo = c.height() - c.params.window() / 3 - 1;
-    if (machines.leases.hasDue(longAgo) || machines.contracts.hasDue(longAgo)) {
+    if ((!machines.fundingIsIdle && machines.leases.hasDue(longAgo)) || machines.contracts.hasDue(longAgo)) {
       time.fellBehind(2L * c.params.window());
     }
+if (!machines.fundingIsIdle) {
+machines.leases.limitReady();
     machines.channels.beginFlush();
+}
     if (blockIsNew) {
       blockIsNew = false;
       atBlock();
     }
     machines.contracts.readyOverdue();
     for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
-      switch (inbox.remove()) {
+      Input input = inbox.remove();
+machines.fundingIsIdle &= input.isForAContract();
+      switch (input) {
         case Order order -> commands.run(order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
       }
     }
+if (mostDue > 0) {
     machines.channels.repay(mostDue);
+}
     machines.leases.advanceDue(mostDue);
     machines.contracts.advanceDue(mostDue);
     machines.settle();
@@ -316,8 +360,11 @@ public final class Party {
   private Effects effects() {
     long batch = c.batches.close();
     List<Write> writes = c.outbox.takeWrites();
+if (!machines.fundingIsIdle) {
     machines.channels.flush(batch, writes);
     machines.leases.flush(batch, writes);
+    fundingWrittenIn = writes.isEmpty() ? fundingWrittenIn : batch;
+}
     machines.contracts.flush(batch, writes);
     c.requests.table.flush(c.account, batch, writes, _ -> {});
     c.journal.flush(c.account, writes);
@@ -325,13 +372,17 @@ public final class Party {
     if (!writes.isEmpty()) {
       c.batches.onWritten(batch, c.height());
     }
+if (!machines.fundingIsIdle) {
     summaries.answer();
+renewals = machines.leases.renewals();
+}
+noteIfFundingIsIdle();
     return c.outbox.drain(batch, writes, c.journal.last());
   }
 
   private boolean hasBacklog() {
-    return machines.hasStatusesWaiting()
-        || machines.leases.hasDue(c.height())
+    return (mayHaveStatuses && machines.hasStatusesWaiting())
+        || (!machines.fundingIsIdle && machines.leases.hasDue(c.height()))
         || machines.contracts.hasDue(c.height());
   }
 }

@@ -36,6 +36,13 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   final ChannelMachine channels;
   final Account account;
 
+  /**
+   * Whether the channels, leases and account had no work when they were last asked, and nothing has
+   * reached them since. An update then leaves them alone. Asking them reads dozens of objects, which
+   * on a node with many parties are in none of the processor's caches.
+   */
+  boolean fundingIsIdle;
+
   Router(MachineContext shared, Setup setup) {
     contracts = new ContractMachine(shared, setup, this);
     leases = new LeaseMachine(shared, setup, this);
@@ -83,16 +90,18 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   boolean hasReady() {
-    return channels.hasReady() || leases.hasReady() || contracts.hasReady();
+    return contracts.hasReady() || (!fundingIsIdle && (channels.hasReady() || leases.hasReady()));
   }
 
   /** Advances every record that something has happened to, until none is left. */
   void settle() {
     do {
+if (!fundingIsIdle) {
       channels.advanceReady();
       leases.advanceReady();
+}
       contracts.advanceReady();
-      if (!hasReady()) {
+      if (!fundingIsIdle && !hasReady()) {
         channels.propose();
       }
     } while (hasReady());
@@ -102,6 +111,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public void send(ContractToLease event) {
+fundingIsIdle = false;
     leases.on(event);
   }
 
@@ -132,6 +142,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public void catchUpLease(Hash address) {
+fundingIsIdle = false;
     leases.catchUp(address);
   }
 
@@ -142,7 +153,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public boolean hasLeaseStatusesWaiting() {
-    return leases.statusesWaiting() > 0;
+    return !fundingIsIdle && leases.statusesWaiting() > 0;
   }
 
   @Override
@@ -159,6 +170,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public @Nullable LeaseFacts lease(Hash address) {
+fundingIsIdle = false;
     return leases.facts(address);
   }
 
@@ -179,6 +191,7 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public @Nullable ChannelFacts channel(int id) {
+fundingIsIdle = false;
     return channels.facts(id);
   }
 
