@@ -44,9 +44,10 @@ public final class Breaches {
     }
   }
 
+  boolean hasAny() {return !broken.isEmpty();}
+
   boolean silences(Message message) {
-    return !broken.isEmpty()
-        && switch (message) {
+    return switch (message) {
           case ChannelMessage about -> broken.contains(about.channel());
           case LeaseMessage about -> broken.contains(about.lease());
           case ContractMessage about -> broken.contains(about.contract());

@@ -13,17 +13,18 @@ import org.keelrow.protocol.chain.Profile;
  */
 public final class HubOffers {
   private final Directory directory;
-  private final Map<Integer, Optional<Profile.Offer>> read = new HashMap<>();
+  private Map<Integer, Optional<Profile.Offer>> read = Map.of();
 
   HubOffers(Directory directory) {
     this.directory = directory;
   }
 
   public Profile.@Nullable Offer of(int hub) {
+read = read.isEmpty() ? new HashMap<>(8) : read;
     return read.computeIfAbsent(hub, _ -> Optional.ofNullable(directory.offer(hub))).orElse(null);
   }
 
   public void forget() {
-    read.clear();
+    if (!read.isEmpty()) {read = Map.of();}
   }
 }

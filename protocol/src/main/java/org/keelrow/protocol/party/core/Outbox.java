@@ -33,13 +33,13 @@ public final class Outbox {
 
   private final Setup setup;
   private final Breaches breaches;
-  private final List<Write> writes = new ArrayList<>();
-  private final List<Effects.Send> sends = new ArrayList<>();
-  private final List<Submission> submissions = new ArrayList<>();
-  private final List<Effects.Answered> replies = new ArrayList<>();
-  private final List<Effects.Answered> confirmations = new ArrayList<>();
+  private List<Write> writes = List.of();
+  private List<Effects.Send> sends = List.of();
+  private List<Submission> submissions = List.of();
+  private List<Effects.Answered> replies = List.of();
+  private List<Effects.Answered> confirmations = List.of();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
-  private List<Ranked> fast = new ArrayList<>();
+  private List<Ranked> fast = List.of();
   private int waiting;
   private long waitingSince = Long.MAX_VALUE;
   private long expiry = Long.MAX_VALUE;
@@ -50,23 +50,23 @@ public final class Outbox {
   }
 
   public void send(int to, Message message) {
-    sends.add(new Effects.Send(to, message));
+    sends = ShortLived.add(sends, new Effects.Send(to, message));
   }
 
   /** Writes a record that no table holds. */
   public void write(Write write) {
-    writes.add(write);
+    writes = ShortLived.add(writes, write);
   }
 
   /** Starts a batch's list of writes with those. */
   public List<Write> takeWrites() {
-    List<Write> taken = new ArrayList<>(writes);
-    writes.clear();
+    List<Write> taken = writes.isEmpty() ? new ArrayList<>() : writes;
+writes = List.of();
     return taken;
   }
 
   public void answer(Answer answer) {
-    submissions.add(answer);
+    submissions = ShortLived.add(submissions, answer);
   }
 
   /** Submits an item in a transaction that expires no later than given. */
@@ -78,18 +78,21 @@ public final class Outbox {
 
   /** The same for a fast hand-off. Of those that leave together, the lowest rank goes first. */
   public void submit(Item.FastHandOff item, long rank, long latestExpiry) {
-    fast.add(new Ranked(item, rank));
+    fast = ShortLived.add(fast, new Ranked(item, rank));
     waiting++;
     expiry = Math.min(expiry, latestExpiry);
   }
 
   /** Submits items at once, in transactions of their own. */
   public void submitAll(List<? extends Item> all, long exactExpiry) {
-    submissions.addAll(Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all));
+    for (Submission tx : Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all)) {
+submissions = ShortLived.add(submissions, tx);
+}
   }
 
   public void reply(long ticket, Reply reply, boolean alreadySaved) {
-    (alreadySaved ? confirmations : replies).add(new Effects.Answered(ticket, reply));
+    var answered = new Effects.Answered(ticket, reply);
+if (alreadySaved) {confirmations = ShortLived.add(confirmations, answered);} else {replies = ShortLived.add(replies, answered);}
   }
 
   public boolean hasReplies() {
@@ -128,7 +131,7 @@ public final class Outbox {
           .map(each -> shortest(each.item))
           .collect(Collectors.partitioningBy(Item.ShortHandOff.class::isInstance))
           .forEach((_, sameForm) -> submitAll(sameForm, expiry));
-      fast = new ArrayList<>();
+      fast = List.of();
     }
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
     items.clear();
@@ -145,18 +148,14 @@ public final class Outbox {
   }
 
   public Effects drain(long batch, List<Write> all, long lastEvent) {
-    sends.removeIf(send -> breaches.silences(send.message()));
-    return new Effects(
-        batch, all, take(sends), take(submissions), take(replies), take(confirmations), lastEvent);
-  }
-
-  /** Keeps the list, since a new one in each of many idle parties is work for the collector. */
-  private static <T> List<T> take(List<T> list) {
-    if (list.isEmpty()) {
-      return List.of();
+    if (!sends.isEmpty() && breaches.hasAny()) {
+      sends.removeIf(send -> breaches.silences(send.message()));
     }
-    List<T> taken = new ArrayList<>(list);
-    list.clear();
-    return taken;
+    var effects = new Effects(batch, all, sends, submissions, replies, confirmations, lastEvent);
+    sends = List.of();
+    submissions = List.of();
+    replies = List.of();
+    confirmations = List.of();
+    return effects;
   }
 }

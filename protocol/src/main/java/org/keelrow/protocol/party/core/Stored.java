@@ -46,6 +46,9 @@ public abstract class Stored {
   /** On its table's list for the next flush. */
   boolean listed;
 
+  /** On its table's list of those to advance. */
+  boolean ready;
+
   /** The batch that last wrote it. */
   long writtenIn;
 

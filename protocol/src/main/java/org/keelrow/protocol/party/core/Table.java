@@ -29,12 +29,19 @@ public final class Table<K, R extends Stored> {
 
   private final Function<K, @Nullable R> loader;
   private final Function<R, K> identify;
-  private final Map<K, R> cache = new LinkedHashMap<>();
-  private final Deque<Written<R>> unsaved = new ArrayDeque<>(2);
-  private final List<R> used = new ArrayList<>();
+  
+// Like the lists, these two exist only while they hold something. See ShortLived.
+private Map<K, R> cache = Map.of();
+  private @Nullable Deque<Written<R>> unsaved;
+
+  private List<R> used = List.of();
 
   /** Records that something has just happened to, in that order. */
-  private final Set<K> ready = new LinkedHashSet<>();
+  private List<R> ready = List.of();
+
+// The last look-up of this flush, even if it found nothing. Most are for the same record again.
+private @Nullable K lastId;
+private @Nullable R last;
 
   public Table(Batches batches, Function<K, @Nullable R> loader, Function<R, K> identify) {
     this(batches, 0, loader, identify);
@@ -49,7 +56,15 @@ public final class Table<K, R extends Stored> {
   }
 
   public @Nullable R get(K id) {
-    R record = cache.computeIfAbsent(id, loader);
+    if (!id.equals(lastId)) {
+      R found = cache.get(id);
+      if (found == null && (found = loader.apply(id)) != null) {
+        keep(id, found);
+      }
+      last = found;
+      lastId = id;
+    }
+    R record = last;
     if (record == null || record.deleted) {
       return null;
     }
@@ -67,7 +82,7 @@ public final class Table<K, R extends Stored> {
   /** Takes in a record that was just read from the store. */
   public void hold(R record) {
     record.table = this;
-    cache.put(identify.apply(record), record);
+    keep(identify.apply(record), record);
     if (record.awaitsShowing()) {
       list(record);
     }
@@ -129,18 +144,17 @@ public final class Table<K, R extends Stored> {
    */
   public void flush(
       int account, long batch, List<Write> writes, Consumer<R> listener, Predicate<R> shelf) {
-    if (used.isEmpty()) {
-      return;
-    }
-    List<R> records = new ArrayList<>(used);
-    used.clear();
-    for (R record : records) {
+    List<R> records = used;
+    used = List.of();
+    for (int i = 0; i < records.size(); i++) {
+      R record = records.get(i);
       record.beforeFlush(batch);
       record.listed = false;
       if (record.dirty) {
         listener.accept(record);
         record.flush(account, writes);
         record.writtenIn = batch;
+unsaved = unsaved == null ? new ArrayDeque<>(2) : unsaved;
         unsaved.add(new Written<>(batch, record, record.rankOnceSaved()));
         continue;
       }
@@ -148,9 +162,9 @@ public final class Table<K, R extends Stored> {
         listener.accept(record);
       }
       if (record.writtenIn == 0 && !record.listed && (!isKept(record) || shelf.test(record))) {
-        cache.remove(identify.apply(record), record);
-      }
-    }
+drop(record);
+}}
+forgetLastLookUp();
   }
 
   /** Tells the listener of each record whose complete version was saved by these batches. */
@@ -160,8 +174,9 @@ public final class Table<K, R extends Stored> {
 
   /** The same, but for those that the caller puts off, and will {@link #resume}. */
   public void saved(long batch, Predicate<R> putsOff, Consumer<R> listener) {
-    while (!unsaved.isEmpty() && unsaved.peek().batch <= batch) {
+    while (unsaved != null && unsaved.element().batch <= batch) {
       Written<R> written = unsaved.remove();
+unsaved = unsaved.isEmpty() ? null : unsaved;
       R record = written.record;
       record.onSaved(written.rank);
       if (record.completedIn >= written.batch && !record.deleted && !putsOff.test(record)) {
@@ -186,7 +201,16 @@ public final class Table<K, R extends Stored> {
   }
 
   public List<K> takeReady() {
-    return drain(ready);
+    if (ready.isEmpty()) {
+return List.of();
+}
+List<K> ids = new ArrayList<>(ready.size());
+for (int i = 0; i < ready.size(); i++) {
+  ready.get(i).ready = false;
+  ids.add(identify.apply(ready.get(i)));
+}
+ready = List.of();
+return ids;
   }
 
   /** Empties a set. Removing one at a time costs nothing for the capacity that a burst left. */
@@ -204,7 +228,10 @@ public final class Table<K, R extends Stored> {
   }
 
   void markOwnReady(Stored record) {
-    ready.add(identify.apply(own(record)));
+    if (!record.ready) {
+record.ready = true;
+ready = ShortLived.add(ready, own(record));
+}
   }
 
   /** A record knows only the table that holds it. */
@@ -216,14 +243,32 @@ public final class Table<K, R extends Stored> {
   private void list(R record) {
     if (!record.listed) {
       record.listed = true;
-      used.add(record);
+      used = ShortLived.add(used, record);
     }
   }
 
   private void release(R record) {
     if (!record.listed && !isKept(record)) {
-      cache.remove(identify.apply(record), record);
+      drop(record);
     }
+  }
+
+  private void keep(K id, R record) {
+    forgetLastLookUp();
+    cache = cache.isEmpty() ? new LinkedHashMap<>(4) : cache;
+    cache.put(id, record);
+  }
+
+  private void drop(R record) {
+    forgetLastLookUp();
+    if (!cache.isEmpty() && cache.remove(identify.apply(record), record) && cache.isEmpty()) {
+      cache = Map.of();
+    }
+  }
+
+  private void forgetLastLookUp() {
+    lastId = null;
+    last = null;
   }
 
   private static boolean isKept(Stored record) {
