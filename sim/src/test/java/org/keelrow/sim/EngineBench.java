@@ -41,13 +41,13 @@ import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
-import org.keelrow.rules.Waits;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.Waits;
 
 /**
- * Times the parties, their engines and their codecs alone, on one thread. A market's parties are too
- * many for the processor's caches, as in a drill, but signatures and saves cost next to nothing. Run
- * it with the servers' JVM flags; journal/party-costs.md has the command.
+ * Times the parties, their engines and their codecs alone, on one thread. A market's parties are
+ * too many for the processor's caches, as in a drill, but signatures and saves cost next to
+ * nothing. Run it with the servers' JVM flags; journal/party-costs.md has the command.
  */
 final class EngineBench {
   private static final int HUBS = 60;
@@ -81,7 +81,9 @@ final class EngineBench {
     Block snapshot = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK).snapshot(all);
     Map<Integer, List<Status>> statuses = new HashMap<>();
     for (Status status : snapshot.statuses()) {
-      status.accounts().forEach(one -> statuses.computeIfAbsent(one, _ -> new ArrayList<>()).add(status));
+      status
+          .accounts()
+          .forEach(one -> statuses.computeIfAbsent(one, _ -> new ArrayList<>()).add(status));
     }
     var policy =
         new Policy(
@@ -93,7 +95,15 @@ final class EngineBench {
     for (int account : all) {
       Node node = nodeOf(account);
       node.engine.load(
-          new Setup(account, Stamps.keyOf(account), network, node.directory, StandardRules.BOOK, node, policy, () -> false));
+          new Setup(
+              account,
+              Stamps.keyOf(account),
+              network,
+              node.directory,
+              StandardRules.BOOK,
+              node,
+              policy,
+              () -> false));
     }
     for (Node node : nodes) {
       node.engine.onBlock(snapshot.height(), statuses);
@@ -125,10 +135,33 @@ final class EngineBench {
   private void open(int number) {
     int first = HUBS + 2 * random.nextInt(TRADERS / 2);
     int second = HUBS + 2 * random.nextInt(TRADERS / 2) + 1;
-    int middle = random.ints(0, HUBS).filter(hub -> hub != first % HUBS && hub != second % HUBS).findFirst().orElseThrow();
+    int middle =
+        random
+            .ints(0, HUBS)
+            .filter(hub -> hub != first % HUBS && hub != second % HUBS)
+            .findFirst()
+            .orElseThrow();
     var terms =
-        new ForwardTerms(Side.FIRST, "made-up", PUBLISHER, Workload.DATES, 1_000_000, 10, LotUnit.DAY, Scene.PRICE, 1, Scene.STAKE, Scene.STAKE, new Waits(7200, 1_100_000));
-    var open = new Command.Open(second, terms.rules(), terms.toBlob(), "", Route.via(List.of(first % HUBS, middle, second % HUBS)));
+        new ForwardTerms(
+            Side.FIRST,
+            "made-up",
+            PUBLISHER,
+            Workload.DATES,
+            1_000_000,
+            10,
+            LotUnit.DAY,
+            Scene.PRICE,
+            1,
+            Scene.STAKE,
+            Scene.STAKE,
+            new Waits(7200, 1_100_000));
+    var open =
+        new Command.Open(
+            second,
+            terms.rules(),
+            terms.toBlob(),
+            "",
+            Route.via(List.of(first % HUBS, middle, second % HUBS)));
     book.add(new Contract(open.terms(first, "open-" + number).address(), first, second));
     nodeOf(first).engine.onCommand(first, ++asked, "open-" + number, open);
   }
@@ -137,7 +170,9 @@ final class EngineBench {
     Contract contract = book.get(random.nextInt(book.size()));
     int end = random.nextBoolean() ? contract.first : contract.second;
     Blob mark = new ForwardOperation.Mark(Scene.PRICE + random.nextInt(10)).toBlob();
-    nodeOf(end).engine.onCommand(end, ++asked, "mark-" + number, new Command.Update(contract.address, mark));
+    nodeOf(end)
+        .engine
+        .onCommand(end, ++asked, "mark-" + number, new Command.Update(contract.address, mark));
   }
 
   private void time(String what, int count, int aTurn, IntConsumer request) {
@@ -148,7 +183,8 @@ final class EngineBench {
       writes = 0;
       bytes = 0;
       for (int sent = 0; sent < count || done < asked; sent += aTurn) {
-        IntStream.range(round * count + sent, round * count + Math.min(count, sent + aTurn)).forEach(request);
+        IntStream.range(round * count + sent, round * count + Math.min(count, sent + aTurn))
+            .forEach(request);
         nodes.forEach(Node::turn);
       }
       System.out.printf(
@@ -164,7 +200,8 @@ final class EngineBench {
   /** Its clock stands still, and what it writes in one turn is saved by the next. */
   private final class Node implements Ports, Store {
     final Directory directory = new Directory(Stamps.SCHEME);
-    final Engine engine = new Engine(Params.DEFAULT, new Credits(Params.DEFAULT, directory, this::nanos), this);
+    final Engine engine =
+        new Engine(Params.DEFAULT, new Credits(Params.DEFAULT, directory, this::nanos), this);
     private final Map<Blob, byte @Nullable []> records = new HashMap<>();
     private final List<Write> unsaved = new ArrayList<>();
     private Out mail = new Out();
@@ -191,7 +228,8 @@ final class EngineBench {
     public long save(List<Write> batch) {
       unsaved.addAll(batch);
       writes += batch.size();
-      batch.forEach(one -> bytes += one.key().length + (one.value() == null ? 0 : one.value().length));
+      batch.forEach(
+          one -> bytes += one.key().length + (one.value() == null ? 0 : one.value().length));
       return ++ticket;
     }
 
@@ -202,7 +240,11 @@ final class EngineBench {
         @Override
         public void add(int from, List<Effects.Send> sends) {
           for (Effects.Send send : sends) {
-            frames.computeIfAbsent(nodeOf(send.to()), _ -> new Out()).count(from).count(send.to()).put(send.message());
+            frames
+                .computeIfAbsent(nodeOf(send.to()), _ -> new Out())
+                .count(from)
+                .count(send.to())
+                .put(send.message());
           }
         }
 

@@ -1,10 +1,10 @@
 package org.keelrow.protocol.codec;
 
-import java.security.MessageDigest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ public final class Out {
    * The buffer that this thread last finished with. Most values are written, copied or hashed, and
    * dropped, and a fresh buffer for each would push the parties out of the processor's caches.
    */
-  private static final ThreadLocal<byte[][]> SPARE = ThreadLocal.withInitial(() -> new byte[][] {NONE});
+  private static final ThreadLocal<byte[][]> SPARE =
+      ThreadLocal.withInitial(() -> new byte[][] {NONE});
 
   private byte[] bytes;
   private int size;
@@ -161,6 +162,6 @@ public final class Out {
   }
 
   private void grow(int more) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));
+    bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));
   }
 }

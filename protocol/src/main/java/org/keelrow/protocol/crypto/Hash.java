@@ -1,10 +1,9 @@
 package org.keelrow.protocol.crypto;
 
-import java.security.DigestException;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -17,7 +16,8 @@ import org.keelrow.protocol.codec.Writable;
 public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comparable<Hash> {
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 
@@ -31,7 +31,11 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
       } catch (DigestException e) {
         throw new IllegalStateException(e);
       }
-      return new Hash((long) WORD.get(sum, 0), (long) WORD.get(sum, 8), (long) WORD.get(sum, 16), (long) WORD.get(sum, 24));
+      return new Hash(
+          (long) WORD.get(sum, 0),
+          (long) WORD.get(sum, 8),
+          (long) WORD.get(sum, 16),
+          (long) WORD.get(sum, 24));
     }
   }
 

@@ -35,9 +35,9 @@ public enum Domain {
   /** What is signed: it binds the network as well. */
   public Hash digest(Hash network, Writable content) {
     return Hash.of(begin().put(network).put(content));
-}
+  }
 
-private Out begin() {
-return new Out().u8(FORMAT).choice(this);
+  private Out begin() {
+    return new Out().u8(FORMAT).choice(this);
   }
 }

@@ -1,12 +1,11 @@
 package org.keelrow.protocol.doc;
 
-import org.keelrow.protocol.codec.Out;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /**

@@ -65,7 +65,7 @@ final class RunQueue<M extends RunQueue.Member> {
   /** Gives a party a place for each kind of work that it has. */
   void offer(M party) {
     Member member = party;
-offerInput(party);
+    offerInput(party);
     if (!member.backlogQueued && member.hasBacklog()) {
       member.backlogQueued = true;
       long now = now();

@@ -34,15 +34,23 @@ public final class Party {
   private static final int READS_A_STEP = 8;
 
   private sealed interface Input {
-/** Whether it can reach the other machines only through the contract machine. */
-boolean isForAContract();
-}
+    /** Whether it can reach the other machines only through the contract machine. */
+    boolean isForAContract();
+  }
 
   private record Delivery(int from, Message message) implements Input {
-@Override public boolean isForAContract() {return message instanceof ContractMessage;}}
+    @Override
+    public boolean isForAContract() {
+      return message instanceof ContractMessage;
+    }
+  }
 
   private record Order(long ticket, String requestId, Command command) implements Input {
-@Override public boolean isForAContract() {return command instanceof Command.OnContract || command instanceof Command.Open;}}
+    @Override
+    public boolean isForAContract() {
+      return command instanceof Command.OnContract || command instanceof Command.Open;
+    }
+  }
 
   private final LedgerTime time = new LedgerTime();
   private final MachineContext c;
@@ -150,7 +158,7 @@ boolean isForAContract();
   /** A command. The reply, with the same ticket, may be long in coming. */
   public void onCommand(long ticket, String requestId, Command command) {
     if (command instanceof Command.Summarise(boolean saved)) {
-machines.fundingIsIdle = false;
+      machines.fundingIsIdle = false;
       summaries.ask(ticket, saved);
     } else if (inbox.size() < MOST_WAITING) {
       inbox.add(new Order(ticket, requestId, command));
@@ -165,9 +173,9 @@ machines.fundingIsIdle = false;
     boolean hasFunding = !c.batches.isSaved(fundingWrittenIn);
     c.batches.onSaved(batch);
     if (hasFunding) {
-    machines.fundingIsIdle = false;
-    machines.channels.onSaved(batch);
-    machines.leases.onSaved(batch);
+      machines.fundingIsIdle = false;
+      machines.channels.onSaved(batch);
+      machines.leases.onSaved(batch);
     }
     machines.contracts.onSaved(batch);
     c.requests.table.saved(batch, _ -> {});
@@ -176,7 +184,7 @@ machines.fundingIsIdle = false;
   /** A record that was refused {@link Credit} may ask again. */
   public void onCredit(Credit.Subject subject) {
     if (subject.isLease()) {
-machines.fundingIsIdle = false;
+      machines.fundingIsIdle = false;
       machines.leases.wakeNow(subject.address());
     } else {
       machines.contracts.wakeNow(subject.address());
@@ -222,7 +230,9 @@ machines.fundingIsIdle = false;
 
   /** Whether that work may hold a hand-off, a repayment, a claim or an answer to one. */
   public boolean hasLedgerWork() {
-    return machines.contracts.hasOverdue() || !c.outbox.isEmpty() || (!machines.fundingIsIdle && fundingHasBacklog());
+    return machines.contracts.hasOverdue()
+        || !c.outbox.isEmpty()
+        || (!machines.fundingIsIdle && fundingHasBacklog());
   }
 
   private boolean fundingHasBacklog() {
@@ -238,7 +248,9 @@ machines.fundingIsIdle = false;
    */
   public boolean hasInput() {
     return !inbox.isEmpty()
-        || c.outbox.hasReplies() || machines.contracts.hasReady() || machines.contracts.hasChanges()
+        || c.outbox.hasReplies()
+        || machines.contracts.hasReady()
+        || machines.contracts.hasChanges()
         || (!machines.fundingIsIdle && fundingHasInput());
   }
 
@@ -270,11 +282,11 @@ machines.fundingIsIdle = false;
   public Effects flush(boolean fresh, int mostInputs, int mostDue) {
     c.offers.forget();
     if (mayHaveStatuses) {
-    if (!takeChannelsAndBalance()) {
-      return effects();
-    }
-    machines.contracts.takeStatuses(mostDue);
-    machines.leases.takeStatuses(isHandingOff() ? 0 : mostDue);
+      if (!takeChannelsAndBalance()) {
+        return effects();
+      }
+      machines.contracts.takeStatuses(mostDue);
+      machines.leases.takeStatuses(isHandingOff() ? 0 : mostDue);
     } else if (!machines.fundingIsIdle) {
       machines.channels.squareClosed();
     }
@@ -300,13 +312,14 @@ machines.fundingIsIdle = false;
 
   private void work(int mostInputs, int mostDue) {
     long longAgo = c.height() - c.params.window() / 3 - 1;
-    if ((!machines.fundingIsIdle && machines.leases.hasDue(longAgo)) || machines.contracts.hasDue(longAgo)) {
+    if ((!machines.fundingIsIdle && machines.leases.hasDue(longAgo))
+        || machines.contracts.hasDue(longAgo)) {
       time.fellBehind(2L * c.params.window());
     }
-if (!machines.fundingIsIdle) {
-machines.leases.limitReady();
-    machines.channels.beginFlush();
-}
+    if (!machines.fundingIsIdle) {
+      machines.leases.limitReady();
+      machines.channels.beginFlush();
+    }
     if (blockIsNew) {
       blockIsNew = false;
       atBlock();
@@ -314,15 +327,15 @@ machines.leases.limitReady();
     machines.contracts.readyOverdue();
     for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       Input input = inbox.remove();
-machines.fundingIsIdle &= input.isForAContract();
+      machines.fundingIsIdle &= input.isForAContract();
       switch (input) {
         case Order order -> commands.run(order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
       }
     }
-if (mostDue > 0) {
-    machines.channels.repay(mostDue);
-}
+    if (mostDue > 0) {
+      machines.channels.repay(mostDue);
+    }
     machines.leases.advanceDue(mostDue);
     machines.contracts.advanceDue(mostDue);
     machines.settle();
@@ -360,11 +373,11 @@ if (mostDue > 0) {
   private Effects effects() {
     long batch = c.batches.close();
     List<Write> writes = c.outbox.takeWrites();
-if (!machines.fundingIsIdle) {
-    machines.channels.flush(batch, writes);
-    machines.leases.flush(batch, writes);
-    fundingWrittenIn = writes.isEmpty() ? fundingWrittenIn : batch;
-}
+    if (!machines.fundingIsIdle) {
+      machines.channels.flush(batch, writes);
+      machines.leases.flush(batch, writes);
+      fundingWrittenIn = writes.isEmpty() ? fundingWrittenIn : batch;
+    }
     machines.contracts.flush(batch, writes);
     c.requests.table.flush(c.account, batch, writes, _ -> {});
     c.journal.flush(c.account, writes);
@@ -372,11 +385,11 @@ if (!machines.fundingIsIdle) {
     if (!writes.isEmpty()) {
       c.batches.onWritten(batch, c.height());
     }
-if (!machines.fundingIsIdle) {
-    summaries.answer();
-renewals = machines.leases.renewals();
-}
-noteIfFundingIsIdle();
+    if (!machines.fundingIsIdle) {
+      summaries.answer();
+      renewals = machines.leases.renewals();
+    }
+    noteIfFundingIsIdle();
     return c.outbox.drain(batch, writes, c.journal.last());
   }
 

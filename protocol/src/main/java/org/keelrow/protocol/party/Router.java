@@ -38,8 +38,8 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   /**
    * Whether the channels, leases and account had no work when they were last asked, and nothing has
-   * reached them since. An update then leaves them alone. Asking them reads dozens of objects, which
-   * on a node with many parties are in none of the processor's caches.
+   * reached them since. An update then leaves them alone. Asking them reads dozens of objects,
+   * which on a node with many parties are in none of the processor's caches.
    */
   boolean fundingIsIdle;
 
@@ -96,10 +96,10 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   /** Advances every record that something has happened to, until none is left. */
   void settle() {
     do {
-if (!fundingIsIdle) {
-      channels.advanceReady();
-      leases.advanceReady();
-}
+      if (!fundingIsIdle) {
+        channels.advanceReady();
+        leases.advanceReady();
+      }
       contracts.advanceReady();
       if (!fundingIsIdle && !hasReady()) {
         channels.propose();
@@ -111,7 +111,7 @@ if (!fundingIsIdle) {
 
   @Override
   public void send(ContractToLease event) {
-fundingIsIdle = false;
+    fundingIsIdle = false;
     leases.on(event);
   }
 
@@ -142,7 +142,7 @@ fundingIsIdle = false;
 
   @Override
   public void catchUpLease(Hash address) {
-fundingIsIdle = false;
+    fundingIsIdle = false;
     leases.catchUp(address);
   }
 
@@ -170,7 +170,7 @@ fundingIsIdle = false;
 
   @Override
   public @Nullable LeaseFacts lease(Hash address) {
-fundingIsIdle = false;
+    fundingIsIdle = false;
     return leases.facts(address);
   }
 
@@ -191,7 +191,7 @@ fundingIsIdle = false;
 
   @Override
   public @Nullable ChannelFacts channel(int id) {
-fundingIsIdle = false;
+    fundingIsIdle = false;
     return channels.facts(id);
   }
 

@@ -323,13 +323,14 @@ final class ContractMoves {
       }
     }
     String before = failed == null || failed.reason().isEmpty() ? "" : failed.reason() + "; ";
-    Refusal.NO_PATH.unless(
-        !hubs.isEmpty(),
-        before
-            + "no "
-            + (failed == null && !contract.isOpened() ? "" : "other ")
-            + "path of hubs can carry "
-            + Amounts.dollars(stakes.total()));
+    if (hubs.isEmpty()) {
+      throw Refusal.NO_PATH.because(
+          "%sno %spath of hubs can carry %s"
+              .formatted(
+                  before,
+                  failed == null && !contract.isOpened() ? "" : "other ",
+                  Amounts.dollars(stakes.total())));
+    }
     long price = c.publishedRate(hubs);
     if (hubs.stream().anyMatch(risen::test)) {
       throw Refusal.RATE_TOO_LOW.because(

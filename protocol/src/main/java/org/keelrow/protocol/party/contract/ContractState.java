@@ -363,13 +363,18 @@ final class ContractState extends Defended {
     expect(
         !isFrozen() || (versions.pending().isEmpty() && overtaken.isEmpty()),
         "a freeze decides every proposal");
-    expect(Set.copyOf(funding.leases()).size() == funding.leases().size(), "a lease is there once");
+    expect(
+        funding.leases().size() < 2
+            || Set.copyOf(funding.leases()).size() == funding.leases().size(),
+        "a lease is there once");
     expect(funding.leases().size() <= ContractMoves.MOST_LEASES, "its leases are few");
     expect(
-        asks.all().stream().allMatch(ask -> ask.equals(asks.get(StepId.of(ask.step())))),
+        asks.all().size() < 2
+            || asks.all().stream().allMatch(ask -> ask.equals(asks.get(StepId.of(ask.step())))),
         "an id names one ask");
     expect(
-        inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet()),
+        inFlight.givenUp.isEmpty()
+            || inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet()),
         "a step that is given up waits for the version that kills it");
     expect(phase.endedAt().isEmpty() || funding.trustStake() == 0, "trust is free once it ends");
   }
@@ -397,6 +402,18 @@ final class ContractState extends Defended {
   @Override
   public byte[] key(int account) {
     return Records.key(account, Records.Kind.CONTRACT, address);
+  }
+
+  /** An end that has accepted only marks has nothing to tell anyone once they are saved. */
+  @Override
+  protected boolean awaitsItsSave() {
+    return !holdsAVersionThatPaysTheSame()
+        || isPinned()
+        || !isLive()
+        || !asks.isEmpty()
+        || !overtaken.isEmpty()
+        || !untold.all().isEmpty()
+        || funding.leases().size() != 1;
   }
 
   @Override

@@ -110,7 +110,9 @@ final class ContractVersions {
     ContractSteps next = new ContractSteps(c, contract);
     List<Step> steps = new ArrayList<>();
     List<Step> queued =
-        contract.inFlight.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
+        contract.inFlight.queue.size() <= Proposal.MAX_CHANGES
+            ? new ArrayList<>(contract.inFlight.queue.values())
+            : contract.inFlight.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
     for (Step step : nothing ? List.<Step>of() : queued) {
       try {
         if (!contract.inFlight.givenUp.containsKey(StepId.of(step))) {
@@ -173,9 +175,12 @@ final class ContractVersions {
   }
 
   private static boolean setNoPayout(ContractContext c, ContractState contract, List<Step> steps) {
-    return steps.isEmpty()
-        || (!c.rulesOf(contract).marksMaySetPayout()
-            && steps.stream().allMatch(step -> ContractRepeats.isMark(c, contract, step)));
+    for (Step step : steps) {
+      if (c.rulesOf(contract).marksMaySetPayout() || !ContractRepeats.isMark(c, contract, step)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void send(

@@ -8,6 +8,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.contract.UntoldSteps.Untold;
+import org.keelrow.protocol.party.core.ShortLived;
 
 /** An event is never taken back, so a step has its own only once its version counts (rule 3). */
 final class StepEvents {
@@ -20,10 +21,13 @@ final class StepEvents {
       ContractVersion version,
       List<Step> steps,
       boolean opens) {
-    return steps.stream()
-        .filter(step -> !ContractRepeats.isMark(c, contract, step))
-        .map(step -> of(contract, version, step, opens))
-        .toList();
+    List<Untold> events = List.of();
+    for (Step step : steps) {
+      if (!ContractRepeats.isMark(c, contract, step)) {
+        events = ShortLived.add(events, of(contract, version, step, opens));
+      }
+    }
+    return events;
   }
 
   static String howSettled(Step step, boolean asked) {

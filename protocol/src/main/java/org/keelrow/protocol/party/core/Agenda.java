@@ -17,8 +17,8 @@ public final class Agenda {
   private long[] entries = new long[0];
   private int size;
 
-/** Nothing is due before this height. It spares most flushes a read of the entries. */
-private long idleUntil = Long.MIN_VALUE;
+  /** Nothing is due before this height. It spares most flushes a read of the entries. */
+  private long idleUntil = Long.MIN_VALUE;
 
   /** Entries that a standby made. They join the heap when they are due. */
   private final NavigableMap<Long, Set<Hash>> inherited;
@@ -32,7 +32,7 @@ private long idleUntil = Long.MIN_VALUE;
   }
 
   public void add(long height, Hash address) {
-idleUntil = Math.min(idleUntil, height);
+    idleUntil = Math.min(idleUntil, height);
     if (entries.length < WIDTH * (size + 1)) {
       entries = Arrays.copyOf(entries, WIDTH * (size + size / 4 + 4));
     }
@@ -55,12 +55,17 @@ idleUntil = Math.min(idleUntil, height);
   }
 
   public boolean hasDue(long height) {
-if (height < idleUntil) {return false;}
+    if (height < idleUntil) {
+      return false;
+    }
     while (!inherited.isEmpty() && inherited.firstKey() <= height) {
       Map.Entry<Long, Set<Hash>> due = inherited.pollFirstEntry();
       due.getValue().forEach(address -> add(due.getKey(), address));
     }
-idleUntil = Math.min(size > 0 ? entries[0] : Long.MAX_VALUE, inherited.isEmpty() ? Long.MAX_VALUE : inherited.firstKey());
+    idleUntil =
+        Math.min(
+            size > 0 ? entries[0] : Long.MAX_VALUE,
+            inherited.isEmpty() ? Long.MAX_VALUE : inherited.firstKey());
     return size > 0 && entries[0] <= height;
   }
 

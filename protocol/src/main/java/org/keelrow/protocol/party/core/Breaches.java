@@ -44,14 +44,16 @@ public final class Breaches {
     }
   }
 
-  boolean hasAny() {return !broken.isEmpty();}
+  boolean hasAny() {
+    return !broken.isEmpty();
+  }
 
   boolean silences(Message message) {
     return switch (message) {
-          case ChannelMessage about -> broken.contains(about.channel());
-          case LeaseMessage about -> broken.contains(about.lease());
-          case ContractMessage about -> broken.contains(about.contract());
-          case CreditMessage _ -> false;
-        };
+      case ChannelMessage about -> broken.contains(about.channel());
+      case LeaseMessage about -> broken.contains(about.lease());
+      case ContractMessage about -> broken.contains(about.contract());
+      case CreditMessage _ -> false;
+    };
   }
 }

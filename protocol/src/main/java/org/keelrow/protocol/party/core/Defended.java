@@ -77,6 +77,11 @@ public abstract class Defended extends Stored {
     completed();
   }
 
+  /** Whether its newest version is sealed, and counts without being shown. */
+  protected final boolean holdsAVersionThatPaysTheSame() {
+    return unshown != null && !unshown.awaited();
+  }
+
   @Override
   final boolean awaitsShowing() {
     return unshown != null && unshown.awaited();

@@ -20,11 +20,13 @@ public final class HubOffers {
   }
 
   public Profile.@Nullable Offer of(int hub) {
-read = read.isEmpty() ? new HashMap<>(8) : read;
+    read = read.isEmpty() ? new HashMap<>(8) : read;
     return read.computeIfAbsent(hub, _ -> Optional.ofNullable(directory.offer(hub))).orElse(null);
   }
 
   public void forget() {
-    if (!read.isEmpty()) {read = Map.of();}
+    if (!read.isEmpty()) {
+      read = Map.of();
+    }
   }
 }

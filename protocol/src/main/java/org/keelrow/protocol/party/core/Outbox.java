@@ -61,7 +61,7 @@ public final class Outbox {
   /** Starts a batch's list of writes with those. */
   public List<Write> takeWrites() {
     List<Write> taken = writes.isEmpty() ? new ArrayList<>() : writes;
-writes = List.of();
+    writes = List.of();
     return taken;
   }
 
@@ -85,14 +85,19 @@ writes = List.of();
 
   /** Submits items at once, in transactions of their own. */
   public void submitAll(List<? extends Item> all, long exactExpiry) {
-    for (Submission tx : Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all)) {
-submissions = ShortLived.add(submissions, tx);
-}
+    for (Submission tx :
+        Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all)) {
+      submissions = ShortLived.add(submissions, tx);
+    }
   }
 
   public void reply(long ticket, Reply reply, boolean alreadySaved) {
     var answered = new Effects.Answered(ticket, reply);
-if (alreadySaved) {confirmations = ShortLived.add(confirmations, answered);} else {replies = ShortLived.add(replies, answered);}
+    if (alreadySaved) {
+      confirmations = ShortLived.add(confirmations, answered);
+    } else {
+      replies = ShortLived.add(replies, answered);
+    }
   }
 
   public boolean hasReplies() {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +28,9 @@ public final class Table<K, R extends Stored> {
 
   private final Function<K, @Nullable R> loader;
   private final Function<R, K> identify;
-  
-// Like the lists, these two exist only while they hold something. See ShortLived.
-private Map<K, R> cache = Map.of();
+
+  // Like the lists, these two exist only while they hold something. See ShortLived.
+  private Map<K, R> cache = Map.of();
   private @Nullable Deque<Written<R>> unsaved;
 
   private List<R> used = List.of();
@@ -39,9 +38,9 @@ private Map<K, R> cache = Map.of();
   /** Records that something has just happened to, in that order. */
   private List<R> ready = List.of();
 
-// The last look-up of this flush, even if it found nothing. Most are for the same record again.
-private @Nullable K lastId;
-private @Nullable R last;
+  // The last look-up of this flush, even if it found nothing. Most are for the same record again.
+  private @Nullable K lastId;
+  private @Nullable R last;
 
   public Table(Batches batches, Function<K, @Nullable R> loader, Function<R, K> identify) {
     this(batches, 0, loader, identify);
@@ -154,7 +153,7 @@ private @Nullable R last;
         listener.accept(record);
         record.flush(account, writes);
         record.writtenIn = batch;
-unsaved = unsaved == null ? new ArrayDeque<>(2) : unsaved;
+        unsaved = unsaved == null ? new ArrayDeque<>(2) : unsaved;
         unsaved.add(new Written<>(batch, record, record.rankOnceSaved()));
         continue;
       }
@@ -162,9 +161,10 @@ unsaved = unsaved == null ? new ArrayDeque<>(2) : unsaved;
         listener.accept(record);
       }
       if (record.writtenIn == 0 && !record.listed && (!isKept(record) || shelf.test(record))) {
-drop(record);
-}}
-forgetLastLookUp();
+        drop(record);
+      }
+    }
+    forgetLastLookUp();
   }
 
   /** Tells the listener of each record whose complete version was saved by these batches. */
@@ -176,10 +176,13 @@ forgetLastLookUp();
   public void saved(long batch, Predicate<R> putsOff, Consumer<R> listener) {
     while (unsaved != null && unsaved.element().batch <= batch) {
       Written<R> written = unsaved.remove();
-unsaved = unsaved.isEmpty() ? null : unsaved;
+      unsaved = unsaved.isEmpty() ? null : unsaved;
       R record = written.record;
       record.onSaved(written.rank);
-      if (record.completedIn >= written.batch && !record.deleted && !putsOff.test(record)) {
+      if (record.completedIn >= written.batch
+          && !record.deleted
+          && record.awaitsItsSave()
+          && !putsOff.test(record)) {
         list(record);
         listener.accept(record);
       }
@@ -202,15 +205,15 @@ unsaved = unsaved.isEmpty() ? null : unsaved;
 
   public List<K> takeReady() {
     if (ready.isEmpty()) {
-return List.of();
-}
-List<K> ids = new ArrayList<>(ready.size());
-for (int i = 0; i < ready.size(); i++) {
-  ready.get(i).ready = false;
-  ids.add(identify.apply(ready.get(i)));
-}
-ready = List.of();
-return ids;
+      return List.of();
+    }
+    List<K> ids = new ArrayList<>(ready.size());
+    for (int i = 0; i < ready.size(); i++) {
+      ready.get(i).ready = false;
+      ids.add(identify.apply(ready.get(i)));
+    }
+    ready = List.of();
+    return ids;
   }
 
   /** Empties a set. Removing one at a time costs nothing for the capacity that a burst left. */
@@ -229,9 +232,9 @@ return ids;
 
   void markOwnReady(Stored record) {
     if (!record.ready) {
-record.ready = true;
-ready = ShortLived.add(ready, own(record));
-}
+      record.ready = true;
+      ready = ShortLived.add(ready, own(record));
+    }
   }
 
   /** A record knows only the table that holds it. */
