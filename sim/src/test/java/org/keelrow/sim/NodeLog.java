@@ -55,7 +55,7 @@ final class NodeLog implements Start.Host {
     this.whenRestored = whenRestored;
     dice = world.dice.fork();
     disk = quorum.nodeDisk();
-    sealer = Sealer.brief(Quorum.KEY, disk);
+    sealer = new Sealer(Quorum.KEY, disk);
     start =
         new Start(
             this,

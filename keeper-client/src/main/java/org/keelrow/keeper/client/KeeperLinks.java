@@ -37,6 +37,8 @@ final class KeeperLinks {
   private final Writer writer;
   private final BiConsumer<Endpoint, State> onState;
   private final Map<Endpoint, KeeperLink> links = new HashMap<>();
+  private @Nullable Message lastSent;
+  private byte[] lastFrame = {};
 
   /**
    * @param lock is held for every call of this class, and by it
@@ -69,7 +71,7 @@ final class KeeperLinks {
     KeeperLink link = links.get(keeper);
     Connection connection = link == null ? null : link.connection;
     // A dropped frame would leave a gap, so the stream starts afresh on a new connection.
-    if (connection != null && !connection.send(new Packet(log, message).encode())) {
+    if (connection != null && !connection.send(frameOf(message))) {
       connection.close();
     }
   }
@@ -99,6 +101,15 @@ final class KeeperLinks {
         .skip(1)
         .findFirst()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** An entry goes to each keeper in turn, and is encoded once. */
+  private byte[] frameOf(Message message) {
+    if (!message.equals(lastSent)) {
+      lastSent = message;
+      lastFrame = new Packet(log, message).encode();
+    }
+    return lastFrame;
   }
 
   private final class KeeperLink implements FrameHandler {

@@ -44,6 +44,7 @@ final class ReplicatedLog implements KeeperLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final long TICK_MILLIS = 100;
+  private static final long GLANCE_NANOS = Duration.ofMillis(20).toNanos();
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int FULL_BYTES = 32 << 20;
 
@@ -58,6 +59,10 @@ final class ReplicatedLog implements KeeperLog {
 
   private record Unsaved(GroupCommit.Group group, Watermark after, int bytes, long sentNanos) {}
 
+  /** What each command asks about the keepers. */
+  private record Glance(
+      long atNanos, int inStep, boolean hasQuorum, boolean isOverQuota, long room) {}
+
   private final Transport transport;
   private final LogKey key;
   private final Supplier<List<Endpoint>> wanted;
@@ -71,6 +76,7 @@ final class ReplicatedLog implements KeeperLog {
   private final Start start;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile boolean fenced;
+  private volatile @Nullable Glance glance;
 
   // All that follows is guarded by this.
   private final Writer writer;
@@ -176,13 +182,13 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public synchronized boolean isOverQuota() {
-    return links.isOverQuota();
+  public boolean isOverQuota() {
+    return glance().isOverQuota();
   }
 
   @Override
-  public synchronized long room() {
-    return links.room();
+  public long room() {
+    return glance().room();
   }
 
   @Override
@@ -191,13 +197,13 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public synchronized boolean hasQuorum() {
-    return writer.canSave();
+  public boolean hasQuorum() {
+    return glance().hasQuorum();
   }
 
   @Override
-  public synchronized int keepersInStep() {
-    return writer.inStep().size();
+  public int keepersInStep() {
+    return glance().inStep();
   }
 
   @Override
@@ -265,6 +271,21 @@ final class ReplicatedLog implements KeeperLog {
         && System.nanoTime() - savedNanos >= HEARTBEAT_NANOS
         && links.standby() != StandbyState.ABSENT
         && listener.seesLedger();
+  }
+
+  /** It may be a moment old, so that commands do not wait for the lock that saves need. */
+  private Glance glance() {
+    long now = System.nanoTime();
+    Glance last = glance;
+    if (last == null || now - last.atNanos() > GLANCE_NANOS) {
+      synchronized (this) {
+        last =
+            new Glance(
+                now, writer.inStep().size(), writer.canSave(), links.isOverQuota(), links.room());
+        glance = last;
+      }
+    }
+    return last;
   }
 
   private synchronized void stop() {

@@ -141,7 +141,7 @@ public final class Restore {
   void reseal(Junction junction) {
     LOG.info("Sealing this node's records under its second key, which is done once");
     List<Write> writes = List.of(junction.write());
-    Sealer sealer = Sealer.brief(key, cache);
+    Sealer sealer = new Sealer(key, cache);
     StateDigest digest = sealer.digestOfStore().add(sealer.seal(writes).change());
     Position next = new Position(junction.epoch(), junction.from().seq() + 1);
     reach(new Watermark(key.id(), next, at.origin(), digest, at.members(), false), writes);
@@ -171,7 +171,7 @@ public final class Restore {
               + ", so it may be another node's disk. Nothing was changed. Restore the right keys or"
               + " disk. To go on from the keepers' records, move this node's data away, and keep it");
     }
-    if (!Sealer.brief(key.at(reached().epoch()), cache)
+    if (!new Sealer(key.at(reached().epoch()), cache)
         .digestOfStore()
         .total()
         .equals(at.digest().total())) {
@@ -198,7 +198,7 @@ public final class Restore {
   /** Returns false if the cache is not what its watermark says, and has been set aside. */
   private boolean apply(List<Entry> entries, boolean areSaved) throws IOException {
     LogKey under = entries.isEmpty() ? key : key.at(entries.getFirst().epoch());
-    Sealer sealer = Sealer.brief(under, cache);
+    Sealer sealer = new Sealer(under, cache);
     StateDigest digest = at.digest().copy();
     Watermark next = at;
     List<Write> writes = new ArrayList<>();

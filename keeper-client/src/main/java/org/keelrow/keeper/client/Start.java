@@ -221,7 +221,7 @@ public final class Start {
     List<Write> writes =
         draft.previous().equals(Position.START) ? List.of() : List.of(junction.write());
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
-    Appender.Signed first = appender.sign(draft, List.of(Sealer.brief(key, cache).seal(writes)));
+    Appender.Signed first = appender.sign(draft, List.of(new Sealer(key, cache).seal(writes)));
     opening = new Opening(appender, writes, first.after());
     writer.adopt(draft, first.writes());
   }

@@ -141,7 +141,7 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
     Position first =
         new Position(
             Position.FIRST_SEALED_EPOCH + (old.epoch() >> Start.EPOCH_RANDOM_BITS), old.seq());
-    StateDigest digest = Sealer.brief(key.at(first.epoch()), cache).digestOfStore();
+    StateDigest digest = new Sealer(key.at(first.epoch()), cache).digestOfStore();
     restore.reach(new Watermark(key.id(), first, 0, digest, Membership.NONE, false), List.of());
     if (accepted) {
       cache.sync();

@@ -56,6 +56,10 @@ public final class Replica {
   private Promise promise;
   private Tail tail;
   private Membership committedMembers;
+
+  /** A later entry than those members are of. Its seal is read only when they are asked for. */
+  private @Nullable Entry lastCommitted;
+
   private boolean blank;
 
   /** Null until they are asked for. */
@@ -76,7 +80,7 @@ public final class Replica {
   }
 
   public Stored stored() {
-    return new Stored(promise, committed(), committedMembers, tail(), blank);
+    return new Stored(promise, committed(), committedMembers(), tail(), blank);
   }
 
   public Promise promise() {
@@ -111,9 +115,10 @@ public final class Replica {
 
   /** As of the head. */
   public Membership members() {
+    Membership committed = committedMembers(); // So the entry is not held for longer than a tick.
     Entry last = tail.last();
     if (last == null) {
-      return committedMembers;
+      return committed;
     }
     if (headMembers == null) {
       headMembers = storage.membersIn(last);
@@ -235,6 +240,7 @@ public final class Replica {
   public void restartFrom(Position copy, Membership members) {
     tail = new Tail(copy, List.of());
     committedMembers = members;
+    lastCommitted = null;
     condition = Condition.SOUND;
   }
 
@@ -310,10 +316,18 @@ public final class Replica {
     return true;
   }
 
+  private Membership committedMembers() {
+    if (lastCommitted != null) {
+      committedMembers = storage.membersIn(lastCommitted);
+      lastCommitted = null;
+    }
+    return committedMembers;
+  }
+
   private void commitUpTo(long seq) {
     if (seq > committed().seq()) {
       List<Entry> saved = tail.advanceTo(seq);
-      committedMembers = storage.membersIn(saved.getLast());
+      lastCommitted = saved.getLast();
       saved.forEach(storage::commit);
     }
   }

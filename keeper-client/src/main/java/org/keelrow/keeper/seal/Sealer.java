@@ -61,11 +61,6 @@ public final class Sealer {
     this.store = store;
   }
 
-  /** One for a few batches, which takes no room to remember recent records. */
-  public static Sealer brief(LogKey logKey, Store store) {
-    return new Sealer(logKey, store);
-  }
-
   public Batch seal(List<Write> batch) {
     RecordCipher cipher = logKey.cipher();
     List<Write> sealed = new ArrayList<>(batch.size());

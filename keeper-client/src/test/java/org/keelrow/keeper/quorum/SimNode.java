@@ -64,7 +64,7 @@ final class SimNode implements Start.Host {
     this.machine = machine;
     began = clock.now();
     this.cache = cache;
-    sealer = Sealer.brief(KEY, cache);
+    sealer = new Sealer(KEY, cache);
     start =
         new Start(
             this, this, KEY, cache, from, world.configFor(cache), clock.percent(50) ? 300 : 3000);

@@ -3,6 +3,9 @@ package org.keelrow.keeper.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -83,7 +86,7 @@ final class Database implements AutoCloseable {
   /** A key for each space and account with records, since finding them by seeks takes long. */
   private final ColumnFamilyHandle accountKeys;
 
-  private final Map<Integer, Set<Integer>> accountsBySpace = new ConcurrentHashMap<>();
+  private final Map<Integer, IntSet> accountsBySpace = new ConcurrentHashMap<>();
   private final AtomicLong filesWritten = new AtomicLong();
 
   Database(Path folder, Limits limits) throws IOException {
@@ -238,7 +241,7 @@ final class Database implements AutoCloseable {
   }
 
   List<Integer> accounts(int space) {
-    return List.copyOf(accountsBySpace.getOrDefault(space, Set.of()));
+    return List.copyOf(accountsBySpace.getOrDefault(space, IntSet.of()));
   }
 
   /** About how much disk a space takes, with the old values that wait for a merge. */
@@ -276,8 +279,9 @@ final class Database implements AutoCloseable {
 
   /** Takes a space and an account as one number, and says whether they are to be stored. */
   private boolean noteAccount(long both) {
-    Set<Integer> accounts =
-        accountsBySpace.computeIfAbsent((int) (both >> 32), _ -> ConcurrentHashMap.newKeySet());
+    IntSet accounts =
+        accountsBySpace.computeIfAbsent(
+            (int) (both >> 32), _ -> IntSets.synchronize(new IntOpenHashSet()));
     return accounts.size() < Accounts.MOST_PER_NODE && accounts.add((int) both);
   }
 

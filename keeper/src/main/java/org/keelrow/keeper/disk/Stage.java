@@ -2,6 +2,7 @@ package org.keelrow.keeper.disk;
 
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.SecureRandom;
@@ -107,20 +108,14 @@ final class Stage {
 
   /** Visits the records of one {@link Family} in the order of their spaces and keys. */
   void visitSorted(int family, Visitor visitor) {
-    int[] addresses =
-        Arrays.stream(slots)
-            .filter(slot -> slot != 0 && ((slot >>> 59) & 0xF) == family)
-            .mapToInt(slot -> (int) slot)
-            .toArray();
-    long[] order = LongStream.range(0, addresses.length).toArray();
-    sort(order, 0, order.length, addresses, 0);
-    for (long each : order) {
-      int address = addresses[(int) each & INDEX_MASK];
-      byte[] chunk = chunk(address);
-      int at = offset(address);
-      int keyLength = Integer.BYTES + (int) INT.get(chunk, at + KEY_LENGTH);
-      visitor.visit(chunk, at + SPACE, keyLength, (int) INT.get(chunk, at + VALUE_LENGTH));
+    IntArrayList addresses = new IntArrayList();
+    for (long slot : slots) {
+      if (slot >>> 59 == (0x10 | family)) {
+        addresses.add((int) slot);
+      }
     }
+    long[] order = LongStream.range(0, addresses.size()).toArray();
+    visitSorted(order, 0, order.length, addresses.elements(), 0, visitor);
   }
 
   void clear() {
@@ -249,10 +244,11 @@ final class Stage {
   }
 
   /**
-   * Sorts records whose first {@code depth} bytes are equal, by the next four and then the rest.
-   * Each number in {@code order} has those bytes above an index of {@code addresses}.
+   * Visits records whose first {@code depth} bytes are equal, sorted by the next four and then the
+   * rest. Each number in {@code order} has those bytes above an index of {@code addresses}.
    */
-  private void sort(long[] order, int from, int to, int[] addresses, int depth) {
+  private void visitSorted(
+      long[] order, int from, int to, int[] addresses, int depth, Visitor visitor) {
     for (int i = from; i < to; i++) {
       int index = (int) order[i] & INDEX_MASK;
       order[i] = digit(addresses[index], depth) << INDEX_BITS | index;
@@ -264,7 +260,13 @@ final class Stage {
         end++;
       }
       if (end - first > 1) {
-        sort(order, first, end, addresses, depth + Integer.BYTES);
+        visitSorted(order, first, end, addresses, depth + Integer.BYTES, visitor);
+      } else {
+        int address = addresses[(int) order[first] & INDEX_MASK];
+        byte[] chunk = chunk(address);
+        int at = offset(address);
+        int keyLength = Integer.BYTES + (int) INT.get(chunk, at + KEY_LENGTH);
+        visitor.visit(chunk, at + SPACE, keyLength, (int) INT.get(chunk, at + VALUE_LENGTH));
       }
     }
   }
