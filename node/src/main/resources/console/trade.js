@@ -112,6 +112,7 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
       ['Path', [party, ...quote.path.map((each) => each.hub.name), peer].join(' → ')],
       ['Interest you pay', `${dollars(quote.interest_per_term)} a term of ${clock.length(quote.term_blocks)}`],
       ['For its whole life', `${dollars(quote.interest_for_life)} over ${count(quote.terms)} terms`],
+      ['Interest reserve', `${dollars(quote.interest_reserve)}, locked to cover ${clock.length(Math.max(quote.mandate_blocks, quote.term_blocks))}`],
       ['A hand-off', `${dollars(quote.hand_off_fees)} in fees at most, and a bond of ${dollars(quote.hand_off_bond)}`],
       ['Collateral runs out', `yours ${own}, theirs ${theirs}`],
       ['Matures', clock.when(quote.maturity)],
@@ -122,6 +123,6 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
       '>A term': (row) => dollars(row.interest_per_term),
       '>Whole life': (row) => dollars(row.interest_for_life),
     }, 'No hub lends for it.'),
-    note("Nothing is reserved. The trade opens at no more than these rates, and a later rise needs your consent."),
+    note("Nothing is locked yet. The trade opens at no more than these rates, and a later rise needs your consent."),
   ];
 }

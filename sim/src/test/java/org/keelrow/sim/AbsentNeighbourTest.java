@@ -72,6 +72,7 @@ class AbsentNeighbourTest {
 
   @Test
   void theOtherRepaysAHubThatRestartedAfterTheRenewalFailed() {
+    scene.reprice(HUB, 200_000);
     world.host(ALICE).kill();
     assertThat(world.runUntil(LEASE, () -> lease().stage() != LeaseView.Stage.ACTIVE)).isTrue();
     world.run(1);
@@ -147,6 +148,7 @@ class AbsentNeighbourTest {
     Hash older = lease().address();
     world.run(LEASE / 4);
     lend();
+    scene.declineRenewals(HUB);
     world.host(ALICE).kill();
     scene.clients.ask(HUB, new Command.HandOff(older));
     assertThat(world.runUntil(2 * LEASE, () -> !scene.channel(HUB, ALICE).isUsable())).isTrue();

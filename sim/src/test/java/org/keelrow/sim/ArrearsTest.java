@@ -43,7 +43,9 @@ class ArrearsTest {
     List<Wires.Letter> withheld = new ArrayList<>();
     askToOpen();
     world.run(WINDOW);
-    // The next hub signs a renewal that this one never does, so only this one knows how it ends.
+    // The next hub signs a dearer renewal that this one never does, so only this one knows how it
+    // ends.
+    scene.reprice(NEXT, 200_000);
     world.wires.gates.add(
         letter ->
             !(letter.to() == HUB

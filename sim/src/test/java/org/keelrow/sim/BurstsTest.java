@@ -59,6 +59,27 @@ class BurstsTest {
   }
 
   @Test
+  void extensionsBeginAtASlowHubsPace() {
+    int lease = 400;
+    scene = Scene.withNoFees(1, lease);
+    open(CONTRACTS, lease, new Route(PATH, lease - 50, 20, true));
+    int before = scene.transactions();
+    scene.world.host(ALICE).kill();
+    scene.world.host(PATH.getLast()).workTicks = 3;
+    int[] offered = {0};
+    scene.world.wires.readers.add(
+        letter -> offered[0] += letter.message() instanceof LeaseMessage.Offer ? 1 : 0);
+
+    assertThat(scene.world.runUntil(lease, () -> offered[0] > 0)).isTrue();
+    assertThat(offered[0]).isLessThan(CONTRACTS);
+    scene.world.run(2 * Scene.WINDOW);
+
+    assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 5 / 4);
+    assertThat(scene.summary(PATH.getFirst()).renewals()).isEqualTo(CONTRACTS);
+    assertThat(scene.transactions()).isEqualTo(before);
+  }
+
+  @Test
   void renewalsThatFellDueInAnOutageBeginAtASlowHubsPaceAndNoneGoesToTheLedger() {
     int lease = 400;
     scene = Scene.withNoFees(1, lease);
@@ -66,7 +87,9 @@ class BurstsTest {
     open(CONTRACTS, lease, new Route(PATH, 0, due, true));
     int before = scene.transactions();
     scene.world.host(ALICE).kill();
+    scene.world.host(PATH.getFirst()).kill();
     scene.world.runUntil(lease, () -> scene.world.height() > due + 40);
+    scene.world.host(PATH.getFirst()).start();
     scene.world.host(PATH.getLast()).workTicks = 3;
     int[] offered = countFromAlice(LeaseMessage.Offer.class);
     scene.world.host(ALICE).start();

@@ -47,12 +47,15 @@ class CheapHarmTest {
     Route route = new Route(List.of(HUB), world.height() + 4 * WINDOW, 0, true);
     Clients.Request open = scene.askToOpen(ALICE, route, new Amounts(STAKE, STAKE), LEASE);
     assertThat(scene.ended(open).isDone()).isEqualTo(balance == 2510);
+    scene.declineRenewals(HUB);
 
     world.host(ALICE).retire();
     world.host(BOB).retire();
     world.run(LEASE / 3);
 
-    assertThat(world.host(HUB).leases()).allMatch(lease -> lease.locked() == 0);
+    // A proxy stays in its channel after its payout has been withdrawn alone.
+    assertThat(world.host(HUB).leases())
+        .allMatch(lease -> world.chain.balance(HUB).free() > Math.max(lease.locked(), 2 * STAKE));
   }
 
   @Test
@@ -128,7 +131,7 @@ class CheapHarmTest {
     Deque<SignedLease> withheld = withholdFromAlice();
     world.host(ALICE).retire();
     for (int number = 2; number <= 17; number++) {
-      offer(terms, new LeaseVersion.Active(number, term.from(), deadline, term.loans()));
+      offer(terms, new LeaseVersion.Active(number, term.from(), deadline, term.loans(), true));
       world.run(1);
     }
     world.host(BOB).retire();
@@ -156,6 +159,7 @@ class CheapHarmTest {
     long deadline = openUntil(4 * WINDOW);
     world.host(ALICE).retire();
     world.host(BOB).retire();
+    List.of(HUB, NEXT_HUB).forEach(scene::declineRenewals);
     // Neither is silent, so neither is known to be the trouble.
     world.clock.every(
         Clock.BLOCK,
@@ -184,7 +188,7 @@ class CheapHarmTest {
     world.host(ALICE).retire();
 
     for (int number = 2; number < 200; number++) {
-      offer(terms, new LeaseVersion.Active(number, term.from(), deadline, term.loans()));
+      offer(terms, new LeaseVersion.Active(number, term.from(), deadline, term.loans(), true));
       world.run(1);
       while (!signed.isEmpty()) {
         deliver(ALICE, HUB, new LeaseMessage.Complete(terms, signed.remove()));
@@ -211,10 +215,10 @@ class CheapHarmTest {
               || !(letter.message() instanceof LeaseMessage.Signatures(var terms, var signed))) {
             return true;
           }
-          var all = new ArrayList<>(signed.signatures());
-          var digest = signed.version().digest(world.network.id(), terms.address());
-          all.addFirst(Stamps.keyOf(ALICE).sign(digest));
-          SignedLease version = new SignedLease(signed.version(), all);
+          SignedLease own = scene.signed(terms, signed.version(), 0);
+          SignedLease version =
+              signed.and(
+                  own.signatures().getFirst(), own.mandates().stream().findFirst().orElse(null));
           if (!complete.contains(version)) {
             complete.add(version);
           }

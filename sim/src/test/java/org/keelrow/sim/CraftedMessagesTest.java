@@ -28,7 +28,6 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -70,6 +69,7 @@ class CraftedMessagesTest {
   @Test
   void aRemovalRefusedForCapacityDoesNotStopTheSecondEnd() {
     scene.open(3 * LEASE);
+    scene.declineRenewals(NEXT_HUB);
     List<Message> refused = new ArrayList<>();
     world.wires.gates.add(
         letter -> {
@@ -173,14 +173,15 @@ class CraftedMessagesTest {
     LeaseVersion.Active first = term();
     LeaseVersion.Active second = continuation(terms, first);
     List<LeaseVersion.Loan> free = List.of(second.loans().getFirst(), new LeaseVersion.Loan(0, 0));
-    LeaseVersion.Active third = new LeaseVersion.Active(3, first.from(), first.deadline(), free);
+    LeaseVersion.Active third =
+        new LeaseVersion.Active(3, first.from(), first.deadline(), free, true);
     for (LeaseVersion version : List.of(second, third)) {
       offer(terms, version);
-      deliver(NEXT_HUB, HUB, new LeaseMessage.Signatures(terms, signed(terms, version, 2)));
+      deliver(NEXT_HUB, HUB, new LeaseMessage.Signatures(terms, scene.signed(terms, version, 2)));
       world.run(1);
       assertThat(requireNonNull(lease(HUB).halfSigned()).version()).isEqualTo(version);
     }
-    deliver(ALICE, HUB, new LeaseMessage.Complete(terms, signed(terms, second, 0)));
+    deliver(ALICE, HUB, new LeaseMessage.Complete(terms, scene.signed(terms, second, 0)));
     world.run(2);
     assertThat(term()).isEqualTo(second);
     assertThat(requireNonNull(lease(HUB).right()).paid()).isZero();
@@ -297,17 +298,7 @@ class CraftedMessagesTest {
       long earned = term.fineBy(hub, from, terms.total(), Plan.BLOCK_MS);
       loans.add(new LeaseVersion.Loan(earned, term.loans().get(hub).ratePpm()));
     }
-    return new LeaseVersion.Active(term.number() + 1, from, term.deadline(), loans);
-  }
-
-  private SignedLease signed(LeaseTerms terms, LeaseVersion version, int fromPosition) {
-    Hash digest = version.digest(world.network.id(), terms.address());
-    return new SignedLease(
-        version,
-        terms.parties().stream()
-            .skip(fromPosition)
-            .map(p -> Stamps.keyOf(p).sign(digest))
-            .toList());
+    return new LeaseVersion.Active(term.number() + 1, from, term.deadline(), loans, true);
   }
 
   private void offer(LeaseTerms terms, LeaseVersion draft) {

@@ -20,6 +20,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
 
 /** A stream of opens that a later hub declines holds up nobody else in the channels before it. */
 class DeclinedOpensTest {
@@ -54,6 +55,6 @@ class DeclinedOpensTest {
     assertThat(opens).allMatch(Clients.Request::isDone);
     Hash lease = scene.view(ALICE, running).version().lease();
     var term = requireNonNull(requireNonNull(world.host(ALICE).views().lease(lease)).term());
-    assertThat(term.version().rank()).isEqualTo(2);
+    assertThat(((LeaseVersion.Active) term.version()).number()).isEqualTo(2);
   }
 }

@@ -79,9 +79,10 @@ class FastPlotsTest {
   }
 
   @Test
-  void aHalfSignedRenewalDelaysRepaymentByAClaim() {
+  void aHalfSignedRenewalAtAnotherRateDelaysRepaymentByAClaim() {
     withholdFromTheHub(2);
     open();
+    scene.reprice(HUB, 200_000);
     world.runUntil(LEASE, () -> !withheld.isEmpty());
     SignedLease renewal = termOf(ALICE);
     retireTheCheats();
@@ -307,7 +308,8 @@ class FastPlotsTest {
         letter ->
             !(letter.to() == HUB
                 && letter.message() instanceof LeaseMessage.Complete complete
-                && complete.signed().version().rank() == number
+                && complete.signed().version() instanceof LeaseVersion.Active term
+                && term.number() == number
                 && withheld.add(letter)));
   }
 

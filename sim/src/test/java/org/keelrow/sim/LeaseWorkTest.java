@@ -53,7 +53,7 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "writes", 51));
-    assertThat(work.get("bytes")).isLessThan(14_400);
+    assertThat(work.get("bytes")).isLessThan(14_500);
     assertThat(network.confirmedAfter()).isEqualTo(24);
   }
 
@@ -113,8 +113,8 @@ class LeaseWorkTest {
     blocks(30);
 
     assertThat(parties.get(0).party().renewals()).isOne();
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 24, "LEASE", 17, "versions", 6));
-    assertThat(work.get("bytes")).isLessThan(20_300);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 24, "LEASE", 16, "versions", 6));
+    assertThat(work.get("bytes")).isLessThan(19_900);
   }
 
   @Test
@@ -126,7 +126,7 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 20, "versions", 4));
-    assertThat(work.get("bytes")).isLessThan(24_200);
+    assertThat(work.get("bytes")).isLessThan(24_400);
   }
 
   @Test

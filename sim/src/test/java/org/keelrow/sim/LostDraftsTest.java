@@ -18,17 +18,18 @@ import org.keelrow.rules.BalanceTerms;
 /** A hub does not save a renewal that it only passes on, so a restart can lose it. */
 class LostDraftsTest {
   private static final int HUB = 2;
+  private static final int NEXT_HUB = 3;
   private static final long RENEW_AT = 10;
 
   /** Blocks so small that a few dozen leases crowd a hub's calendar. */
   private static final Params SMALL_BLOCKS = new Params(2000, 3, 30, 86_400, 1, 1, 500);
 
   private final BareParties parties =
-      new BareParties(SMALL_BLOCKS, 2, 1, Stamps::keyOf, _ -> Stamps.SCHEME);
+      new BareParties(SMALL_BLOCKS, 2, 2, Stamps::keyOf, _ -> Stamps.SCHEME);
 
   @Test
   void aHubSignsTheRenewalThatItPassedOnBeforeARestartThoughItsCalendarHasFilled() {
-    open("renewed", new Route(List.of(HUB), 1000, RENEW_AT, true));
+    open("renewed", new Route(List.of(HUB, NEXT_HUB), 1000, RENEW_AT, true));
     long deadline = passOnTheRenewalAndLoseIt();
 
     for (int i = 0; i < 40; i++) {
@@ -54,13 +55,13 @@ class LostDraftsTest {
                 .filter(LeaseMessage.Offer.class::isInstance)
                 .forEach(offer -> offered.add(((LeaseMessage.Offer) offer).draft()));
     while (offered.isEmpty()) {
-      parties.resume(1);
+      parties.resume(NEXT_HUB);
       parties.nextBlock();
-      parties.stop(1);
+      parties.stop(NEXT_HUB);
       parties.settle();
     }
     parties.restart(HUB);
-    parties.resume(1);
+    parties.resume(NEXT_HUB);
     parties.settle();
     return ((LeaseVersion.Active) offered.getLast()).deadline();
   }

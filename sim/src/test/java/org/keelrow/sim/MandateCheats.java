@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Mandate;
@@ -41,6 +42,8 @@ final class MandateCheats {
     }
     if (dice.percent(15)) {
       mislead(terms);
+    } else if (dice.percent(30)) {
+      outbid(terms, (LeaseVersion.Active) prices.getLast());
     } else {
       extend(
           terms, (LeaseVersion.Active) (dice.percent(50) ? prices.getLast() : dice.pick(prices)));
@@ -63,6 +66,20 @@ final class MandateCheats {
                 claims.handOff(terms, complete);
               }
             });
+  }
+
+  /** Offers a dearer renewal, which leaves the interest in doubt if it is torn. */
+  private void outbid(LeaseTerms terms, LeaseVersion.Active held) {
+    long now = world.height();
+    List<LeaseVersion.Loan> loans =
+        IntStream.range(0, held.loans().size())
+            .mapToObj(
+                hub ->
+                    new LeaseVersion.Loan(
+                        held.fineBy(hub, now, terms.total(), Plan.BLOCK_MS), 240_000))
+            .toList();
+    long deadline = now + world.plan.params().lease();
+    forgeries.push(terms, new LeaseVersion.Active(held.number() + 1, now, deadline, loans, true));
   }
 
   /** A last end replaces its mandate by one that allows only far deadlines. */

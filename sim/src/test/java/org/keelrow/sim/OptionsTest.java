@@ -436,7 +436,8 @@ class OptionsTest {
     world.wires.deliver(held.getFirst());
     world.run(WINDOW);
     LeaseView spare = requireNonNull(world.host(BOB).views().lease(old));
-    assertThat(requireNonNull(spare.term()).version().rank()).isEqualTo(2);
+    assertThat(((LeaseVersion.Active) requireNonNull(spare.term()).version()).number())
+        .isEqualTo(2);
     assertThat(world.chain.ledger.lease(old)).isNotNull();
   }
 

@@ -8,8 +8,10 @@ import java.util.List;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
@@ -18,7 +20,10 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceState;
@@ -189,6 +194,34 @@ final class Scene {
               nonce);
       assertThat(world.chain.submitNow(cheat, new Item.FastHandOff(invented, 0))).isNull();
     }
+  }
+
+  void reprice(int hub, long ratePpm) {
+    Profile.Offer offer = new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
+    Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
+    done(clients.ask(hub, new Command.Publish(profile)));
+  }
+
+  /** The hub will neither renew nor extend any lease that it has. */
+  void declineRenewals(int hub) {
+    world
+        .host(hub)
+        .leases()
+        .forEach(lease -> clients.ask(hub, new Command.DeclineRenewal(lease.address())));
+  }
+
+  /** Signs with the keys of the path from a position on. The ends' mandates allow any deadline. */
+  SignedLease signed(LeaseTerms terms, LeaseVersion version, int from) {
+    SignedLease signed = new SignedLease(version, List.of());
+    for (int position = terms.hubs() + 1; position >= from; position--) {
+      boolean isEnd = position == 0 || position > terms.hubs();
+      Mandate mandate =
+          isEnd && version.mandated() ? new Mandate(0, LeaseVersion.MAX_HEIGHT) : null;
+      Hash digest =
+          SignedLease.digest(world.network.id(), terms.address(), version, position, mandate);
+      signed = signed.and(Stamps.keyOf(terms.parties().get(position)).sign(digest), mandate);
+    }
+    return signed;
   }
 
   void restart(int account) {

@@ -98,7 +98,9 @@ class StepCostsTest {
     assertThat(interestToCome()).isZero();
     approveAll(ALICE);
     world.run(WINDOW);
-    assertThat(interestToCome()).isPositive().isBetween(shown * 99 / 100, shown);
+    // What is shown also covers a sleeper's spare lease for 17 days, and four past the maturity.
+    long whileAwake = shown * LIFE / (LIFE + 21L * world.plan.params().lease() / 2);
+    assertThat(interestToCome()).isPositive().isBetween(whileAwake * 99 / 100, whileAwake);
   }
 
   @Test

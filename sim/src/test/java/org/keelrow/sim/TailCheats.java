@@ -9,6 +9,7 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.LeaseMessage;
 
@@ -53,7 +54,7 @@ final class TailCheats {
       }
       case LeaseMessage.Signatures(var terms, var signed) when !toVictim -> {
         if (!MandateCheats.opens(signed.version())
-            && dice.percent(tearPercent)
+            && (dice.percent(tearPercent) || reprices(terms, signed.version()))
             && torn.add(terms.address())) {
           world.clock.after(dice.between(100, Clock.BLOCK), () -> claims.handOff(terms));
         }
@@ -93,6 +94,20 @@ final class TailCheats {
     Item item =
         dice.percent(50) ? new Item.ClaimLease(terms, null) : new Item.FastHandOff(terms, hop);
     world.clock.after(Clock.BLOCK, () -> world.chain.submitNow(offer.from(), item));
+  }
+
+  /** A torn term with mandates leaves a stub only if it would change the interest. */
+  private boolean reprices(LeaseTerms terms, LeaseVersion version) {
+    return version.mandated()
+        && loot.seen.versionsOfLease(terms.address()).stream()
+                .filter(LeaseVersion::mandated)
+                .map(
+                    term ->
+                        ((LeaseVersion.Active) term)
+                            .loans().stream().map(LeaseVersion.Loan::ratePpm).toList())
+                .distinct()
+                .count()
+            > 1;
   }
 
   private boolean hasTail() {

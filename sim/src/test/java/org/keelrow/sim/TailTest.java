@@ -61,8 +61,25 @@ class TailTest {
   }
 
   @Test
+  void aTornRenewalThatGivesTheSameInterestNeedsNoStub() {
+    scene.done(open());
+    lose(LeaseMessage.Signatures.class, DEAD);
+    world.run(RENEWAL + 1);
+    assertThat(lease().halfSigned()).isNotNull();
+
+    leave();
+    world.run(3);
+
+    assertThat(requireNonNull(lease().status()).verdict()).isNull();
+    assertThat(lease().right()).isNull();
+    world.host(DEAD).start();
+    scene.audit();
+  }
+
+  @Test
   void aTornRenewalRepaysThePrincipalAtOnceAndTheInterestByTheVerdict() {
     scene.done(open());
+    scene.reprice(NEXT, 200_000);
     lose(LeaseMessage.Signatures.class, DEAD);
     world.run(RENEWAL + 1);
     assertThat(lease().halfSigned()).isNotNull();

@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
@@ -83,10 +81,19 @@ class TornRenewalsTest {
   }
 
   @Test
+  void aHubSignsNoExtensionThatWouldOutrankADearerRenewal() {
+    LeaseVersion.Active torn = tear();
+    world.host(ALICE).kill();
+    scene.reprice(HUB, 1);
+    assertThat(isSignedOnOffer(first.endingAt(torn.deadline() + 1))).isFalse();
+    assertThat(term(HUB)).isEqualTo(first);
+  }
+
+  @Test
   void aHubRemembersEveryRenewalThatItSigned() {
     LeaseVersion.Active torn = tear();
     world.host(ALICE).kill();
-    reprice(HUB, 1);
+    scene.reprice(HUB, 1);
     LeaseVersion.Active cheap = following(torn, withRate(torn, 1));
     assertThat(isSignedOnOffer(cheap)).isTrue();
     assertThat(isSignedOnOffer(following(cheap, cheap))).isFalse();
@@ -139,10 +146,10 @@ class TornRenewalsTest {
   void aLoweredPriceDoesNotReachBack() {
     world.run(10);
     world.host(ALICE).kill();
-    reprice(HUB, 1);
+    scene.reprice(HUB, 1);
     LeaseVersion.Active cheap = withRate(first, 1);
     LeaseVersion.Active backdated =
-        new LeaseVersion.Active(2, first.from(), first.deadline(), cheap.loans());
+        new LeaseVersion.Active(2, first.from(), first.deadline(), cheap.loans(), true);
     scene.restart(HUB);
     assertThat(isSignedOnOffer(backdated)).isFalse();
     assertThat(isSignedOnOffer(following(first, cheap))).isTrue();
@@ -152,7 +159,7 @@ class TornRenewalsTest {
   void anHonestRenewalFollowsATornOneAndPaysWhatThatOffered() {
     LeaseVersion.Active torn = tear();
     scene.restart(ALICE);
-    reprice(HUB, DEAR / 2);
+    scene.reprice(HUB, DEAR / 2);
     lost = _ -> false;
     assertThat(world.runUntil(4, () -> term(HUB).number() == 3)).isTrue();
     LeaseVersion.Active third = term(HUB);
@@ -197,7 +204,7 @@ class TornRenewalsTest {
 
   /** The hub raises its price, and signs a renewal whose signatures never reach the first end. */
   private LeaseVersion.Active tear() {
-    reprice(HUB, DEAR);
+    scene.reprice(HUB, DEAR);
     lost = letter -> isSignatures(letter, ALICE, LeaseVersion.class);
     assertThat(world.runUntil(LEASE, () -> lease(HUB).halfSigned() != null)).isTrue();
     world.run(1);
@@ -211,12 +218,6 @@ class TornRenewalsTest {
         && kind.isInstance(signatures.signed().version());
   }
 
-  private void reprice(int hub, long ratePpm) {
-    Profile.Offer offer = new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
-    Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
-    scene.done(scene.clients.ask(hub, new Command.Publish(profile)));
-  }
-
   /** Plays everyone else's part of a round to the hub. */
   private boolean isSignedOnOffer(LeaseVersion version) {
     world.host(ALICE).kill();
@@ -226,17 +227,10 @@ class TornRenewalsTest {
 
   private boolean isSignedWhenItComesBack(int account, LeaseVersion version) {
     int next = account == ALICE ? HUB : NEXT_HUB;
-    Hash digest = version.digest(world.network.id(), terms.address());
-    SignedLease signed =
-        new SignedLease(
-            version,
-            terms.parties().stream()
-                .dropWhile(party -> party != next)
-                .map(party -> Stamps.keyOf(party).sign(digest))
-                .toList());
+    SignedLease signed = scene.signed(terms, version, terms.parties().indexOf(next));
     deliver(next, account, new LeaseMessage.Signatures(terms, signed));
     world.run(1);
-    return world.archive.hasSigned(account, digest);
+    return world.archive.hasSigned(account, terms.address(), version);
   }
 
   /**
@@ -249,13 +243,13 @@ class TornRenewalsTest {
       long accrued = fineBy(hub == 0 ? earning : first, hub, from);
       loans.add(new LeaseVersion.Loan(accrued, model.loans().get(hub).ratePpm()));
     }
-    return new LeaseVersion.Active(model.number() + 1, from, model.deadline(), loans);
+    return new LeaseVersion.Active(model.number() + 1, from, model.deadline(), loans, true);
   }
 
   private static LeaseVersion.Active withRate(LeaseVersion.Active term, long ratePpm) {
     LeaseVersion.Loan loan = new LeaseVersion.Loan(term.loans().getFirst().accrued(), ratePpm);
     return new LeaseVersion.Active(
-        term.number(), term.from(), term.deadline(), List.of(loan, term.loans().getLast()));
+        term.number(), term.from(), term.deadline(), List.of(loan, term.loans().getLast()), true);
   }
 
   private LeaseVersion.Closed closeBy(LeaseVersion.Active term) {

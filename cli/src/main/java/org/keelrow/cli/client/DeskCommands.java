@@ -101,6 +101,12 @@ public final class DeskCommands {
                     + times.blocks(quote.getTermBlocks())
                     + "; a later rise in price needs your consent")
             .row(
+                "Interest reserve",
+                "%s, locked to cover %s; what is not earned comes back"
+                    .formatted(
+                        Dollars.of(quote.getInterestReserve()),
+                        times.blocks(Math.max(quote.getMandateBlocks(), quote.getTermBlocks()))))
+            .row(
                 "A hand-off costs",
                 "%s at most, and a bond of %s that comes back"
                     .formatted(

@@ -36,6 +36,9 @@ final class LeaseText {
     facts.row("Size", Dollars.of(size(lease)));
     if (isRunning(lease)) {
       facts.row("Term", lease.getTerm() + ", which ends " + times.when(lease.getDeadline()));
+      if (lease.getMandatedUntil() > 0) {
+        facts.row("Mandates end", times.when(lease.getMandatedUntil()));
+      }
     }
     if (lease.hasPot()) {
       int hop = lease.getPot().getHop();

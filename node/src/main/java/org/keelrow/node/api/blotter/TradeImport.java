@@ -94,10 +94,13 @@ final class TradeImport {
       // The buyer opens, and so pays the hubs.
       if (row.buying()) {
         StripTerms terms = matching.terms(row);
-        long last = StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.toBlob());
-        loans.add(
-            new Loan(
-                row.ownCollateral() + row.theirCollateral(), last - matching.clock().height()));
+        long blocks =
+            StepCost.lentFor(
+                StandardRules.BOOK.named(terms.rules()),
+                terms.toBlob(),
+                matching.clock().height(),
+                params);
+        loans.add(new Loan(row.ownCollateral() + row.theirCollateral(), blocks));
       }
     }
 

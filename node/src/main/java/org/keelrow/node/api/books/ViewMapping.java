@@ -33,6 +33,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.rules.StripTerms;
@@ -283,6 +284,10 @@ public record ViewMapping(Host host, Names names) {
     if (term != null) {
       shown.setTerm(term.number()).setFrom(term.from()).setDeadline(term.deadline());
       term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()).addAccrued(loan.accrued()));
+      if (view.term() != null) {
+        shown.setMandatedUntil(
+            view.term().mandates().stream().mapToLong(Mandate::last).min().orElse(0));
+      }
       long latest = paysBeyond(view, term) ? Long.MAX_VALUE : term.deadline();
       shown.setInterestThrough(Math.clamp(endOfInterest(view, height), term.from(), latest));
     }

@@ -24,6 +24,7 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.contract.Paths;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.StandardRules;
@@ -66,6 +67,9 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     StripTerms forward =
         StripRules.isStripOrForward(open.rules()) ? StripTerms.of(open.params()) : null;
     long lentFor = forward == null ? life : averageLife(forward, summary.height());
+    long mandated =
+        host.directory().edition().hasMandates() ? new Margins(params).longestMandate(life) : 0;
+    quote.setMandateBlocks(mandated);
     long maxRatePpm = summary.policy().trading().maxRatePpm();
     QuotedPath path = path(account, open, summary);
     for (int hub : path.hubs()) {
@@ -78,6 +82,9 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
               .setInterestPerTerm(interest(stakes.total(), ratePpm, term))
               .setInterestForLife(interest(stakes.total(), ratePpm, lentFor));
       quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
+      quote.setInterestReserve(
+          quote.getInterestReserve()
+              + interest(stakes.total(), ratePpm, Math.max(mandated, params.lease())));
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
     long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();

@@ -1,12 +1,14 @@
 package org.keelrow.protocol.party.contract;
 
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.rules.ContractRules;
 
 /**
  * The most that a step can cost one end, in cents. Nothing else works that out: trust and tokens
@@ -15,14 +17,14 @@ import org.keelrow.protocol.party.core.Margins;
  * @param staked what the end puts up
  * @param exposed a gain that was final, and that the end could then lose again
  * @param conceded what it gives up against the published price, or can no longer win
- * @param interest what it may pay the hubs because of the step, until the latest maturity
+ * @param interest what it may pay the hubs because of the step, until its last mandate ends
  */
 public record StepCost(long staked, long exposed, long conceded, long interest) {
   /** Throws as the rules do, if they refuse the step. */
   public static StepCost of(Deal deal, Params params) {
     Deal.Loan loan = deal.loan();
     Step step = deal.step();
-    long life = deal.rules().latestMaturity(deal.terms().params()) - deal.height();
+    long life = lentFor(deal.rules(), deal.terms().params(), deal.height(), params);
     long dearer = interest(loan.lent(), loan.nextPpm() - loan.ratePpm(), life, params);
     if (step == null) {
       return new StepCost(0, 0, 0, dearer);
@@ -36,7 +38,7 @@ public record StepCost(long staked, long exposed, long conceded, long interest) 
       interest =
           dearer
               + interest(lent - effect.stakesBefore().total(), loan.nextPpm(), life, params)
-              + interestOfSpareLease(Math.max(lent, loan.lent()), loan.nextPpm(), params);
+              + interestOfSleepersSpare(Math.max(lent, loan.lent()), loan.nextPpm(), life, params);
     }
     long staked = effect.staked(deal.side());
     return new StepCost(
@@ -45,12 +47,28 @@ public record StepCost(long staked, long exposed, long conceded, long interest) 
 
   /** The interest of an open, also of one whose terms are so far only a blotter's row. */
   public static long interestOfNewLoan(long lent, long ratePpm, long blocks, Params params) {
-    return interest(lent, ratePpm, blocks, params) + interestOfSpareLease(lent, ratePpm, params);
+    return interest(lent, ratePpm, blocks, params)
+        + interestOfSleepersSpare(lent, ratePpm, blocks, params);
+  }
+
+  /**
+   * For how many more blocks hubs may lend: to the latest maturity, or as far as mandates reach.
+   */
+  public static long lentFor(ContractRules rules, Blob terms, long height, Params params) {
+    long mandated = rules.maturity(terms) - height + new Margins(params).mandatePastMaturity();
+    return Math.max(mandated, rules.latestMaturity(terms) - height);
   }
 
   /** What a lease that backs nothing can earn, until all the waits for its end have run out. */
   static long interestOfSpareLease(long lent, long ratePpm, Params params) {
     return interest(lent, ratePpm, 2 * new Margins(params).stakeWait(), params);
+  }
+
+  /** The same if both ends switch off first, so that it runs on by its mandates. */
+  private static long interestOfSleepersSpare(long lent, long ratePpm, long life, Params params) {
+    long blocks = Math.min(life, new Margins(params).mandate());
+    return Math.max(
+        interestOfSpareLease(lent, ratePpm, params), interest(lent, ratePpm, blocks, params));
   }
 
   public long total() {

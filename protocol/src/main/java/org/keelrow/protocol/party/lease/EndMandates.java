@@ -127,8 +127,12 @@ final class EndMandates {
       lease.wakeBy(from);
       return;
     }
-    if (repeat) {
-      c.outbox.send(hubOf(lease), new LeaseMessage.Enquiry(lease.address, lease.heldRank()));
+    // Its own hub may be down, and what the others know can spare their channel.
+    boolean asksAll = c.height() >= Math.max(term.deadline(), c.resumedAt() + c.margins.window());
+    for (int hub : lease.terms.parties().subList(1, lease.terms.hubs() + 1)) {
+      if (repeat && (asksAll || hub == hubOf(lease))) {
+        c.outbox.send(hub, new LeaseMessage.Enquiry(lease.address, lease.heldRank()));
+      }
     }
     lease.wakeBy(c.margins.retry(Math.max(from, c.resumedAt()), c.height()));
   }

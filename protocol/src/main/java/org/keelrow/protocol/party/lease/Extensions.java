@@ -8,6 +8,7 @@ import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -43,6 +44,9 @@ final class Extensions {
       due = Math.max(due, lease.since() + waitForTheEnd(c, lease, term));
       draft = null;
     }
+    // After this hub's own outage, a first end that is awake is waiting to renew.
+    long left = Math.max(0, term.deadline() - c.resumedAt());
+    due = Math.max(due, c.resumedAt() + Math.min(2L * c.margins.window(), left / 16));
     if (c.height() < due) {
       lease.wakeBy(due);
       return;
@@ -59,7 +63,8 @@ final class Extensions {
     } else if (draft.deadline() >= c.margins.leastExtension(term.deadline())) {
       if ((!current || repeat)
           && LeaseChecks.continues(c, lease, draft)
-          && raiser(c, lease, term) < 0) {
+          && raiser(c, lease, term) < 0
+          && hasCredit(c, lease, term, current)) {
         LeaseRounds.pass(c, lease, current ? draft : LeaseChecks.flatten(c, lease, draft));
       }
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
@@ -84,6 +89,13 @@ final class Extensions {
     return right != null
         && LeaseInterest.reserveFor(lease.terms, draft, lease.position, c.params) - right.paid()
             > Math.max(right.reserve(), Math.ceil(MOST_RESERVE * lease.terms.total()));
+  }
+
+  /** Whether it is this hub's new rate that keeps the lease from going on without its first end. */
+  static boolean wantsMore(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return term.mandated()
+        && lease.round.draft() == null
+        && raiser(c, lease, term) == lease.position;
   }
 
   /** The position of the first hub that asks more than the term gives it, or -1. */
@@ -158,6 +170,17 @@ final class Extensions {
     if (best != null && best.version().rank() > rank && lease.terms.parties().contains(from)) {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
     }
+  }
+
+  /** Many fall due together after an outage, so they go at the pace of the later hubs. */
+  private static boolean hasCredit(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, boolean repeats) {
+    Credit.Subject subject = Credit.Subject.lease(lease.address);
+    List<Integer> hubs = lease.terms.parties().subList(1, lease.terms.hubs() + 1);
+    long latest = c.margins.renewalUnpaced(dueAt(c, lease, term), term.deadline(), c.startedAt());
+    return repeats
+        ? c.height() >= latest || c.credit.mayRepeat(subject, hubs)
+        : c.waitForCredit(lease, subject, hubs, latest);
   }
 
   private static Mandate.@Nullable Signed ofTheLastEnd(LeaseState lease) {

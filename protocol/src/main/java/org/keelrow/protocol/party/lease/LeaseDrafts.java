@@ -17,7 +17,6 @@ import org.keelrow.protocol.rules.Refusal;
  * The first end's part: it drafts every version, prices it from the hubs' offers, and repeats it.
  */
 final class LeaseDrafts {
-  private static final boolean SWITCHED_ON = System.getenv("KEELROW_MANDATES") != null;
 
   private LeaseDrafts() {}
 
@@ -64,7 +63,8 @@ final class LeaseDrafts {
     long deadline =
         route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height(), lease.address);
     LeaseVersion.Active draft =
-        new LeaseVersion.Active(1, c.height(), deadline, loans, usesMandates(c));
+        new LeaseVersion.Active(
+            1, c.height(), deadline, loans, c.directory.edition().hasMandates());
     LeaseChecks.admit(c, lease, draft);
     if (draft.mandated()) {
       EndMandates.plan(c, lease, draft);
@@ -145,11 +145,6 @@ final class LeaseDrafts {
     return lease.terms.parties().subList(0, lease.terms.hubs() + (term.mandated() ? 1 : 2));
   }
 
-  /** Off until the simulator has checked mandates; see journal/edition-3.md. */
-  private static boolean usesMandates(LeaseContext c) {
-    return SWITCHED_ON && c.directory.edition().hasMandates();
-  }
-
   private static long lastWait(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     return c.margins.renewalUnpaced(renewAt(c, lease, term), term.deadline(), c.startedAt());
   }
@@ -190,7 +185,8 @@ final class LeaseDrafts {
             c.margins.deadline(c.height(), lease.address));
     return current || !lease.round.hasRoomForARenewal()
         ? draft
-        : new LeaseVersion.Active(number, from, deadline, loans, usesMandates(c));
+        : new LeaseVersion.Active(
+            number, from, deadline, loans, c.directory.edition().hasMandates());
   }
 
   /** A hub's published rate, or -1 if it has none that this party will pay. */

@@ -111,6 +111,12 @@ final class LeaseExit {
       lease.wakeBy(giveUp);
       return;
     }
+    if (Extensions.wantsMore(c, lease, term)) {
+      LeaseRounds.decline(c, lease, lease.nextRank(), lease.position, Refusal.RATE_TOO_LOW);
+      if (lease.ending.exit().failedAt().isPresent()) {
+        return;
+      }
+    }
     lease.ending.failed(c.height());
     lease.explain(whatFailed(lease));
     for (int hop : lease.hops()) {

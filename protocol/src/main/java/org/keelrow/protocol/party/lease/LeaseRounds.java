@@ -339,6 +339,7 @@ final class LeaseRounds {
       complete(c, lease, extended);
       c.outbox.send(lease.partyAt(0), new LeaseMessage.Complete(lease.terms, extended));
       c.totals.renewals++;
+      c.credit.ended(Credit.Subject.lease(lease.address));
       return;
     }
     if (!lease.isFirst()) {
