@@ -3,6 +3,7 @@
 const TOKEN = 'keelrow.token';
 const TIME_LIMIT_MS = 45_000;
 const SHARED_FOR_MS = 500;
+const STATUS_LIMIT_MS = 3000;
 
 export class ApiError extends Error {
   constructor(code, detail) {
@@ -17,18 +18,25 @@ export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const useToken = (secret) => sessionStorage.setItem(TOKEN, secret);
 export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
+// A node with a standby has two origins. The first is the one that is taken to serve.
+const copies = [''];
+const giveUpOn = (copy) => copies[0] === copy && copies.reverse();
+
 async function send(path, options) {
   const headers = {
     Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN))}`,
     'Content-Type': 'application/json',
   };
-  const response = await fetch(path, { ...options, headers }).catch(() => {
+  const [copy] = copies;
+  const response = await fetch(copy + path, { ...options, headers }).catch(() => {
+    giveUpOn(copy);
     throw new ApiError('UNREACHABLE', 'the node does not answer');
   });
   if (!response.ok) {
     const { code = response.status, detail = response.statusText } = await response
       .json()
       .catch(() => ({}));
+    if (code === 'NOT_READY') giveUpOn(copy);
     throw new ApiError(code, detail);
   }
   return response;
@@ -40,6 +48,15 @@ export async function call(name, query = {}, limitMs = TIME_LIMIT_MS) {
   const body = toJson(query);
   const signal = AbortSignal.timeout(limitMs);
   return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
+}
+
+/** Also learns of the node's other copy, and turns to that if this one does not serve. */
+export async function nodeStatus() {
+  const [copy] = copies;
+  const node = await call('GetNode', {}, copies.length > 1 ? STATUS_LIMIT_MS : TIME_LIMIT_MS);
+  if (node.standby_api && copies.length === 1) copies.push(node.standby_api);
+  if (node.epoch === '0') giveUpOn(copy);
+  return node;
 }
 
 const recent = new Map();

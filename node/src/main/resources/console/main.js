@@ -1,6 +1,6 @@
 // The shell: who is signed in, which view is shown, and how the node is.
 
-import { call, forgetToken, hasToken, list, useToken } from './api.js';
+import { forgetToken, hasToken, list, nodeStatus, useToken } from './api.js';
 import { contractView } from './contract.js';
 import { deskView } from './desk.js';
 import { html, show } from './dom.js';
@@ -119,7 +119,7 @@ function start() {
   };
   repeat(health, async () => {
     try {
-      const node = await call('GetNode');
+      const node = await nodeStatus();
       if (!health.isConnected) return false;
       const behind = node.ledger_lag_ms > Math.max(MOST_LAG_MS, MOST_LAG_BLOCKS * node.params.block_ms);
       doubt(!node.ready ? `the node is not ready (${node.waiting_for})` : behind && 'the node is behind the ledger');

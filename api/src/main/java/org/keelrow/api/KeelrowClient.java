@@ -1,5 +1,6 @@
 package org.keelrow.api;
 
+import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.ClientFactoryBuilder;
@@ -48,18 +49,15 @@ public final class KeelrowClient {
 
   /** With a factory from {@link #connections}, which the caller closes. */
   public KeelrowClient(URI node, String token, ClientFactory factory) {
-    this(
-        GrpcClients.builder(node)
-            .factory(factory)
-            .auth(AuthToken.ofOAuth2(token))
-            .decorator(KeelrowClient::watched)
-            .writeTimeoutMillis(0)
-            .responseTimeoutMillis(0)
-            .maxResponseLength(0)
-            .maxResponseMessageLength(MAX_MESSAGE_BYTES)
-            .build(KeelrowGrpc.KeelrowStub.class)
-            .getChannel());
-  }
+    this(channelTo(node, token, factory)); }
+
+/** For a node with a standby. Each call goes to the copy that serves. */
+public KeelrowClient(List<URI> copies, String token) { this(copies, token, Shared.FACTORY); }
+
+/** The same, with a factory from {@link #connections}. */
+public KeelrowClient(List<URI> copies, String token, ClientFactory factory) {
+ this(new NodeCopies<>(copies.stream().map(copy -> channelTo(copy, token, factory)).toList()));
+}
 
   /** Over any gRPC channel that adds the token to its calls. */
   public KeelrowClient(Channel channel) {
@@ -130,7 +128,11 @@ public final class KeelrowClient {
     }
   }
 
-  private static HttpResponse watched(
+  private static Channel channelTo(URI node, String token, ClientFactory factory) {
+ return GrpcClients.builder(node).factory(factory).auth(AuthToken.ofOAuth2(token)).decorator(KeelrowClient::watched).writeTimeoutMillis(0).responseTimeoutMillis(0).maxResponseLength(0).maxResponseMessageLength(MAX_MESSAGE_BYTES).build(KeelrowGrpc.KeelrowStub.class).getChannel();
+}
+
+private static HttpResponse watched(
       HttpClient next, ClientRequestContext context, HttpRequest request) throws Exception {
     long gapMs = context.options().factory().options().pingIntervalMillis();
     var _ =

@@ -62,7 +62,14 @@ public record Blueprint(
    * @param policy the starting policy of its parties, as in its config file
    */
   public record Node(
-      Server server, Address api, List<String> keepers, Map<String, Object> policy) {}
+      Server server, Address api, List<String> keepers, Map<String, Object> policy, @Nullable Standby standby) {
+ public Node(Server server, Address api, List<String> keepers, Map<String, Object> policy) { this(server, api, keepers, policy, null); }
+
+ Stream<Server> copies() { return standby == null ? Stream.of(server) : Stream.of(server, standby.server); }
+}
+
+/** A node's second copy. */
+public record Standby(Server server, Address api) {}
 
   /**
    * An account at genesis.
@@ -101,9 +108,12 @@ public record Blueprint(
     return servers(replicas, keepers, nodes);
   }
 
-  private static List<Server> servers(
+  /** The processes with identities of their own. */
+List<Server> firstCopies() { return Stream.of(replicas, keepers, nodes.stream().map(Node::server).toList()).flatMap(List::stream).toList(); }
+
+private static List<Server> servers(
       List<Server> replicas, List<Server> keepers, List<Node> nodes) {
-    return Stream.of(replicas.stream(), keepers.stream(), nodes.stream().map(Node::server))
+    return Stream.of(replicas.stream(), keepers.stream(), nodes.stream().flatMap(Node::copies))
         .flatMap(servers -> servers)
         .toList();
   }

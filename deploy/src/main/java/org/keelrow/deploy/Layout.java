@@ -51,7 +51,7 @@ public final class Layout {
     this.blueprint = blueprint;
     this.siteOf = siteOf;
     this.endpoints =
-        blueprint.servers().parallelStream().collect(toMap(Server::name, this::writeIdentity));
+        blueprint.firstCopies().parallelStream().collect(toMap(Server::name, this::writeIdentity));
     Long seed = blueprint.seed();
     this.seeds =
         accounts().mapToObj(id -> seed == null ? Keys.random() : Keys.derived(seed, id)).toList();
@@ -86,7 +86,13 @@ public final class Layout {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the genesis", e);
     }
-    return genesis;
+    for (Node node : blueprint.nodes()) {
+ if (node.standby() instanceof Blueprint.Standby standby) {
+  Home home = siteOf.apply(node.server()).home(node.server().name());
+  Standbys.add(home, siteOf.apply(standby.server()), standby.server(), standby.api());
+ }
+}
+return genesis;
   }
 
   private Endpoint writeIdentity(Server server) {
@@ -185,23 +191,23 @@ public final class Layout {
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");
-    boolean local = node.api().equals(Address.loopback(node.api().port()));
+    
     var settings =
         new NodeSettings(
             node.api(),
             home.tokensFile(),
             home.keysFile(),
             node.policy(),
-            local ? null : writeApiTls(home, node));
+            writeApiTls(home, node.server(), node.api()));
     writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
   }
 
-  /** A self-signed certificate, which clients pin or take as their authority. */
-  private static ApiTls writeApiTls(Home home, Node node) {
+  /** A self-signed certificate, which clients pin or take as their authority. Loopback needs none. */
+static @Nullable ApiTls writeApiTls(Home home, Server node, Address api) { if (api.equals(Address.loopback(api.port()))) { return null; }
     ApiTls tls = new ApiTls(home.folder().resolve("api.crt"), home.folder().resolve("api.pem"));
     Identity identity =
         Identity.generate(
-            node.api().host(), node.server().address().host(), "localhost", "127.0.0.1");
+            api.host(), node.address().host(), "localhost", "127.0.0.1");
     identity.write(tls.key());
     TextFiles.write(tls.certificate(), identity.certificatePem());
     return tls;
@@ -217,7 +223,12 @@ public final class Layout {
       @Nullable NodeSettings node) {
     Home home = site.home(server.name());
     TomlFiles.write(home.resourcesFile(), server.resources());
-    new ProcessConfig(
+configOf(site, role, server, ledger, keepers, serves, node).write(home.configFile());
+}
+
+static ProcessConfig configOf(Site site, Role role, Server server, List<Endpoint> ledger, List<Endpoint> keepers, List<Served> serves, @Nullable NodeSettings node) {
+Home home = site.home(server.name());
+return new ProcessConfig(
             role,
             server.name(),
             server.address(),
@@ -230,8 +241,7 @@ public final class Layout {
             keepers,
             serves,
             node,
-            server.monitor())
-        .write(home.configFile());
+            server.monitor());
   }
 
   private Endpoint endpoint(String process) {

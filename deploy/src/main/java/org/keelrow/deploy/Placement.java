@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ public final class Placement {
   /** A keeper takes heap from the nodes beside it only while each keeps this much. */
   private static final int FAIR_NODE_HEAP_MB = 512;
 
-  private static final int LEAST_HEAP_MB = 96;
+  private static final int STANDBY_MACHINE_MB = 4096;
+private static final int LEAST_HEAP_MB = 96;
   private static final int MOST_HEAP_MB = 16 * 1024;
   private static final int MOST_THREADS = 8;
 
@@ -69,7 +71,7 @@ public final class Placement {
   private final List<String> replicas = new ArrayList<>();
   private final List<String> keepers = new ArrayList<>();
   private final List<String> nodes = new ArrayList<>();
-  private final Map<String, List<String>> keepersOf = new HashMap<>();
+  private final Map<String, List<String>> keepersOf = new HashMap<>(); private final List<Machine> spare;
 
   /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
   public Placement(
@@ -98,7 +100,7 @@ public final class Placement {
       double updates) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
-    List<Machine> working = working(all, replicaCount, keeperCount);
+    List<Machine> working = working(all, replicaCount, keeperCount); spare = all.size() > Math.max(keeperCount, replicaCount) ? working : List.of();
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
@@ -151,7 +153,22 @@ public final class Placement {
     return heapMb(machine, oneOfEach, Kind.REPLICA) < REPLICA_HEAP_MB;
   }
 
-  public List<Server> replicas() {
+  /**
+ * Gives each of these nodes a standby, for as long as there are machines for that: with no replica,
+ * none of these nodes, and room for a second node. The emptiest are taken first. A network that is
+ * as small as it can be gets none.
+ */
+public void addStandbys(List<String> wanting) {
+ List<Machine> free = new ArrayList<>(spare);
+ free.removeAll(Stream.concat(replicas.stream(), wanting.stream()).map(this::machineOf).collect(Collectors.toSet()));
+ free.removeIf(machine -> machine.memoryMb() < STANDBY_MACHINE_MB || nodesOn(machine) > 1);
+ free.sort(Comparator.comparingLong(this::nodesOn));
+ for (int i = 0; i < Math.min(wanting.size(), free.size()); i++) {
+  seat(free.get(i), Standbys.nameFor(wanting.get(i)), Kind.NODE);
+ }
+}
+
+public List<Server> replicas() {
     return replicas.stream().map(this::server).map(Server::monitored).toList();
   }
 
@@ -164,8 +181,8 @@ public final class Placement {
     List<Node> placed = new ArrayList<>();
     for (String node : nodes) {
       Server server = server(node);
-      Address api = Address.loopback(server.address().port() + 1);
-      placed.add(new Node(server, api, requireNonNull(keepersOf.get(node)), policy));
+      Server second = machines.containsKey(Standbys.nameFor(node)) ? server(Standbys.nameFor(node)) : null;
+placed.add(new Node(server, apiOf(server), requireNonNull(keepersOf.get(node)), policy, second == null ? null : new Blueprint.Standby(second, apiOf(second))));
     }
     return placed;
   }
@@ -201,7 +218,11 @@ public final class Placement {
     return apart;
   }
 
-  private String seat(Machine machine, String name, Kind kind) {
+  private long nodesOn(Machine machine) { return seats.getOrDefault(machine, List.of()).stream().filter(seat -> seat.kind == Kind.NODE).count(); }
+
+private static Address apiOf(Server node) { return Address.loopback(node.address().port() + 1); }
+
+private String seat(Machine machine, String name, Kind kind) {
     seats.computeIfAbsent(machine, _ -> new ArrayList<>()).add(new Seat(name, kind));
     machines.put(name, machine);
     return name;

@@ -246,7 +246,7 @@ public record Rewiring(Site site) {
         serves,
         config.node(),
         config.monitor(),
-        config.archiveDays());
+        config.archiveDays(), config.standby());
   }
 
   private static void save(Home home, ProcessConfig config) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param node what only a node needs
  * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
  * @param archiveDays for how long a replica keeps the ledger's history, if not for good
+ * @param standby a node's other copy, whichever of the two serves
  */
 public record ProcessConfig(
     @JsonProperty(required = true) Role role,
@@ -38,7 +39,7 @@ public record ProcessConfig(
     List<Served> serves,
     @Nullable NodeSettings node,
     @Nullable Address monitor,
-    @JsonProperty("archive_days") @Nullable Integer archiveDays) {
+    @JsonProperty("archive_days") @Nullable Integer archiveDays, @Nullable OtherCopy standby) {
 
   public enum Role {
     @JsonProperty("ledger")
@@ -136,7 +137,15 @@ public record ProcessConfig(
     }
   }
 
-  /** The PEM files of the client API's certificate chain and its private key. */
+  /**
+ * @param address what other nodes dial
+ * @param api the URL of its API, if the console is to follow a takeover
+ */
+public record OtherCopy(@JsonProperty(required = true) Address address, @Nullable String api) {
+ public OtherCopy { require(api == null || api.matches("https?://[\\w.:\\[\\]-]+"), "api must look like https://HOST:PORT"); }
+}
+
+/** The PEM files of the client API's certificate chain and its private key. */
   public record ApiTls(
       @JsonProperty(required = true) Path certificate, @JsonProperty(required = true) Path key) {}
 
@@ -146,7 +155,7 @@ public record ProcessConfig(
         archiveDays == null || archiveDays > 0,
         "archive_days must be at least 1. Leave it out to keep the archive for good");
     require(archiveDays == null || role == Role.LEDGER, "only a replica takes archive_days");
-    require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
+    require(standby == null || role == Role.NODE, "only a node takes a standby"); require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
     require(role != Role.NODE || node != null, "a node needs a [node] table");
     require(
         role != Role.NODE || KeeperCount.canRunOn(keepers),
@@ -174,8 +183,9 @@ public record ProcessConfig(
       @Nullable Address monitor) {
     this(
         role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
-        monitor, null);
-  }
+        monitor, null, null); }
+
+public ProcessConfig withStandby(@Nullable OtherCopy other) { return new ProcessConfig(role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node, monitor, archiveDays, other); }
 
   /** Reads a file, or throws {@link ConfigException}. */
   public static ProcessConfig read(Path file) {

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Address;
 import java.time.Duration;
 import org.keelrow.protocol.store.Store;
 
@@ -35,7 +37,9 @@ final class Checkup implements AutoCloseable {
     thread.start();
   }
 
-  @Override
+  void useStandby(@Nullable Address other) { address.useStandby(other); }
+
+@Override
   public void close() {
     thread.interrupt();
   }

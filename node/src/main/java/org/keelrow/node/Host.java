@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import org.keelrow.net.ProcessConfig.OtherCopy;
+import org.keelrow.protocol.rules.Refusal;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,20 @@ public interface Host {
 
   Health health();
 
+/** The node's other copy, as its config names that now. */
+default ProcessConfig.@Nullable OtherCopy otherCopy() { return config().standby(); }
+
+/** The number of this run while it serves, or else 0. A later run has a higher one. */
+default long epoch() { return 0; }
+
+/**
+ * Stops serving, and waits a moment for the standby to begin.
+ *
+ * @return whether it has. If not, whichever copy can will serve in a few seconds.
+ * @throws Refused if no standby is ready, in which case nothing has changed
+ */
+default boolean switchOver() { throw Refusal.WRONG_STATE.because("this node has no standby"); }
+
   /**
    * Whether its keepers confirm that no newer copy of the node had started at this call, so that
    * the saved records hold all that was confirmed before it. It waits a moment for them.
@@ -85,7 +101,7 @@ public interface Host {
   Counters counters();
 
   enum State {
-    /** Fencing its earlier self and catching up from its keepers. */
+    /** Standing by, or fencing its earlier self and catching up from its keepers. */
     RESTORING,
     /** Waiting for the ledger, and then loading its parties. */
     LOADING,

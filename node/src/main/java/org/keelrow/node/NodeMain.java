@@ -1,5 +1,8 @@
 package org.keelrow.node;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -12,24 +15,58 @@ import org.keelrow.protocol.crypto.SignatureLibrary;
 import org.slf4j.LoggerFactory;
 
 /** Runs a node from the config file that is its one argument. */
-public final class NodeMain {
-  /** The exit code of a fenced node. Restarting it would fence the copy that is now running. */
+public final class NodeMain implements AutoCloseable {
+  /** The exit code of a node with no standby that another copy has replaced. */
   public static final int EXIT_FENCED = 3;
 
   /** The exit code of a node that has stopped so that its next start can refill its keepers. */
   public static final int EXIT_TO_REFILL = 4;
 
-  private NodeMain() {}
+  /** For the answer to a switchover to leave, and the other copy to start undisturbed. */
+  private static final Duration LAST_WORDS = Duration.ofMillis(500);
 
-  public static void main(String[] args) throws Exception {
-    Service.run(args, ProcessConfig.Role.NODE, config -> start(Path.of(args[0]), config));
+  /** What runs during one {@link Tenure}. */
+  private record Parts(Node node, ConfigWatch reloader, ApiServer api, Monitor monitor) {
+    void close() throws InterruptedException {
+      reloader.close();
+      monitor.close();
+      try (api) {
+        node.close();
+      }
+    }
   }
 
-  private static AutoCloseable start(Path configFile, ProcessConfig config) throws Exception {
-    SignatureLibrary.assertHealthy();
-    Node node = new Node(config);
-    node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
-    var reloader = new ConfigWatch(configFile, edited -> node.useKeepers(edited.keepers()));
+  private final Path configFile;
+  private final ProcessConfig booted;
+
+/** Only its keepers and its standby are used. */
+private volatile ProcessConfig edited;
+
+/** Empty while it stands by, so that the last node's memory is free. */
+private final AtomicReference<@Nullable Parts> serving = new AtomicReference<>();
+
+  
+  
+
+  private NodeMain(Path configFile, ProcessConfig config) { SignatureLibrary.assertHealthy();
+    this.configFile = configFile;
+    this.booted = config; this.edited = config;
+  }
+
+  public static void main(String[] args) throws Exception {
+    Service.run(
+        args, ProcessConfig.Role.NODE, config -> new NodeMain(Path.of(args[0]), config).serve(Tenure.first()));
+  }
+
+  @Override
+  public void close() throws InterruptedException { if (serving.getAndSet(null) instanceof Parts parts) { parts.close(); }
+  }
+
+  /** Returns once the node serves, or has been replaced. A standby has nothing to close. */
+  private NodeMain serve(Tenure tenure) throws Exception {
+    Node node = new Node(booted.withStandby(edited.standby()), tenure); node.useKeepers(edited.keepers());
+    node.fenced().thenRun(() -> exitUnlessPaired(node));
+    var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
     // Both take seconds, and neither needs the other.
     FutureTask<Node> started =
         new FutureTask<>(
@@ -39,22 +76,38 @@ public final class NodeMain {
             });
     Thread.ofPlatform().name("start").daemon().start(started);
     ApiServer api = ApiServer.start(node);
-    Monitor monitor = Monitor.start(config, node.problems(), _ -> {});
+    Monitor monitor = Monitor.start(node.config(), node.problems(), _ -> {});
     try {
       started.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     }
-
     node.keepersLost()
         .thenRun(() -> Thread.ofPlatform().name("stop").start(() -> stopToRefill(node)));
-    return () -> {
-      reloader.close();
-      monitor.close();
-      try (api) {
-        node.close();
-      }
-    };
+    serving.set(new Parts(node, reloader, api, monitor));
+node.fenced().thenRun(() -> { Tenure next = tenure.next(node.hasResigned()); Thread.ofPlatform().name("standby").start(() -> standBy(next)); }); return this;
+  }
+
+  /** Any failure ends the process, whose next boot is as the standby too. */
+  private void standBy(Tenure next) {
+    try {
+      Thread.sleep(LAST_WORDS);
+      endTenure(); serve(next);
+    } catch (Exception e) {
+      throw new IllegalStateException("this node cannot become the standby", e);
+    }
+  }
+
+  private void endTenure() throws InterruptedException {
+ if (serving.getAndSet(null) instanceof Parts parts) { parts.close(); parts.api.awaitClosed(); }
+}
+
+private void onEdited(Node node, ProcessConfig config) { node.useKeepers(config.keepers()); node.useStandby(config.standby()); edited = config; }
+
+  private static void exitUnlessPaired(Node node) {
+    if (node.otherCopy() == null) {
+      Runtime.getRuntime().halt(EXIT_FENCED);
+    }
   }
 
   private static void stopToRefill(Node node) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.node.Peers.Peer;
+
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -20,7 +20,7 @@ import org.keelrow.protocol.party.Effects;
 
 /**
  * Sends mail to the nodes that the directory names. Mail between two parties of this node goes the
- * same way, so it is checked like any other. Nothing is sent twice: the parties repeat what goes
+ * same way, so it is checked like any other. The parties repeat what goes
  * unanswered.
  */
 final class Outbound {
@@ -109,12 +109,11 @@ final class Outbound {
   }
 
   private @Nullable Peer peerOf(Profile profile) {
-    Address address;
-    try {
-      address = Address.parse(profile.address());
+    List<Address> copies; try { copies = Address.parseCopies(profile.address());
     } catch (IllegalArgumentException notAnAddress) {
       return null;
     }
-    return peers.at(new Endpoint(address, Fingerprint.of(profile.node().encode())));
+    Fingerprint node = Fingerprint.of(profile.node().encode());
+return peers.at(copies.stream().map(address -> new Endpoint(address, node)).toList());
   }
 }

@@ -40,7 +40,8 @@ final class OwnAddress {
   /** Those whose listing has not been right since their start. */
   private final Set<Integer> misplaced = ConcurrentHashMap.newKeySet();
 
-  private volatile @Nullable String obstacle;
+  private volatile @Nullable Address standby;
+private volatile @Nullable String obstacle;
   private volatile @Nullable String deadAddress;
   private volatile @Nullable String whyOwnFails;
 
@@ -52,6 +53,9 @@ final class OwnAddress {
   private int turnsToOwnTry;
   private int ownMisses;
 
+/** What the ledger should list. */
+private String wanted = "";
+
   OwnAddress(Host host, Submitter parties, Peers peers) {
     Address explicit = host.config().nodeSettings().address();
     this.host = host;
@@ -62,7 +66,9 @@ final class OwnAddress {
     this.ownIsExplicit = explicit != null;
   }
 
-  /** Once the parties are loaded, compares their listings and begins to report. */
+  void useStandby(@Nullable Address other) { standby = other; }
+
+/** Once the parties are loaded, compares their listings and begins to report. */
   void start() {
     compare();
     host.problems().watch(this::problem);
@@ -114,13 +120,17 @@ final class OwnAddress {
     } else {
       misses.merge(listed, 1, Integer::sum);
     }
-    if (works && !ownIsExplicit) {
+    if (works && !ownIsExplicit && standby == null) {
       accounts.forEach(misplaced::remove);
     }
     accounts.stream().filter(misplaced::contains).forEach(this::publish);
   }
 
   private void compare() {
+Address other = standby;
+String before = wanted;
+wanted = other == null ? own.toString() : own.listedWith(other);
+if (!wanted.equals(before)) { seen.clear(); addressed.clear(); turnsToNextTry = 0; }
     for (int account : host.accounts()) {
       boolean isNew = seen.add(account);
       if (!profile(account).address().isEmpty()
@@ -136,7 +146,7 @@ final class OwnAddress {
   /** A listing under another identity is not this node's to mend. */
   private boolean isListedElsewhere(int account) {
     Profile listed = profile(account);
-    return self.matches(listed.node().encode()) && !listed.address().equals(own.toString());
+    return self.matches(listed.node().encode()) && !listed.address().equals(wanted);
   }
 
   private void publish(int account) {
@@ -151,7 +161,7 @@ final class OwnAddress {
         account,
         "address-" + UUID.randomUUID(),
         new Command.Publish(
-            new Profile(old.name(), own.toString(), old.node(), old.offer()), listed.revision()),
+            new Profile(old.name(), wanted, old.node(), old.offer()), listed.revision()),
         reply -> {
           if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
             obstacle = old.name() + " cannot publish the new one (" + failed.code() + ")";
@@ -162,7 +172,8 @@ final class OwnAddress {
   /** A host name or a forwarded port may be another way to write the same address. */
   private boolean leadsHere(String listed) throws InterruptedException {
     try {
-      return peers.whyNotHere(Address.parse(listed)) == null;
+      List<Address> copies = Address.parseCopies(listed);
+return copies.size() == (standby == null ? 1 : 2) && (peers.whyNotHere(copies.getFirst()) == null || (copies.size() > 1 && peers.whyNotHere(copies.getLast()) == null));
     } catch (IllegalArgumentException notAnAddress) {
       return false;
     }

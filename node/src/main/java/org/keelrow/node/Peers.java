@@ -1,5 +1,9 @@
 package org.keelrow.node;
 
+import java.util.List;
+import java.util.Set;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,8 +35,7 @@ final class Peers {
   /** A frame with no mail in it, by which the node that dialled says that it reads replies here. */
   private static final byte[] INVITATION = new Out().u8(Message.FORMAT).toBytes();
 
-  /** Mail behind more than this would be sent again before it was read. */
-  private static final int MOST_QUEUED_BYTES = 16 << 20;
+  
 
   /** The first byte of a frame that a node sends itself, where mail has its format. */
   private static final char PROBE = '?';
@@ -42,7 +45,12 @@ final class Peers {
   private final Transport transport;
   private final boolean direct;
   private final FrameHandler inbound;
-  private final Map<Endpoint, Peer> peers = new HashMap<>();
+  private final Map<List<Endpoint>, Peer> peers = new HashMap<>();
+private final Multiset<Peer> users = HashMultiset.create();
+private final RecentMail recent = new RecentMail(System::nanoTime);
+private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
+private volatile boolean serving;
+private volatile byte @Nullable [] greeting;
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
   /** The probes under way, by their random frames. */
@@ -57,31 +65,33 @@ final class Peers {
     this.inbound = inbound;
   }
 
-  /** Another node, or this one. */
-  final class Peer {
+  /** A node with one address. */
+private final class Single implements Peer {
     private final Link link;
 
     /** If both have dialled, whether its connection is the one to keep using. */
     private final boolean leads;
 
-    private int users;
+    
     private volatile boolean moved;
     private volatile @Nullable Connection noted;
 
-    private Peer(Endpoint endpoint) {
+    private Single(Endpoint endpoint) {
       this.link = transport.connectOnDemand(endpoint, new Side(true));
       this.leads =
           Arrays.compare(endpoint.fingerprint().bytes(), transport.identity().fingerprint().bytes())
               < 0;
     }
 
-    /** Its old copy may still run and dial, so from now on mail goes only to its address. */
-    void hasMovedHere() {
+    @Override public List<Endpoint> endpoints() { return List.of(link.endpoint()); }
+
+@Override public void close() { link.close(); }
+
+@Override public void hasMovedHere() {
       moved = true;
     }
 
-    /** Returns false if the frame was dropped at once. */
-    boolean send(byte[] frame) {
+    @Override public boolean send(byte[] frame) {
       Connection theirs = moved ? null : invited.get(link.endpoint().fingerprint());
       if (theirs != null && !theirs.equals(noted)) {
         noted = theirs;
@@ -91,7 +101,7 @@ final class Peers {
       Connection open = theirs != null && (leads || own == null) ? theirs : own;
       return open == null
           ? link.send(frame)
-          : open.queuedBytes() < MOST_QUEUED_BYTES && open.send(frame);
+          : Peer.sendIfRoom(open, frame);
     }
   }
 
@@ -100,19 +110,29 @@ final class Peers {
     return transport.identity().fingerprint();
   }
 
-  /** The peer at an endpoint, which is kept until each caller has {@link #release}d it. */
-  synchronized Peer at(Endpoint endpoint) {
-    Peer peer = peers.computeIfAbsent(endpoint, Peer::new);
-    peer.users++;
-    return peer;
-  }
+  /** From now on it reads mail. Until then it only keeps the connections that others make. */
+void serve() { serving = true; }
 
-  synchronized void release(Peer peer) {
-    if (--peer.users == 0) {
-      peers.remove(peer.link.endpoint());
-      peer.link.close();
-    }
-  }
+/** Tells all who dial that this is the copy which serves, unless they hear of a later epoch. */
+void announce(long epoch) {
+ byte[] frame = PairedPeer.greeting(epoch);
+ greeting = frame;
+ accepted.forEach(connection -> connection.send(frame));
+}
+
+/** The node at one address or two, which is kept until each caller has {@link #release}d it. */
+synchronized Peer at(List<Endpoint> copies) {
+ Peer peer = peers.computeIfAbsent(copies, _ -> copies.size() == 1 ? new Single(copies.getFirst()) : new PairedPeer(transport, copies, new Side(true), recent));
+ users.add(peer);
+ return peer;
+}
+
+synchronized void release(Peer peer) {
+ if (users.remove(peer, 1) == 1) {
+  peers.remove(peer.endpoints());
+  peer.close();
+ }
+}
 
   /**
    * Why a dial to an address does not reach this very process, or null if it does. Another copy of
@@ -162,17 +182,19 @@ final class Peers {
       if (direct && dialled) {
         connection.send(INVITATION);
       }
+if (!dialled) { accepted.add(connection); Optional.ofNullable(greeting).ifPresent(connection::send); }
     }
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
       if (isProbe(connection, frame)) {
         Optional.ofNullable(probes.get(new Blob(frame))).ifPresent(CountDownLatch::countDown);
-      } else if (!Arrays.equals(frame, INVITATION)) {
-        inbound.onFrame(connection, frame);
-      } else if (direct) {
-        invited.put(connection.peer(), connection);
-      }
+      } else if (Arrays.equals(frame, INVITATION)) {
+ if (direct) { invited.put(connection.peer(), connection); }
+} else if (serving && !PairedPeer.isGreeting(frame)) {
+ recent.onHeard(connection.peer());
+ inbound.onFrame(connection, frame);
+}
     }
 
     private boolean isProbe(Connection connection, byte[] frame) {
@@ -192,7 +214,7 @@ final class Peers {
 
     @Override
     public void onClose(Connection connection) {
-      invited.remove(connection.peer(), connection);
+      invited.remove(connection.peer(), connection); accepted.remove(connection);
       inbound.onClose(connection);
     }
   }

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import org.keelrow.keeper.client.StandbyState;
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +33,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private final Tally tally;
   private final LongConsumer whenSaved;
   private final Runnable whenFenced;
-  private final Runnable startTurns;
+  private final Runnable startTurns; private final BooleanSupplier seesLedger;
 
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
   private final Queue<List<Digested>> unsaved = new ConcurrentLinkedQueue<>();
@@ -54,7 +56,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
       Tally tally,
       LongConsumer whenSaved,
       Runnable whenFenced,
-      Runnable startTurns) {
+      Runnable startTurns, BooleanSupplier seesLedger) { this.seesLedger = seesLedger;
     this.startTurns = startTurns;
     this.store = store;
     this.tally = tally;
@@ -65,15 +67,16 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   /**
    * Fences earlier copies of the node, and blocks until the store has caught up and holds no part
    * of a batch without the rest.
+   *
+   * @return whether that took any writes
    */
-  void open(Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache)
-      throws InterruptedException {
-    log = KeeperLog.open(transport, key, keepers, cache, Takeover.unasked(key, cache), store, this);
+ boolean open(Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache, Takeover from) throws InterruptedException {
+    log = KeeperLog.open(transport, key, keepers, cache, from, store, this);
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
     while (saved < ticket[0] && !stopped) {
       Thread.sleep(RESUME_POLL_MS);
-    }
+    } return ticket[0] > 0;
   }
 
   /** Adds a batch of any size, to be saved whole or not at all, and returns its ticket. */
@@ -140,7 +143,15 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null ? List.of() : open.keepersOutOfStep();
   }
 
-  boolean hasQuorum() {
+  StandbyState standby() { KeeperLog open = log; return open == null ? StandbyState.ABSENT : open.standby(); }
+
+long epoch() { return Objects.requireNonNull(log).epoch(); }
+
+void resign() { Objects.requireNonNull(log).resign(); }
+
+@Override public boolean seesLedger() { return seesLedger.getAsBoolean(); }
+
+boolean hasQuorum() {
     KeeperLog open = log;
     return open != null && open.hasQuorum();
   }

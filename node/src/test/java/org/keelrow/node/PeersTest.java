@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,7 +41,7 @@ class PeersTest {
                 assertThat(frame).isEqualTo(MAIL);
                 heardOn.add(connection);
               });
-      endpoint =
+      peers.serve(); endpoint =
           transport
               .listen(Address.loopback(0), _ -> callers.incrementAndGet() > 0, peers.listener())
               .endpoint();
@@ -48,7 +49,7 @@ class PeersTest {
 
     /** Returns the other's end of the connection that carried it. */
     Connection mail(End other) throws InterruptedException {
-      peers.at(other.endpoint).send(MAIL);
+      peers.at(List.of(other.endpoint)).send(MAIL);
       return requireNonNull(other.heardOn.poll(20, SECONDS));
     }
 
@@ -71,7 +72,26 @@ class PeersTest {
     }
   }
 
-  @Test
+  @Test void mailFollowsATakeoverAndWhatWasInFlightIsSentAgain() throws Exception {
+ Identity both = Identity.generate();
+ try (End neighbour = new End(true); End frozen = new End(both, true); End standby = new End(both, true)) {
+  Peer hub = neighbour.peers.at(List.of(frozen.endpoint, standby.endpoint));
+  frozen.peers.announce(1);
+  hub.send(MAIL);
+  assertThat(frozen.heardOn.poll(20, SECONDS)).isNotNull();
+  assertThat(standby.heardOn).isEmpty();
+
+  standby.peers.announce(2);
+  assertThat(standby.heardOn.poll(20, SECONDS)).as("the mail in flight").isNotNull();
+  frozen.peers.announce(1);
+  hub.send(MAIL);
+
+  assertThat(standby.heardOn.poll(20, SECONDS)).as("new mail").isNotNull();
+  assertThat(frozen.heardOn).isEmpty();
+ }
+}
+
+@Test
   void dialsOnceTheOthersConnectionHasClosed() throws Exception {
     try (End first = new End(true);
         End second = new End(true)) {
@@ -79,7 +99,7 @@ class PeersTest {
 
       // Mail that meets the close is lost, and a party would repeat it.
       for (int tries = 0; tries < 200 && first.callers.get() == 0; tries++) {
-        second.peers.at(first.endpoint).send(MAIL);
+        second.peers.at(List.of(first.endpoint)).send(MAIL);
         Thread.sleep(100);
       }
 
@@ -92,12 +112,12 @@ class PeersTest {
   void anAddressIsForgottenWhenItsLastUserLetsGo() {
     try (End first = new End(true);
         End second = new End(true)) {
-      Peers.Peer peer = first.peers.at(second.endpoint);
-      first.peers.release(first.peers.at(second.endpoint));
+      Peer peer = first.peers.at(List.of(second.endpoint));
+      first.peers.release(first.peers.at(List.of(second.endpoint)));
       assertThat(peer.send(MAIL)).isTrue();
 
       first.peers.release(peer);
-      assertThat(first.peers.at(second.endpoint)).isNotSameAs(peer);
+      assertThat(first.peers.at(List.of(second.endpoint))).isNotSameAs(peer);
     }
   }
 
@@ -118,7 +138,7 @@ class PeersTest {
         End moved = new End(old.transport.identity(), true);
         End neighbour = new End(true)) {
       old.mail(neighbour);
-      neighbour.peers.at(moved.endpoint).hasMovedHere();
+      neighbour.peers.at(List.of(moved.endpoint)).hasMovedHere();
       neighbour.mail(moved);
       assertThat(old.heardOn).isEmpty();
     }

@@ -53,8 +53,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int CONNECTION_WINDOW = 1 << 30;
 
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
-  private static final String CONSOLE_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+  
 
   private final Server server;
   private final EventLoopGroup loops;
@@ -106,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
     Commands commands = new Commands(host, access, audit);
     Blotters blotters = new Blotters(host, access.names(), audit);
     TokenRecords tokenRecords = new TokenRecords(host, tokens);
-    tokens.beforeEachCheck(tokenRecords::catchUp);
+    tokens.beforeEachCheck(tokenRecords::catchUp); tokens.beforeRefusing(tokenRecords::requireAllKnown); ConsoleOrigins origins = new ConsoleOrigins(host);
     TokenCalls tokenCalls = new TokenCalls(access, tokens, tokenRecords, audit);
     new PlainRoutes(access, commands).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
@@ -117,7 +116,7 @@ public final class ApiServer implements AutoCloseable {
                 limits.strangers() + limits.connections() + Descriptors.API_CLOSING.fit(1024))
             .meterRegistry(NoopMeterRegistry.get())
             .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
-            .decorator(new Gate(tokens, connections, limits))
+            .decorator(new Gate(tokens, connections, limits)).decorator(origins::admitting)
             .errorHandler(HttpErrors::ofFailure)
             .pingInterval(limits.pingGap())
             .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)
@@ -135,8 +134,7 @@ public final class ApiServer implements AutoCloseable {
             .serviceUnder(
                 "/console",
                 FileService.builder(ApiServer.class.getClassLoader(), "console")
-                    .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONSOLE_POLICY)
-                    .build()
+                    .build().decorate(origins::withPolicy)
                     .decorate(Gate::beforeTheBody))
             .service("/", (_, _) -> HttpResponse.ofRedirect("/console/"))
             .build();
@@ -185,7 +183,10 @@ public final class ApiServer implements AutoCloseable {
     server.stop().whenComplete((_, _) -> loops.shutdownGracefully());
   }
 
-  private static ServerBuilder listener(
+  /** After {@link #close}: waits until the port is free. */
+public void awaitClosed() { server.stop().join(); }
+
+private static ServerBuilder listener(
       ProcessConfig.NodeSettings settings, @Nullable ApiCertificate certificate) {
     InetSocketAddress address;
     try {

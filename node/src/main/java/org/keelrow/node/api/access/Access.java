@@ -61,7 +61,9 @@ public record Access(Host host, Names names) {
     return own != null && host.accounts().contains(own) ? Set.of(own) : Set.of();
   }
 
-  public boolean isServing() {
+  public void requireOperator(Caller caller) { caller.require(Role.OPERATOR); requireServing(); }
+
+public boolean isServing() {
     return host.health().state() == Host.State.SERVING;
   }
 

@@ -23,7 +23,7 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
             ? ""
             : access.names().nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
     return recorded(
-        operator, "create_token", tokens.create(wanted.toBuilder().setParty(party).build()));
+        operator, "create_token", records.create(wanted.toBuilder().setParty(party).build()));
   }
 
   public AccessToken update(Caller operator, AccessToken change) {

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.access;
 
+import org.keelrow.protocol.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
@@ -29,26 +31,28 @@ public final class TokenRecords implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(TokenRecords.class);
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final int FORMAT = 1;
+  /** Format 1 has no hash. */
+private static final int FORMAT = 2;
+
   private static final int MOST_BYTES = 1024;
   private static final AccessToken REVOKED = AccessToken.getDefaultInstance();
   private static final AccessToken OPERATORS =
       AccessToken.newBuilder().setRole(Role.OPERATOR).build();
 
-  /** A token as it is after so many changes. */
-  private record Change(long number, AccessToken token) {
+  /** A token as it is after so many changes, with the hash of its secret if a standby needs that. */
+  private record Change(long number, AccessToken token, @Nullable Hash hash) {
     static Change read(In in) {
-      long number = in.format(FORMAT).count();
+      int format = in.formatUpTo(FORMAT); long number = in.count();
       try {
-        return new Change(number, AccessToken.parseFrom(Blob.read(in, MOST_BYTES).bytes()));
+        return new Change(number, AccessToken.parseFrom(Blob.read(in, MOST_BYTES).bytes()), format == FORMAT ? Hash.read(in) : null);
       } catch (InvalidProtocolBufferException damaged) {
         throw new Malformed("a token's record is damaged: " + damaged.getMessage());
       }
     }
 
     Blob toBlob() {
-      return new Blob(
-          new Out().u8(FORMAT).count(number).put(new Blob(token.toByteArray())).toBytes());
+      Out out = new Out().u8(hash == null ? 1 : FORMAT).count(number).put(new Blob(token.toByteArray()));
+return new Blob((hash == null ? out : out.put(hash)).toBytes());
     }
   }
 
@@ -89,7 +93,31 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
-  /** Blocks. Gives the token as it now is. */
+  /** Gives the token with its secret. With a standby, it blocks until that will know it too. */
+AccessToken create(AccessToken wanted) {
+ AccessToken made = tokens.create(wanted);
+ if (host.otherCopy() != null) {
+  synchronized (changing) {
+   try {
+    requireCaughtUp();
+    save(made.getId(), made.toBuilder().clearSecret().build());
+   } catch (RuntimeException unsaved) {
+    tokens.remove(made.getId());
+    throw unsaved;
+   }
+  }
+ }
+ return made;
+}
+
+/** A standby cannot tell a wrong token from one that the other copy has made. */
+public void requireAllKnown() {
+ if (!caughtUp && host.otherCopy() != null) {
+  throw new ApiError(ErrorCode.NOT_READY, "this copy of the node does not serve now");
+ }
+}
+
+/** Blocks. Gives the token as it now is. */
   AccessToken update(AccessToken change) {
     synchronized (changing) {
       requireCaughtUp();
@@ -136,11 +164,11 @@ public final class TokenRecords implements AutoCloseable {
                       In.decode(note.bytes(), Change::read),
                       (one, other) -> one.number > other.number ? one : other));
     }
-    latest.forEach((id, change) -> apply(id, change.token));
+    latest.forEach((id, change) -> apply(id, change));
     caughtUp = true;
   }
 
-  private void apply(String id, AccessToken saved) {
+  private void apply(String id, Change change) { AccessToken saved = change.token;
     Caller caller = tokens.withId(id);
     if (id.equals(tokens.operatorId()) && saved.equals(REVOKED)) {
       LOG.warn(
@@ -150,7 +178,7 @@ public final class TokenRecords implements AutoCloseable {
       tokens.remove(id);
     } else if (caller != null && !saved.equals(caller.token()) && !caller.isStopped()) {
       tokens.replace(saved);
-    }
+    } else if (caller == null && change.hash != null) { tokens.adopt(change.hash, saved); }
   }
 
   private boolean savedOperator() {
@@ -183,7 +211,8 @@ public final class TokenRecords implements AutoCloseable {
   private void save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
-      Change next = new Change(before == null ? 0 : before.number + 1, token);
+      Hash hash = host.otherCopy() == null || token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
+Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
       sent.put(id, next);
       new Notes(host, Collections.min(host.accounts()))
           .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
@@ -200,7 +229,7 @@ public final class TokenRecords implements AutoCloseable {
       Change known = latest.get(id);
       if (!closed && (known == null || known.number < saved.number)) {
         latest.put(id, saved);
-        apply(id, saved.token);
+        apply(id, saved);
       }
     }
   }

@@ -201,11 +201,11 @@ public final class PolicyMapping {
   private static String address(String text) {
     try {
       if (!Inputs.text("address", text, MAX_ADDRESS).isEmpty()) {
-        Address.parse(text);
+        Address.parseCopies(text);
       }
       return text;
     } catch (IllegalArgumentException _) {
-      throw ApiError.invalid("address must be host:port");
+      throw ApiError.invalid("address must be host:port, or two of those with a comma between");
     }
   }
 }

@@ -1,0 +1,25 @@
+package org.keelrow.node;
+
+import java.util.List;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Connection;
+
+/** Another node, or this one, as somewhere to send mail. */
+interface Peer {
+  /** Mail behind more than this would be sent again before it was read. */
+  int MOST_QUEUED_BYTES = 16 << 20;
+
+  static boolean sendIfRoom(Connection to, byte[] frame) {
+    return to.queuedBytes() < MOST_QUEUED_BYTES && to.send(frame);
+  }
+
+  List<Endpoint> endpoints();
+
+  /** Returns false if the frame was dropped at once. */
+  boolean send(byte[] frame);
+
+  /** Its old copy may still run and dial, so from now on mail goes only to its address. */
+  default void hasMovedHere() {}
+
+  void close();
+}

@@ -1,0 +1,147 @@
+package org.keelrow.node;
+
+import java.util.function.Supplier;
+import org.keelrow.protocol.party.Preload;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Transport;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.slf4j.Logger;
+import org.keelrow.keeper.client.LogFollower;
+import org.keelrow.protocol.store.Write;
+import org.slf4j.LoggerFactory;
+import java.util.function.BooleanSupplier;
+import org.keelrow.keeper.client.Start;
+import java.time.Duration;
+import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.client.FollowedLog;
+import org.keelrow.net.Endpoint;
+import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.quorum.Standby;
+
+/** A node from its boot until it may fence the other copy. It keeps its parties' head start. */
+final class StandingBy implements FollowedLog.Copy {
+  private static final Logger LOG = LoggerFactory.getLogger(StandingBy.class);
+
+  /** After this long a boot says again and again whom it waits for. */
+  private static final long LATE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final Problem READY =
+      new Problem(Problem.Kind.STANDBY, "standby", "is the standby, and ready to take over");
+
+  private final Tenure tenure;
+  private final boolean isPaired;
+  private final Supplier<List<Endpoint>> keepers;
+  private final BooleanSupplier seesLedger;
+  private final Supplier<Preload> loader;
+
+  private @Nullable Preload preload;
+  private volatile @Nullable Problem problem;
+  private long endedNanos = System.nanoTime();
+private long complainAt = System.nanoTime() + LATE_NANOS;
+
+  StandingBy(
+      Tenure tenure,
+      boolean isPaired,
+      Supplier<List<Endpoint>> keepers,
+      BooleanSupplier seesLedger,
+      Supplier<Preload> loader) {
+    this.tenure = tenure;
+    this.isPaired = isPaired;
+    this.keepers = keepers;
+    this.seesLedger = seesLedger;
+    this.loader = loader;
+  }
+
+  Takeover untilDue(Transport transport, LogKey key, Cache cache) throws InterruptedException {
+    onReplaced();
+    try {
+      Takeover due = FollowedLog.untilDue(transport, key, cache, tenure.backoff(), this);
+if (due.why() == Standby.Verdict.TAKE_OVER || due.why() == Standby.Verdict.SUCCEED) {
+ endedNanos = System.nanoTime();
+ LOG.info("Taking over, since the other copy {}", due.why() == Standby.Verdict.SUCCEED ? "has stopped" : "is silent");
+}
+return due;
+    } finally {
+      problem = null;
+    }
+  }
+
+  /** What it is doing, or null if that is no more than a usual start. */
+  @Nullable Problem problem() {
+    return problem;
+  }
+
+  /** When its takeover began, or else its boot. */
+long endedNanos() { return endedNanos; }
+
+/** Once the log is open. */
+  Preload.@Nullable Indexes takePreload(int account) {
+    return preload == null ? null : preload.take(account);
+  }
+
+  @Override
+  public List<Endpoint> wantedKeepers() {
+    return keepers.get();
+  }
+
+  @Override
+  public boolean isPaired() {
+    return isPaired;
+  }
+
+  @Override
+  public boolean hasJustBooted() {
+    return tenure.isFirst();
+  }
+
+  @Override
+  public boolean seesLedger() {
+    return seesLedger.getAsBoolean();
+  }
+
+  @Override
+  public boolean tend(LogFollower follower) {
+    if (preload == null && follower.keepsUp()) {
+      problem = Problem.waitingFor("standby", "its records to load, as the standby");
+      long began = System.nanoTime();
+      preload = loader.get();
+      LOG.info("Standing by, after {} ms to load", Duration.ofNanos(System.nanoTime() - began).toMillis());
+    }
+    Standby standby = follower.standby();
+    if (standby.standsBy()) {
+      problem = describe(follower);
+    } else if (System.nanoTime() - complainAt >= 0) {
+      complainAt = System.nanoTime() + LATE_NANOS;
+      String needed = Start.QUORUM + Start.noAnswerFrom(standby.unheard());
+      LOG.warn("This node is waiting for {}", needed);
+      problem = Problem.waitingFor("keepers", needed);
+    }
+    return preload != null;
+  }
+
+  @Override
+  public void onWrites(List<Write> writes, Runnable apply) {
+    if (preload == null) {
+      apply.run();
+    } else {
+      preload.onWrites(writes, apply);
+    }
+  }
+
+  @Override
+  public void onReplaced() {
+    preload = null;
+  }
+
+  private Problem describe(LogFollower follower) {
+    if (!seesLedger()) {
+      return Problem.waitingFor("ledger", "news from the ledger, as the standby");
+    }
+    if (!follower.standby().isInTouch()) {
+      return Problem.waitingFor("keepers", Start.QUORUM + Start.noAnswerFrom(follower.standby().unheard()));
+    }
+    return follower.keepsUp() ? READY : Problem.waitingFor("standby", "the log's latest entries, as the standby");
+  }
+}
