@@ -1,5 +1,7 @@
 package org.keelrow.cli;
 
+import org.keelrow.cli.client.SwitchoverCommand;
+import org.keelrow.cli.network.StandbyCommand;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class Keelrow implements Effects.Owner {
           LedgerCommands.class,
           TokenCommands.class,
           PlanCommand.class,
-          RunCommands.class,
+          RunCommands.class, StandbyCommand.class, SwitchoverCommand.class,
           JoinCommands.class,
           KeyCommands.class,
           KeeperCommands.class,

@@ -1,5 +1,8 @@
 package org.keelrow.cli.client;
 
+import org.keelrow.api.NodeCopies;
+import java.util.stream.Stream;
+import org.keelrow.deploy.Standbys;
 import com.google.protobuf.MessageOrBuilder;
 import io.grpc.StatusRuntimeException;
 import java.io.Console;
@@ -64,7 +67,7 @@ public final class Session {
       paramLabel = "URL",
       order = 91,
       defaultValue = "${env:KEELROW_NODE:-}",
-      description = "A node's API, in place of --dir. Default: $KEELROW_NODE")
+      description = "A node's API, in place of --dir; with a standby, URL,URL. Default: $KEELROW_NODE")
   private String url;
 
   @Option(
@@ -84,9 +87,9 @@ public final class Session {
   @Mixin private SiteOption site;
   @Mixin private Screen screen;
 
-  private @Nullable HttpChannel channel;
+  private @Nullable NodeCopies<HttpChannel> copies;
   private @Nullable NodeStatus status;
-  private @Nullable Home home;
+  private List<Home> homes = List.of();
   private boolean anyNode;
 
   /** For a question that every node answers alike. */
@@ -95,7 +98,10 @@ public final class Session {
     return this;
   }
 
-  String party() {
+  /** In place of the node that hosts the party. */
+void useNode(String process) { homes = withStandby(site.node(process)); }
+
+String party() {
     return party;
   }
 
@@ -191,24 +197,34 @@ public final class Session {
   }
 
   KeelrowClient client() {
-    return new KeelrowClient(channel());
-  }
+    return new KeelrowClient(copies()); }
 
-  HttpChannel channel() {
-    if (channel == null) {
-      URI address = address();
-      channel =
-          new HttpChannel(address, token(), address.getScheme().equals("https") ? sockets() : null);
-    }
-    return channel;
-  }
+/** To the copy that serves. */
+HttpChannel channel() { return copies().serving(); }
 
-  URI address() {
-    if (url.isEmpty()) {
-      return new AddressFile(home().folder())
-          .read(home().configFile())
-          .orElseGet(() -> home().api().uri());
-    }
+private NodeCopies<HttpChannel> copies() {
+ if (copies == null) {
+  copies = new NodeCopies<>(url.isEmpty()
+    ? homes().stream().map(home -> channelTo(addressOf(home), home)).toList()
+    : addresses().stream().map(address -> channelTo(address, null)).toList());
+ }
+ return copies;
+}
+
+private HttpChannel channelTo(URI address, @Nullable Home home) {
+ return new HttpChannel(address, token(), address.getScheme().equals("https") ? sockets(home) : null);
+}
+
+/** Of the node's one copy, or of both. */
+List<URI> addresses() {
+ return url.isEmpty() ? homes().stream().map(Session::addressOf).toList() : Stream.of(url.split(",", -1)).map(String::strip).map(Session::parse).toList();
+}
+
+private static URI addressOf(Home home) {
+ return new AddressFile(home.folder()).read(home.configFile()).orElseGet(() -> home.api().uri());
+}
+
+private static URI parse(String url) {
     if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
       throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");
     }
@@ -236,14 +252,13 @@ public final class Session {
     } else if (!url.isEmpty()) {
       throw Failure.usage("With --node, give a token by --token-file or KEELROW_TOKEN.");
     }
-    return home().operatorToken();
+    return homes().getFirst().operatorToken();
   }
 
-  private @Nullable SSLSocketFactory sockets() {
-    Optional<TrustManager> trust =
+  private @Nullable SSLSocketFactory sockets(@Nullable Home home) { Optional<TrustManager> trust =
         authority != null
             ? Optional.of(trusting(authority))
-            : url.isEmpty() ? home().api().trust() : Optional.empty();
+            : home != null ? home.api().trust() : Optional.empty();
     return trust.map(LocalApi::socketsTrusting).orElse(null);
   }
 
@@ -262,18 +277,21 @@ public final class Session {
     }
   }
 
-  private Home home() {
-    if (home == null) {
-      home = findHome();
-    }
-    return home;
-  }
+  private List<Home> homes() {
+ if (homes.isEmpty()) { homes = withStandby(findHome()); }
+ return homes;
+}
+
+/** This machine's copies of a node. */
+private List<Home> withStandby(Home node) {
+ return site.existing().homes().stream().filter(other -> Standbys.areCopies(node, other)).toList();
+}
 
   private Home findHome() {
     List<Home> nodes = site.existing().homes().stream().filter(Home::isNode).toList();
     List<Home> hosting =
         nodes.stream().filter(node -> party.isEmpty() || node.parties().contains(party)).toList();
-    if (hosting.size() == 1 || (anyNode && !hosting.isEmpty())) {
+    if (!hosting.isEmpty() && (anyNode || withStandby(hosting.getFirst()).containsAll(hosting))) {
       return hosting.getFirst();
     }
     List<String> names = nodes.stream().flatMap(node -> node.parties().stream()).toList();

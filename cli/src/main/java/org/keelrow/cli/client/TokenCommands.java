@@ -1,5 +1,7 @@
 package org.keelrow.cli.client;
 
+import java.net.URI;
+import static java.util.stream.Collectors.joining;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import java.time.Duration;
@@ -94,7 +96,7 @@ public final class TokenCommands {
                       token.getId(),
                       Words.of(role),
                       monitor ? "the node" : token.getParty(),
-                      session.address(),
+                      session.addresses().stream().map(URI::toString).collect(joining(",")),
                       termsOf(token)));
           screen.say(token.getSecret());
         });

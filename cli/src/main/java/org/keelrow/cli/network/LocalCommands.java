@@ -172,7 +172,7 @@ public final class LocalCommands {
             .map(known -> Words.of(known.role()))
             .orElse(
                 ready
-                    ? "ready"
+                    ? (condition.standsBy() ? "standby" : "ready")
                     : !condition.runs()
                         ? "down"
                         : condition.isSettled() ? "not ready" : "starting");

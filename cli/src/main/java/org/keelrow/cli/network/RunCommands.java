@@ -99,7 +99,7 @@ public final class RunCommands {
     screen.say(
         next.version().isEmpty()
             ? name + " has restarted. It " + next.why() + "."
-            : name + " is serving again.");
+            : name + (next.standsBy() ? " has restarted, and is the standby." : " is serving again."));
   }
 
   private static void requireThatItCanStart(Site site, Home home) {

@@ -38,7 +38,7 @@ public final class SiteOption {
     return site;
   }
 
-  Home node(String name) {
+  public Home node(String name) {
     Home home = home(name);
     if (home.config().node() == null) {
       throw Failure.refused(name + " is not a node.");
