@@ -1,6 +1,5 @@
 package org.keelrow.api;
 
-import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.ClientFactoryBuilder;
@@ -16,6 +15,7 @@ import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.ErrorCode;
@@ -49,15 +49,18 @@ public final class KeelrowClient {
 
   /** With a factory from {@link #connections}, which the caller closes. */
   public KeelrowClient(URI node, String token, ClientFactory factory) {
-    this(channelTo(node, token, factory)); }
+    this(channelTo(node, token, factory));
+  }
 
-/** For a node with a standby. Each call goes to the copy that serves. */
-public KeelrowClient(List<URI> copies, String token) { this(copies, token, Shared.FACTORY); }
+  /** For a node with a standby. Each call goes to the copy that serves. */
+  public KeelrowClient(List<URI> copies, String token) {
+    this(copies, token, Shared.FACTORY);
+  }
 
-/** The same, with a factory from {@link #connections}. */
-public KeelrowClient(List<URI> copies, String token, ClientFactory factory) {
- this(new NodeCopies<>(copies.stream().map(copy -> channelTo(copy, token, factory)).toList()));
-}
+  /** The same, with a factory from {@link #connections}. */
+  public KeelrowClient(List<URI> copies, String token, ClientFactory factory) {
+    this(new NodeCopies<>(copies.stream().map(copy -> channelTo(copy, token, factory)).toList()));
+  }
 
   /** Over any gRPC channel that adds the token to its calls. */
   public KeelrowClient(Channel channel) {
@@ -129,10 +132,19 @@ public KeelrowClient(List<URI> copies, String token, ClientFactory factory) {
   }
 
   private static Channel channelTo(URI node, String token, ClientFactory factory) {
- return GrpcClients.builder(node).factory(factory).auth(AuthToken.ofOAuth2(token)).decorator(KeelrowClient::watched).writeTimeoutMillis(0).responseTimeoutMillis(0).maxResponseLength(0).maxResponseMessageLength(MAX_MESSAGE_BYTES).build(KeelrowGrpc.KeelrowStub.class).getChannel();
-}
+    return GrpcClients.builder(node)
+        .factory(factory)
+        .auth(AuthToken.ofOAuth2(token))
+        .decorator(KeelrowClient::watched)
+        .writeTimeoutMillis(0)
+        .responseTimeoutMillis(0)
+        .maxResponseLength(0)
+        .maxResponseMessageLength(MAX_MESSAGE_BYTES)
+        .build(KeelrowGrpc.KeelrowStub.class)
+        .getChannel();
+  }
 
-private static HttpResponse watched(
+  private static HttpResponse watched(
       HttpClient next, ClientRequestContext context, HttpRequest request) throws Exception {
     long gapMs = context.options().factory().options().pingIntervalMillis();
     var _ =

@@ -1,19 +1,7 @@
 package org.keelrow.api;
 
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import org.keelrow.api.v1.NodeQuery;
-import java.util.Set;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.StatusRuntimeException;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.api.v1.KeelrowGrpc;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -22,6 +10,18 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.NodeQuery;
 
 /**
  * A channel to whichever copy of a node serves. While it is in use it asks each copy four times a
@@ -90,7 +90,8 @@ public final class NodeCopies<C extends Channel> extends Channel {
 
   private void watch(C copy) {
     do {
-      onAnswer(copy, epochOf(copy)).forEach(call -> call.cancel("its standby has taken over", null));
+      onAnswer(copy, epochOf(copy))
+          .forEach(call -> call.cancel("its standby has taken over", null));
       Uninterruptibles.sleepUninterruptibly(GAP);
     } while (goesOnWatching(copy));
   }

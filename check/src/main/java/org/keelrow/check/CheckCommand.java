@@ -61,6 +61,9 @@ public final class CheckCommand implements Callable<Integer> {
       description = "How many keepers each node has (default: 4).")
   private int keepers = KeeperCount.USUAL;
 
+  @Option(names = "--standbys", description = "Give a node of hubs and one of traders a standby.")
+  private boolean standbys;
+
   @Option(
       names = "--work",
       paramLabel = "FOLDER",
@@ -106,6 +109,8 @@ public final class CheckCommand implements Callable<Integer> {
         Stream.of(earlier, layOut, attach).filter(Objects::nonNull).count() <= 1,
         "--lay-out, --attach and --record are separate steps");
     require(KeeperCount.isAllowed(keepers), "--keepers must be 4 or 6");
+    require(
+        !standbys || (layOut == null && attach == null), "--standbys is for a run on this machine");
     if (layOut != null) {
       return write(layOut);
     }
@@ -145,7 +150,7 @@ public final class CheckCommand implements Callable<Integer> {
     Random random = new Random(seed);
     try (RecordFile record = new RecordFile(file);
         Network network =
-            attach == null ? new Testbed(folder, keepers) : new RemoteNetwork(attach)) {
+            attach == null ? new Testbed(folder, keepers, standbys) : new RemoteNetwork(attach)) {
       log("seed " + seed + ": waiting for the network");
       network.awaitReady();
       Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);

@@ -1,7 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.cli.client.SwitchoverCommand;
-import org.keelrow.cli.network.StandbyCommand;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +17,7 @@ import org.keelrow.cli.client.LeaseCommands;
 import org.keelrow.cli.client.LedgerCommands;
 import org.keelrow.cli.client.MoneyCommands;
 import org.keelrow.cli.client.PolicyCommand;
+import org.keelrow.cli.client.SwitchoverCommand;
 import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.demo.DemoCommand;
 import org.keelrow.cli.network.JoinCommands;
@@ -29,6 +28,7 @@ import org.keelrow.cli.network.PlanCommand;
 import org.keelrow.cli.network.RecoverCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
+import org.keelrow.cli.network.StandbyCommand;
 import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Output;
 import org.keelrow.drill.DrillCommand;
@@ -69,7 +69,9 @@ public final class Keelrow implements Effects.Owner {
           LedgerCommands.class,
           TokenCommands.class,
           PlanCommand.class,
-          RunCommands.class, StandbyCommand.class, SwitchoverCommand.class,
+          RunCommands.class,
+          StandbyCommand.class,
+          SwitchoverCommand.class,
           JoinCommands.class,
           KeyCommands.class,
           KeeperCommands.class,

@@ -62,14 +62,22 @@ public record Blueprint(
    * @param policy the starting policy of its parties, as in its config file
    */
   public record Node(
-      Server server, Address api, List<String> keepers, Map<String, Object> policy, @Nullable Standby standby) {
- public Node(Server server, Address api, List<String> keepers, Map<String, Object> policy) { this(server, api, keepers, policy, null); }
+      Server server,
+      Address api,
+      List<String> keepers,
+      Map<String, Object> policy,
+      @Nullable Standby standby) {
+    public Node(Server server, Address api, List<String> keepers, Map<String, Object> policy) {
+      this(server, api, keepers, policy, null);
+    }
 
- Stream<Server> copies() { return standby == null ? Stream.of(server) : Stream.of(server, standby.server); }
-}
+    Stream<Server> copies() {
+      return standby == null ? Stream.of(server) : Stream.of(server, standby.server);
+    }
+  }
 
-/** A node's second copy. */
-public record Standby(Server server, Address api) {}
+  /** A node's second copy. */
+  public record Standby(Server server, Address api) {}
 
   /**
    * An account at genesis.
@@ -109,9 +117,13 @@ public record Standby(Server server, Address api) {}
   }
 
   /** The processes with identities of their own. */
-List<Server> firstCopies() { return Stream.of(replicas, keepers, nodes.stream().map(Node::server).toList()).flatMap(List::stream).toList(); }
+  List<Server> firstCopies() {
+    return Stream.of(replicas, keepers, nodes.stream().map(Node::server).toList())
+        .flatMap(List::stream)
+        .toList();
+  }
 
-private static List<Server> servers(
+  private static List<Server> servers(
       List<Server> replicas, List<Server> keepers, List<Node> nodes) {
     return Stream.of(replicas.stream(), keepers.stream(), nodes.stream().flatMap(Node::copies))
         .flatMap(servers -> servers)

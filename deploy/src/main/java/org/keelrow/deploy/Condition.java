@@ -52,9 +52,14 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
   }
 
   public boolean isReady() {
-    return problems.stream().filter(Problem::preventsReadiness).allMatch(problem -> problem.kind() == Problem.Kind.STANDBY); }
+    return problems.stream()
+        .filter(Problem::preventsReadiness)
+        .allMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
+  }
 
-public boolean standsBy() { return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.STANDBY); }
+  public boolean standsBy() {
+    return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
+  }
 
   /** Whether it waits for nothing, so that only an operator would change its condition. */
   public boolean isSettled() {

@@ -87,12 +87,12 @@ public final class Layout {
       throw new UncheckedIOException("cannot write the genesis", e);
     }
     for (Node node : blueprint.nodes()) {
- if (node.standby() instanceof Blueprint.Standby standby) {
-  Home home = siteOf.apply(node.server()).home(node.server().name());
-  Standbys.add(home, siteOf.apply(standby.server()), standby.server(), standby.api());
- }
-}
-return genesis;
+      if (node.standby() instanceof Blueprint.Standby standby) {
+        Home home = siteOf.apply(node.server()).home(node.server().name());
+        Standbys.add(home, siteOf.apply(standby.server()), standby.server(), standby.api());
+      }
+    }
+    return genesis;
   }
 
   private Endpoint writeIdentity(Server server) {
@@ -191,7 +191,7 @@ return genesis;
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");
-    
+
     var settings =
         new NodeSettings(
             node.api(),
@@ -202,12 +202,16 @@ return genesis;
     writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
   }
 
-  /** A self-signed certificate, which clients pin or take as their authority. Loopback needs none. */
-static @Nullable ApiTls writeApiTls(Home home, Server node, Address api) { if (api.equals(Address.loopback(api.port()))) { return null; }
+  /**
+   * A self-signed certificate, which clients pin or take as their authority. Loopback needs none.
+   */
+  static @Nullable ApiTls writeApiTls(Home home, Server node, Address api) {
+    if (api.equals(Address.loopback(api.port()))) {
+      return null;
+    }
     ApiTls tls = new ApiTls(home.folder().resolve("api.crt"), home.folder().resolve("api.pem"));
     Identity identity =
-        Identity.generate(
-            api.host(), node.address().host(), "localhost", "127.0.0.1");
+        Identity.generate(api.host(), node.address().host(), "localhost", "127.0.0.1");
     identity.write(tls.key());
     TextFiles.write(tls.certificate(), identity.certificatePem());
     return tls;
@@ -223,25 +227,32 @@ static @Nullable ApiTls writeApiTls(Home home, Server node, Address api) { if (a
       @Nullable NodeSettings node) {
     Home home = site.home(server.name());
     TomlFiles.write(home.resourcesFile(), server.resources());
-configOf(site, role, server, ledger, keepers, serves, node).write(home.configFile());
-}
+    configOf(site, role, server, ledger, keepers, serves, node).write(home.configFile());
+  }
 
-static ProcessConfig configOf(Site site, Role role, Server server, List<Endpoint> ledger, List<Endpoint> keepers, List<Served> serves, @Nullable NodeSettings node) {
-Home home = site.home(server.name());
-return new ProcessConfig(
-            role,
-            server.name(),
-            server.address(),
-            home.identityFile(),
-            site.genesisFile(),
-            home.data(),
-            server.proxy(),
-            server.resources().threads(),
-            ledger,
-            keepers,
-            serves,
-            node,
-            server.monitor());
+  static ProcessConfig configOf(
+      Site site,
+      Role role,
+      Server server,
+      List<Endpoint> ledger,
+      List<Endpoint> keepers,
+      List<Served> serves,
+      @Nullable NodeSettings node) {
+    Home home = site.home(server.name());
+    return new ProcessConfig(
+        role,
+        server.name(),
+        server.address(),
+        home.identityFile(),
+        site.genesisFile(),
+        home.data(),
+        server.proxy(),
+        server.resources().threads(),
+        ledger,
+        keepers,
+        serves,
+        node,
+        server.monitor());
   }
 
   private Endpoint endpoint(String process) {

@@ -1,10 +1,10 @@
 package org.keelrow.deploy;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +48,7 @@ public final class Placement {
   private static final int FAIR_NODE_HEAP_MB = 512;
 
   private static final int STANDBY_MACHINE_MB = 4096;
-private static final int LEAST_HEAP_MB = 96;
+  private static final int LEAST_HEAP_MB = 96;
   private static final int MOST_HEAP_MB = 16 * 1024;
   private static final int MOST_THREADS = 8;
 
@@ -71,7 +71,8 @@ private static final int LEAST_HEAP_MB = 96;
   private final List<String> replicas = new ArrayList<>();
   private final List<String> keepers = new ArrayList<>();
   private final List<String> nodes = new ArrayList<>();
-  private final Map<String, List<String>> keepersOf = new HashMap<>(); private final List<Machine> spare;
+  private final Map<String, List<String>> keepersOf = new HashMap<>();
+  private final List<Machine> spare;
 
   /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
   public Placement(
@@ -100,7 +101,8 @@ private static final int LEAST_HEAP_MB = 96;
       double updates) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
-    List<Machine> working = working(all, replicaCount, keeperCount); spare = all.size() > Math.max(keeperCount, replicaCount) ? working : List.of();
+    List<Machine> working = working(all, replicaCount, keeperCount);
+    spare = all.size() > Math.max(keeperCount, replicaCount) ? working : List.of();
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
@@ -154,21 +156,24 @@ private static final int LEAST_HEAP_MB = 96;
   }
 
   /**
- * Gives each of these nodes a standby, for as long as there are machines for that: with no replica,
- * none of these nodes, and room for a second node. The emptiest are taken first. A network that is
- * as small as it can be gets none.
- */
-public void addStandbys(List<String> wanting) {
- List<Machine> free = new ArrayList<>(spare);
- free.removeAll(Stream.concat(replicas.stream(), wanting.stream()).map(this::machineOf).collect(Collectors.toSet()));
- free.removeIf(machine -> machine.memoryMb() < STANDBY_MACHINE_MB || nodesOn(machine) > 1);
- free.sort(Comparator.comparingLong(this::nodesOn));
- for (int i = 0; i < Math.min(wanting.size(), free.size()); i++) {
-  seat(free.get(i), Standbys.nameFor(wanting.get(i)), Kind.NODE);
- }
-}
+   * Gives each of these nodes a standby, for as long as there are machines for that: with no
+   * replica, none of these nodes, and room for a second node. The emptiest are taken first. A
+   * network that is as small as it can be gets none.
+   */
+  public void addStandbys(List<String> wanting) {
+    List<Machine> free = new ArrayList<>(spare);
+    free.removeAll(
+        Stream.concat(replicas.stream(), wanting.stream())
+            .map(this::machineOf)
+            .collect(Collectors.toSet()));
+    free.removeIf(machine -> machine.memoryMb() < STANDBY_MACHINE_MB || nodesOn(machine) > 1);
+    free.sort(Comparator.comparingLong(this::nodesOn));
+    for (int i = 0; i < Math.min(wanting.size(), free.size()); i++) {
+      seat(free.get(i), Standbys.nameFor(wanting.get(i)), Kind.NODE);
+    }
+  }
 
-public List<Server> replicas() {
+  public List<Server> replicas() {
     return replicas.stream().map(this::server).map(Server::monitored).toList();
   }
 
@@ -181,8 +186,15 @@ public List<Server> replicas() {
     List<Node> placed = new ArrayList<>();
     for (String node : nodes) {
       Server server = server(node);
-      Server second = machines.containsKey(Standbys.nameFor(node)) ? server(Standbys.nameFor(node)) : null;
-placed.add(new Node(server, apiOf(server), requireNonNull(keepersOf.get(node)), policy, second == null ? null : new Blueprint.Standby(second, apiOf(second))));
+      Server second =
+          machines.containsKey(Standbys.nameFor(node)) ? server(Standbys.nameFor(node)) : null;
+      placed.add(
+          new Node(
+              server,
+              apiOf(server),
+              requireNonNull(keepersOf.get(node)),
+              policy,
+              second == null ? null : new Blueprint.Standby(second, apiOf(second))));
     }
     return placed;
   }
@@ -218,11 +230,17 @@ placed.add(new Node(server, apiOf(server), requireNonNull(keepersOf.get(node)), 
     return apart;
   }
 
-  private long nodesOn(Machine machine) { return seats.getOrDefault(machine, List.of()).stream().filter(seat -> seat.kind == Kind.NODE).count(); }
+  private long nodesOn(Machine machine) {
+    return seats.getOrDefault(machine, List.of()).stream()
+        .filter(seat -> seat.kind == Kind.NODE)
+        .count();
+  }
 
-private static Address apiOf(Server node) { return Address.loopback(node.address().port() + 1); }
+  private static Address apiOf(Server node) {
+    return Address.loopback(node.address().port() + 1);
+  }
 
-private String seat(Machine machine, String name, Kind kind) {
+  private String seat(Machine machine, String name, Kind kind) {
     seats.computeIfAbsent(machine, _ -> new ArrayList<>()).add(new Seat(name, kind));
     machines.put(name, machine);
     return name;

@@ -246,7 +246,8 @@ public record Rewiring(Site site) {
         serves,
         config.node(),
         config.monitor(),
-        config.archiveDays(), config.standby());
+        config.archiveDays(),
+        config.standby());
   }
 
   private static void save(Home home, ProcessConfig config) {

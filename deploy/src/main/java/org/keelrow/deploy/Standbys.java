@@ -1,19 +1,19 @@
 package org.keelrow.deploy;
 
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.deploy.Blueprint.Server;
-import org.keelrow.net.PrivateFiles;
-import java.nio.file.Path;
-import org.keelrow.net.PlainFiles;
-import org.keelrow.net.ProcessConfig.NodeSettings;
-import java.util.List;
 import java.io.IOException;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
-import org.keelrow.net.TomlFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.ProcessConfig.OtherCopy;
+import org.keelrow.net.TomlFiles;
 
 /** Gives nodes their standbys. */
 public final class Standbys {
@@ -25,13 +25,15 @@ public final class Standbys {
   }
 
   /** Whether these are one process, or write one log. It reads no config, and so is quick. */
-public static boolean areCopies(Home one, Home other) {
- try {
-  return one.equals(other) || Files.mismatch(one.logIdFile(), other.logIdFile()) < 0;
- } catch (IOException notANode) { return false; }
-}
+  public static boolean areCopies(Home one, Home other) {
+    try {
+      return one.equals(other) || Files.mismatch(one.logIdFile(), other.logIdFile()) < 0;
+    } catch (IOException notANode) {
+      return false;
+    }
+  }
 
-/**
+  /**
    * Writes the folder of a second copy of a node, with its identity, keys and tokens, and has each
    * config name the other copy. It takes the place of any standby that the node had.
    */
@@ -46,13 +48,16 @@ public static boolean areCopies(Home one, Home other) {
       throw new DeployException(node.name() + " itself is at " + dialled + ".");
     }
     if (Files.exists(home.configFile())) {
-      throw new DeployException(site.folder() + " already has a process called " + server.name() + ".");
+      throw new DeployException(
+          site.folder() + " already has a process called " + server.name() + ".");
     }
     new Invitation(config.genesis(), config.ledger()).copyGenesisTo(site);
     copy(config.identity(), home.identityFile());
     copy(old.keys(), home.keysFile());
     copy(old.tokens(), home.tokensFile());
-    copy(old.tokens().resolveSibling(home.operatorTokenFile().getFileName()), home.operatorTokenFile());
+    copy(
+        old.tokens().resolveSibling(home.operatorTokenFile().getFileName()),
+        home.operatorTokenFile());
     copy(node.logIdFile(), home.logIdFile());
     copy(node.partiesFile(), home.partiesFile());
     if (Files.isDirectory(node.addedRules()) && Files.notExists(home.addedRules())) {
@@ -60,20 +65,38 @@ public static boolean areCopies(Home one, Home other) {
     }
     var settings =
         new NodeSettings(
-            api, home.tokensFile(), home.keysFile(), old.policy(), Layout.writeApiTls(home, server, api), null, old.keepEvents(), null);
+            api,
+            home.tokensFile(),
+            home.keysFile(),
+            old.policy(),
+            Layout.writeApiTls(home, server, api),
+            null,
+            old.keepEvents(),
+            null);
     boolean sameHost = dialled.host().equals(server.address().host());
     TomlFiles.write(home.resourcesFile(), server.resources());
-    Layout.configOf(site, ProcessConfig.Role.NODE, server, config.ledger(), config.keepers(), List.of(), settings)
+    Layout.configOf(
+            site,
+            ProcessConfig.Role.NODE,
+            server,
+            config.ledger(),
+            config.keepers(),
+            List.of(),
+            settings)
         .withStandby(new OtherCopy(dialled, apiOf(old, sameHost)))
         .write(home.configFile());
     TomlFiles.change(
-        node.configFile(), config, config.withStandby(new OtherCopy(server.address(), apiOf(settings, sameHost))));
+        node.configFile(),
+        config,
+        config.withStandby(new OtherCopy(server.address(), apiOf(settings, sameHost))));
     return home;
   }
 
   /** Null if a browser that shows the other copy's console could not reach it. */
   private static @Nullable String apiOf(NodeSettings copy, boolean sameHost) {
-    return isDiallable(copy.api()) && (sameHost || copy.tls() != null) ? new LocalApi(copy).uri().toString() : null;
+    return isDiallable(copy.api()) && (sameHost || copy.tls() != null)
+        ? new LocalApi(copy).uri().toString()
+        : null;
   }
 
   private static void requireDiallable(Address address, String advice) {
@@ -83,7 +106,8 @@ public static boolean areCopies(Home one, Home other) {
   }
 
   private static boolean isDiallable(Address address) {
-    return address.port() != 0 && !(address.literal() instanceof InetAddress ip && ip.isAnyLocalAddress());
+    return address.port() != 0
+        && !(address.literal() instanceof InetAddress ip && ip.isAnyLocalAddress());
   }
 
   private static void copy(Path from, Path to) {

@@ -39,7 +39,8 @@ public record ProcessConfig(
     List<Served> serves,
     @Nullable NodeSettings node,
     @Nullable Address monitor,
-    @JsonProperty("archive_days") @Nullable Integer archiveDays, @Nullable OtherCopy standby) {
+    @JsonProperty("archive_days") @Nullable Integer archiveDays,
+    @Nullable OtherCopy standby) {
 
   public enum Role {
     @JsonProperty("ledger")
@@ -138,14 +139,18 @@ public record ProcessConfig(
   }
 
   /**
- * @param address what other nodes dial
- * @param api the URL of its API, if the console is to follow a takeover
- */
-public record OtherCopy(@JsonProperty(required = true) Address address, @Nullable String api) {
- public OtherCopy { require(api == null || api.matches("https?://[\\w.:\\[\\]-]+"), "api must look like https://HOST:PORT"); }
-}
+   * @param address what other nodes dial
+   * @param api the URL of its API, if the console is to follow a takeover
+   */
+  public record OtherCopy(@JsonProperty(required = true) Address address, @Nullable String api) {
+    public OtherCopy {
+      require(
+          api == null || api.matches("https?://[\\w.:\\[\\]-]+"),
+          "api must look like https://HOST:PORT");
+    }
+  }
 
-/** The PEM files of the client API's certificate chain and its private key. */
+  /** The PEM files of the client API's certificate chain and its private key. */
   public record ApiTls(
       @JsonProperty(required = true) Path certificate, @JsonProperty(required = true) Path key) {}
 
@@ -155,7 +160,8 @@ public record OtherCopy(@JsonProperty(required = true) Address address, @Nullabl
         archiveDays == null || archiveDays > 0,
         "archive_days must be at least 1. Leave it out to keep the archive for good");
     require(archiveDays == null || role == Role.LEDGER, "only a replica takes archive_days");
-    require(standby == null || role == Role.NODE, "only a node takes a standby"); require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
+    require(standby == null || role == Role.NODE, "only a node takes a standby");
+    require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
     require(role != Role.NODE || node != null, "a node needs a [node] table");
     require(
         role != Role.NODE || KeeperCount.canRunOn(keepers),
@@ -183,9 +189,27 @@ public record OtherCopy(@JsonProperty(required = true) Address address, @Nullabl
       @Nullable Address monitor) {
     this(
         role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
-        monitor, null, null); }
+        monitor, null, null);
+  }
 
-public ProcessConfig withStandby(@Nullable OtherCopy other) { return new ProcessConfig(role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node, monitor, archiveDays, other); }
+  public ProcessConfig withStandby(@Nullable OtherCopy other) {
+    return new ProcessConfig(
+        role,
+        name,
+        listen,
+        identity,
+        genesis,
+        data,
+        proxy,
+        threads,
+        ledger,
+        keepers,
+        serves,
+        node,
+        monitor,
+        archiveDays,
+        other);
+  }
 
   /** Reads a file, or throws {@link ConfigException}. */
   public static ProcessConfig read(Path file) {

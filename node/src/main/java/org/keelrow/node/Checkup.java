@@ -1,8 +1,8 @@
 package org.keelrow.node;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
-import java.time.Duration;
 import org.keelrow.protocol.store.Store;
 
 /** The checks by which a serving node learns that it, or a party on it, cannot do its job. */
@@ -37,9 +37,11 @@ final class Checkup implements AutoCloseable {
     thread.start();
   }
 
-  void useStandby(@Nullable Address other) { address.useStandby(other); }
+  void useStandby(@Nullable Address other) {
+    address.useStandby(other);
+  }
 
-@Override
+  @Override
   public void close() {
     thread.interrupt();
   }

@@ -1,7 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.net.ProcessConfig.OtherCopy;
-import org.keelrow.protocol.rules.Refusal;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +15,7 @@ import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Store;
 
@@ -72,19 +71,25 @@ public interface Host {
 
   Health health();
 
-/** The node's other copy, as its config names that now. */
-default ProcessConfig.@Nullable OtherCopy otherCopy() { return config().standby(); }
+  /** The node's other copy, as its config names that now. */
+  default ProcessConfig.@Nullable OtherCopy otherCopy() {
+    return config().standby();
+  }
 
-/** The number of this run while it serves, or else 0. A later run has a higher one. */
-default long epoch() { return 0; }
+  /** The number of this run while it serves, or else 0. A later run has a higher one. */
+  default long epoch() {
+    return 0;
+  }
 
-/**
- * Stops serving, and waits a moment for the standby to begin.
- *
- * @return whether it has. If not, whichever copy can will serve in a few seconds.
- * @throws Refused if no standby is ready, in which case nothing has changed
- */
-default boolean switchOver() { throw Refusal.WRONG_STATE.because("this node has no standby"); }
+  /**
+   * Stops serving, and waits a moment for the standby to begin.
+   *
+   * @return whether it has. If not, whichever copy can will serve in a few seconds.
+   * @throws Refused if no standby is ready, in which case nothing has changed
+   */
+  default boolean switchOver() {
+    throw Refusal.WRONG_STATE.because("this node has no standby");
+  }
 
   /**
    * Whether its keepers confirm that no newer copy of the node had started at this call, so that

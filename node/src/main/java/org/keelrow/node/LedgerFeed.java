@@ -59,7 +59,8 @@ final class LedgerFeed implements Follower {
 
   private final CompletableFuture<Following> following = new CompletableFuture<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
-  private volatile long height; private volatile boolean hasBlockInHand;
+  private volatile long height;
+  private volatile boolean hasBlockInHand;
   private volatile long currentAsOfNanos = ViewClock.now();
 
   // Used by the follower's thread only, once it has started.
@@ -102,7 +103,8 @@ final class LedgerFeed implements Follower {
 
   /** Returns a future that is done once the parties are loaded and their view is current. */
   CompletableFuture<Void> start(LedgerClient ledger, Genesis genesis) {
-    currentAsOfNanos = ViewClock.now(); for (int account = 0; account < genesis.accounts().size(); account++) {
+    currentAsOfNanos = ViewClock.now();
+    for (int account = 0; account < genesis.accounts().size(); account++) {
       if (unhosted.containsKey(genesis.accounts().get(account).key())) {
         followed.add(account);
       }
@@ -117,12 +119,17 @@ final class LedgerFeed implements Follower {
   }
 
   /** For a block that the node gets as a standby, before the feed starts. */
-void onDirectory(Block block) { noteNodes(block); directory.apply(block); }
+  void onDirectory(Block block) {
+    noteNodes(block);
+    directory.apply(block);
+  }
 
-/** Whether it waits for the node's parties, and not for the ledger. */
-boolean hasBlockInHand() { return hasBlockInHand; }
+  /** Whether it waits for the node's parties, and not for the ledger. */
+  boolean hasBlockInHand() {
+    return hasBlockInHand;
+  }
 
-long height() {
+  long height() {
     return height;
   }
 
@@ -267,7 +274,8 @@ long height() {
     try {
       Map<Integer, List<Posting>> missed =
           block.snapshot() ? postings.of(hosted.keySet(), height, loading) : Map.of();
-      hasBlockInHand = true; CompletableFuture.allOf(
+      hasBlockInHand = true;
+      CompletableFuture.allOf(
               shards.stream()
                   .map(
                       s ->
@@ -282,6 +290,8 @@ long height() {
       Thread.currentThread().interrupt();
     } catch (ExecutionException e) {
       throw new IllegalStateException(e);
-    } finally { hasBlockInHand = false; }
+    } finally {
+      hasBlockInHand = false;
+    }
   }
 }

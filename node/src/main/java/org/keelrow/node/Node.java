@@ -1,10 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.net.ProcessConfig.OtherCopy;
-import org.keelrow.protocol.party.Preload;
-import org.keelrow.keeper.client.Takeover;
-import org.keelrow.keeper.client.StandbyState;
-import org.keelrow.keeper.quorum.Standby;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +15,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.StandbyState;
+import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.ledger.client.GenesisFile;
@@ -48,6 +46,7 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Sentry;
+import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.core.InvitationRoom;
@@ -67,7 +66,7 @@ public final class Node implements Host, AutoCloseable {
   private static final Duration WRITE_BEHIND = Duration.ofMillis(250);
 
   private static final Duration SWITCHOVER_PATIENCE = Duration.ofSeconds(3);
-private static final long TICK_MS = 10;
+  private static final long TICK_MS = 10;
 
   private final ProcessConfig config;
   private final Problems problems = new Problems().watch(this::whyNotServing);
@@ -103,10 +102,10 @@ private static final long TICK_MS = 10;
   private final Peers peers;
   private final Crew crew;
   private final Checkup checkup;
-private final StandbyView standbyView;
-private final StandingBy standingBy;
-private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
-private volatile boolean resigned;
+  private final StandbyView standbyView;
+  private final StandingBy standingBy;
+  private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
+  private volatile boolean resigned;
 
   private volatile List<Endpoint> keepers;
 
@@ -117,9 +116,11 @@ private volatile boolean resigned;
   private final InvitationRoom invitations = new InvitationRoom(() -> room);
 
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
-  public Node(ProcessConfig config) { this(config, Tenure.first()); }
+  public Node(ProcessConfig config) {
+    this(config, Tenure.first());
+  }
 
-Node(ProcessConfig config, Tenure tenure) {
+  Node(ProcessConfig config, Tenure tenure) {
     this.config = config;
     this.keepers = config.keepers();
     this.genesis = GenesisFile.read(config.genesis());
@@ -138,7 +139,8 @@ Node(ProcessConfig config, Tenure tenure) {
     this.archiver = new Archiver(this);
     this.books = new WithArchive(store, archiver.archive());
     this.transport = new Transport(identity, config.proxy(), 1);
-    this.saver = new Saver(store, tally, this::onSaved, this::onFenced, this::startTurns, this::seesLedger);
+    this.saver =
+        new Saver(store, tally, this::onSaved, this::onFenced, this::startTurns, this::seesLedger);
 
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, config.ledger(), network);
@@ -182,28 +184,45 @@ Node(ProcessConfig config, Tenure tenure) {
                         policy,
                         () -> overQuota)
                     .with(invitations)
-                    .reportingTo((record, invariant) -> onBreach(account, record, invariant)).from(preloadOf(account)));
-this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
-this.standingBy = new StandingBy(tenure, config.standby() != null, () -> keepers, standbyView::isFresh, () -> new Preload(network.params(), cache, books, invitations));
-useStandby(config.standby());
-}
+                    .reportingTo((record, invariant) -> onBreach(account, record, invariant))
+                    .from(preloadOf(account)));
+    this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
+    this.standingBy =
+        new StandingBy(
+            tenure,
+            config.standby() != null,
+            () -> keepers,
+            standbyView::isFresh,
+            () -> new Preload(network.params(), cache, books, invitations));
+    useStandby(config.standby());
+  }
 
-/** Takes the other copy that its config names now. */
-public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
- otherCopy = other;
- checkup.useStandby(other == null ? null : other.address());
- if (other != null && state.get() == State.SERVING) { peers.announce(saver.epoch()); }
-}
+  /** Takes the other copy that its config names now. */
+  public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
+    otherCopy = other;
+    checkup.useStandby(other == null ? null : other.address());
+    if (other != null && state.get() == State.SERVING) {
+      peers.announce(saver.epoch());
+    }
+  }
 
   /** Changes to these keepers, also while it starts. */
   public void useKeepers(List<Endpoint> next) {
     keepers = KeeperLog.checked(next);
   }
 
-  /** Stands by for as long as another copy serves. It then catches up from the keepers and the ledger, and starts to serve. */
+  /**
+   * Stands by for as long as another copy serves. It then catches up from the keepers and the
+   * ledger, and starts to serve.
+   */
   public void start() throws InterruptedException, ExecutionException {
-    data.forgetFenced(); if (standingBy.isPaired()) { standbyView.start(ledger); listen(); }
-    try (standbyView; var _ = new StartingWatch(cache, ledger, this::toLedger)) {
+    data.forgetFenced();
+    if (standingBy.isPaired()) {
+      standbyView.start(ledger);
+      listen();
+    }
+    try (standbyView;
+        var _ = new StartingWatch(cache, ledger, this::toLedger)) {
       attempts.untilAccepted(this::openLog);
     }
     bookmarks.restore(store);
@@ -217,9 +236,14 @@ public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
             .scheduler()
             .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
-    peers.serve(); if (!standingBy.isPaired()) { listen(); }
+    peers.serve();
+    if (!standingBy.isPaired()) {
+      listen();
+    }
     checkup.start(store);
-    if (state.compareAndSet(State.LOADING, State.SERVING)) { useStandby(otherCopy); problems.watch(this::standbyProblem);
+    if (state.compareAndSet(State.LOADING, State.SERVING)) {
+      useStandby(otherCopy);
+      problems.watch(this::standbyProblem);
       archiver.start();
       LOG.info(
           "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
@@ -231,39 +255,61 @@ public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
   }
 
   private void openLog() throws InterruptedException {
- Takeover due = standingBy.untilDue(transport, logKey, cache);
- if (due.why() == Standby.Verdict.GIVE_UP) {
-  onFenced();
-  return;
- }
- try {
-  if (saver.open(transport, logKey, () -> keepers, cache, due)) { standingBy.onReplaced(); }
- } catch (IllegalStateException e) {
-  if (state.get() != State.FENCED) { throw e; }
- }
-}
+    Takeover due = standingBy.untilDue(transport, logKey, cache);
+    if (due.why() == Standby.Verdict.GIVE_UP) {
+      onFenced();
+      return;
+    }
+    try {
+      if (saver.open(transport, logKey, () -> keepers, cache, due)) {
+        standingBy.onReplaced();
+      }
+    } catch (IllegalStateException e) {
+      if (state.get() != State.FENCED) {
+        throw e;
+      }
+    }
+  }
 
-private void listen() { transport.listen(config.listen(), feed::isListed, peers.listener()); }
+  private void listen() {
+    transport.listen(config.listen(), feed::isListed, peers.listener());
+  }
 
-@Override public ProcessConfig.@Nullable OtherCopy otherCopy() { return otherCopy; }
+  @Override
+  public ProcessConfig.@Nullable OtherCopy otherCopy() {
+    return otherCopy;
+  }
 
-@Override public long epoch() { return state.get() == State.SERVING ? saver.epoch() : 0; }
+  @Override
+  public long epoch() {
+    return state.get() == State.SERVING ? saver.epoch() : 0;
+  }
 
-@Override public boolean switchOver() {
- Refusal.WRONG_STATE.unless(otherCopy != null, "this node has no standby");
- if (standbyProblem() instanceof Problem problem) { throw Refusal.WRONG_STATE.because("this node " + problem.detail()); }
- Refusal.WRONG_STATE.unless(state.compareAndSet(State.SERVING, State.FENCED), "this copy of the node does not serve");
- resigned = true;
- crew.stop();
- saver.resign();
- boolean replaced = fenced.thenApply(_ -> true).completeOnTimeout(false, SWITCHOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
- fenced.complete(null);
- return replaced;
-}
+  @Override
+  public boolean switchOver() {
+    Refusal.WRONG_STATE.unless(otherCopy != null, "this node has no standby");
+    if (standbyProblem() instanceof Problem problem) {
+      throw Refusal.WRONG_STATE.because("this node " + problem.detail());
+    }
+    Refusal.WRONG_STATE.unless(
+        state.compareAndSet(State.SERVING, State.FENCED), "this copy of the node does not serve");
+    resigned = true;
+    crew.stop();
+    saver.resign();
+    boolean replaced =
+        fenced
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, SWITCHOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    fenced.complete(null);
+    return replaced;
+  }
 
-boolean hasResigned() { return resigned; }
+  boolean hasResigned() {
+    return resigned;
+  }
 
-/** Done when a newer copy of this node has started, and this one has stopped for good. */
+  /** Done when a newer copy of this node has started, and this one has stopped for good. */
   public CompletableFuture<Void> fenced() {
     return fenced.copy();
   }
@@ -402,8 +448,8 @@ boolean hasResigned() { return resigned; }
     transport.close();
     store.close();
     // The other copy may save more, unless the keepers can save nothing.
-boolean isLast = otherCopy == null || saver.keepersLost().isDone();
-if (isLast && (was == State.LOADING || was == State.SERVING)) {
+    boolean isLast = otherCopy == null || saver.keepersLost().isDone();
+    if (isLast && (was == State.LOADING || was == State.SERVING)) {
       saver.noteClosed();
     }
     cache.close();
@@ -460,22 +506,37 @@ if (isLast && (was == State.LOADING || was == State.SERVING)) {
     if (refusal != null) {
       return refusal;
     }
-    if (standingBy.problem() instanceof Problem standby) { return standby; }
-String awaited = saver.waitingFor();
+    if (standingBy.problem() instanceof Problem standby) {
+      return standby;
+    }
+    String awaited = saver.waitingFor();
     return awaited == null ? health().problem() : Problem.waitingFor("keepers", awaited);
   }
 
   private @Nullable Problem standbyProblem() {
- ProcessConfig.OtherCopy other = otherCopy;
- StandbyState standby = saver.standby();
- return other == null || standby == StandbyState.READY ? null : Problem.warning("standby_away", "has a standby, at %s, that %s".formatted(other.address(), standby == StandbyState.ABSENT ? "its keepers do not hear" : "is not ready to take over"));
-}
+    ProcessConfig.OtherCopy other = otherCopy;
+    StandbyState standby = saver.standby();
+    return other == null || standby == StandbyState.READY
+        ? null
+        : Problem.warning(
+            "standby_away",
+            "has a standby, at %s, that %s"
+                .formatted(
+                    other.address(),
+                    standby == StandbyState.ABSENT
+                        ? "its keepers do not hear"
+                        : "is not ready to take over"));
+  }
 
-private Preload.@Nullable Indexes preloadOf(int account) { return standingBy.takePreload(account); }
+  private Preload.@Nullable Indexes preloadOf(int account) {
+    return standingBy.takePreload(account);
+  }
 
-private boolean seesLedger() { return !resigned && (feed.hasBlockInHand() || feed.lag().compareTo(staleAfter) < 0); }
+  private boolean seesLedger() {
+    return !resigned && (feed.hasBlockInHand() || feed.lag().compareTo(staleAfter) < 0);
+  }
 
-private void requireServing() {
+  private void requireServing() {
     Refusal.OVERLOADED.unless(state.get() == State.SERVING, "the node is starting or stopping");
   }
 
@@ -513,14 +574,16 @@ private void requireServing() {
   }
 
   private void onFenced() {
-    
+
     state.set(State.FENCED);
     crew.stop();
     try {
       if (otherCopy == null) {
- LOG.error("A newer copy of this node has started, so this one stops for good");
- data.noteFenced();
-} else { LOG.info("The other copy of this node has taken over, so this one becomes the standby"); }
+        LOG.error("A newer copy of this node has started, so this one stops for good");
+        data.noteFenced();
+      } else {
+        LOG.info("The other copy of this node has taken over, so this one becomes the standby");
+      }
     } finally {
       fenced.complete(null);
     }

@@ -1,11 +1,11 @@
 package org.keelrow.node;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
@@ -39,32 +39,37 @@ public final class NodeMain implements AutoCloseable {
   private final Path configFile;
   private final ProcessConfig booted;
 
-/** Only its keepers and its standby are used. */
-private volatile ProcessConfig edited;
+  /** Only its keepers and its standby are used. */
+  private volatile ProcessConfig edited;
 
-/** Empty while it stands by, so that the last node's memory is free. */
-private final AtomicReference<@Nullable Parts> serving = new AtomicReference<>();
+  /** Empty while it stands by, so that the last node's memory is free. */
+  private final AtomicReference<@Nullable Parts> serving = new AtomicReference<>();
 
-  
-  
-
-  private NodeMain(Path configFile, ProcessConfig config) { SignatureLibrary.assertHealthy();
+  private NodeMain(Path configFile, ProcessConfig config) {
+    SignatureLibrary.assertHealthy();
     this.configFile = configFile;
-    this.booted = config; this.edited = config;
+    this.booted = config;
+    this.edited = config;
   }
 
   public static void main(String[] args) throws Exception {
     Service.run(
-        args, ProcessConfig.Role.NODE, config -> new NodeMain(Path.of(args[0]), config).serve(Tenure.first()));
+        args,
+        ProcessConfig.Role.NODE,
+        config -> new NodeMain(Path.of(args[0]), config).serve(Tenure.first()));
   }
 
   @Override
-  public void close() throws InterruptedException { if (serving.getAndSet(null) instanceof Parts parts) { parts.close(); }
+  public void close() throws InterruptedException {
+    if (serving.getAndSet(null) instanceof Parts parts) {
+      parts.close();
+    }
   }
 
   /** Returns once the node serves, or has been replaced. A standby has nothing to close. */
   private NodeMain serve(Tenure tenure) throws Exception {
-    Node node = new Node(booted.withStandby(edited.standby()), tenure); node.useKeepers(edited.keepers());
+    Node node = new Node(booted.withStandby(edited.standby()), tenure);
+    node.useKeepers(edited.keepers());
     node.fenced().thenRun(() -> exitUnlessPaired(node));
     var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
     // Both take seconds, and neither needs the other.
@@ -85,24 +90,38 @@ private final AtomicReference<@Nullable Parts> serving = new AtomicReference<>()
     node.keepersLost()
         .thenRun(() -> Thread.ofPlatform().name("stop").start(() -> stopToRefill(node)));
     serving.set(new Parts(node, reloader, api, monitor));
-node.fenced().thenRun(() -> { Tenure next = tenure.next(node.hasResigned()); Thread.ofPlatform().name("standby").start(() -> standBy(next)); }); return this;
+    node.fenced()
+        .thenRun(
+            () -> {
+              Tenure next = tenure.next(node.hasResigned());
+              Thread.ofPlatform().name("standby").start(() -> standBy(next));
+            });
+    return this;
   }
 
   /** Any failure ends the process, whose next boot is as the standby too. */
   private void standBy(Tenure next) {
     try {
       Thread.sleep(LAST_WORDS);
-      endTenure(); serve(next);
+      endTenure();
+      serve(next);
     } catch (Exception e) {
       throw new IllegalStateException("this node cannot become the standby", e);
     }
   }
 
   private void endTenure() throws InterruptedException {
- if (serving.getAndSet(null) instanceof Parts parts) { parts.close(); parts.api.awaitClosed(); }
-}
+    if (serving.getAndSet(null) instanceof Parts parts) {
+      parts.close();
+      parts.api.awaitClosed();
+    }
+  }
 
-private void onEdited(Node node, ProcessConfig config) { node.useKeepers(config.keepers()); node.useStandby(config.standby()); edited = config; }
+  private void onEdited(Node node, ProcessConfig config) {
+    node.useKeepers(config.keepers());
+    node.useStandby(config.standby());
+    edited = config;
+  }
 
   private static void exitUnlessPaired(Node node) {
     if (node.otherCopy() == null) {

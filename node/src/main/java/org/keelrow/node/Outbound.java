@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -20,8 +19,7 @@ import org.keelrow.protocol.party.Effects;
 
 /**
  * Sends mail to the nodes that the directory names. Mail between two parties of this node goes the
- * same way, so it is checked like any other. The parties repeat what goes
- * unanswered.
+ * same way, so it is checked like any other. The parties repeat what goes unanswered.
  */
 final class Outbound {
   private static final int FRAME_BYTES = 64 << 10;
@@ -109,11 +107,13 @@ final class Outbound {
   }
 
   private @Nullable Peer peerOf(Profile profile) {
-    List<Address> copies; try { copies = Address.parseCopies(profile.address());
+    List<Address> copies;
+    try {
+      copies = Address.parseCopies(profile.address());
     } catch (IllegalArgumentException notAnAddress) {
       return null;
     }
     Fingerprint node = Fingerprint.of(profile.node().encode());
-return peers.at(copies.stream().map(address -> new Endpoint(address, node)).toList());
+    return peers.at(copies.stream().map(address -> new Endpoint(address, node)).toList());
   }
 }

@@ -41,7 +41,7 @@ final class OwnAddress {
   private final Set<Integer> misplaced = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable Address standby;
-private volatile @Nullable String obstacle;
+  private volatile @Nullable String obstacle;
   private volatile @Nullable String deadAddress;
   private volatile @Nullable String whyOwnFails;
 
@@ -53,8 +53,8 @@ private volatile @Nullable String obstacle;
   private int turnsToOwnTry;
   private int ownMisses;
 
-/** What the ledger should list. */
-private String wanted = "";
+  /** What the ledger should list. */
+  private String wanted = "";
 
   OwnAddress(Host host, Submitter parties, Peers peers) {
     Address explicit = host.config().nodeSettings().address();
@@ -66,9 +66,11 @@ private String wanted = "";
     this.ownIsExplicit = explicit != null;
   }
 
-  void useStandby(@Nullable Address other) { standby = other; }
+  void useStandby(@Nullable Address other) {
+    standby = other;
+  }
 
-/** Once the parties are loaded, compares their listings and begins to report. */
+  /** Once the parties are loaded, compares their listings and begins to report. */
   void start() {
     compare();
     host.problems().watch(this::problem);
@@ -127,10 +129,14 @@ private String wanted = "";
   }
 
   private void compare() {
-Address other = standby;
-String before = wanted;
-wanted = other == null ? own.toString() : own.listedWith(other);
-if (!wanted.equals(before)) { seen.clear(); addressed.clear(); turnsToNextTry = 0; }
+    Address other = standby;
+    String before = wanted;
+    wanted = other == null ? own.toString() : own.listedWith(other);
+    if (!wanted.equals(before)) {
+      seen.clear();
+      addressed.clear();
+      turnsToNextTry = 0;
+    }
     for (int account : host.accounts()) {
       boolean isNew = seen.add(account);
       if (!profile(account).address().isEmpty()
@@ -173,7 +179,9 @@ if (!wanted.equals(before)) { seen.clear(); addressed.clear(); turnsToNextTry = 
   private boolean leadsHere(String listed) throws InterruptedException {
     try {
       List<Address> copies = Address.parseCopies(listed);
-return copies.size() == (standby == null ? 1 : 2) && (peers.whyNotHere(copies.getFirst()) == null || (copies.size() > 1 && peers.whyNotHere(copies.getLast()) == null));
+      return copies.size() == (standby == null ? 1 : 2)
+          && (peers.whyNotHere(copies.getFirst()) == null
+              || (copies.size() > 1 && peers.whyNotHere(copies.getLast()) == null));
     } catch (IllegalArgumentException notAnAddress) {
       return false;
     }

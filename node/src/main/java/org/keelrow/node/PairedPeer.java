@@ -1,20 +1,20 @@
 package org.keelrow.node;
 
-import org.keelrow.net.Link;
-import java.util.List;
-import java.time.Duration;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.net.FrameHandler;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.Transport;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
 
 /**
  * A node with a standby. It is dialled at both addresses, and a copy greets all its callers with
- * its epoch when it begins to serve. Mail goes to the latest, which is first sent again whatever the
- * copy before it may not have saved. So a takeover costs no block, dial or time-out.
+ * its epoch when it begins to serve. Mail goes to the latest, which is first sent again whatever
+ * the copy before it may not have saved. So a takeover costs no block, dial or time-out.
  */
 final class PairedPeer implements Peer {
   /** The first byte of a greeting, where mail has its format. */
@@ -37,7 +37,8 @@ final class PairedPeer implements Peer {
   PairedPeer(Transport transport, List<Endpoint> endpoints, FrameHandler mail, RecentMail recent) {
     this.mail = mail;
     this.recent = recent;
-    this.copies = endpoints.stream().map(each -> transport.connectOnDemand(each, new Handler())).toList();
+    this.copies =
+        endpoints.stream().map(each -> transport.connectOnDemand(each, new Handler())).toList();
   }
 
   static byte[] greeting(long epoch) {

@@ -1,8 +1,8 @@
 package org.keelrow.node;
 
 import java.util.List;
-import org.keelrow.net.Endpoint;
 import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
 
 /** Another node, or this one, as somewhere to send mail. */
 interface Peer {

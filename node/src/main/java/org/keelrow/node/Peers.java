@@ -1,17 +1,17 @@
 package org.keelrow.node;
 
-import java.util.List;
-import java.util.Set;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -35,8 +35,6 @@ final class Peers {
   /** A frame with no mail in it, by which the node that dialled says that it reads replies here. */
   private static final byte[] INVITATION = new Out().u8(Message.FORMAT).toBytes();
 
-  
-
   /** The first byte of a frame that a node sends itself, where mail has its format. */
   private static final char PROBE = '?';
 
@@ -46,11 +44,11 @@ final class Peers {
   private final boolean direct;
   private final FrameHandler inbound;
   private final Map<List<Endpoint>, Peer> peers = new HashMap<>();
-private final Multiset<Peer> users = HashMultiset.create();
-private final RecentMail recent = new RecentMail(System::nanoTime);
-private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
-private volatile boolean serving;
-private volatile byte @Nullable [] greeting;
+  private final Multiset<Peer> users = HashMultiset.create();
+  private final RecentMail recent = new RecentMail(System::nanoTime);
+  private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
+  private volatile boolean serving;
+  private volatile byte @Nullable [] greeting;
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
   /** The probes under way, by their random frames. */
@@ -66,13 +64,12 @@ private volatile byte @Nullable [] greeting;
   }
 
   /** A node with one address. */
-private final class Single implements Peer {
+  private final class Single implements Peer {
     private final Link link;
 
     /** If both have dialled, whether its connection is the one to keep using. */
     private final boolean leads;
 
-    
     private volatile boolean moved;
     private volatile @Nullable Connection noted;
 
@@ -83,15 +80,23 @@ private final class Single implements Peer {
               < 0;
     }
 
-    @Override public List<Endpoint> endpoints() { return List.of(link.endpoint()); }
+    @Override
+    public List<Endpoint> endpoints() {
+      return List.of(link.endpoint());
+    }
 
-@Override public void close() { link.close(); }
+    @Override
+    public void close() {
+      link.close();
+    }
 
-@Override public void hasMovedHere() {
+    @Override
+    public void hasMovedHere() {
       moved = true;
     }
 
-    @Override public boolean send(byte[] frame) {
+    @Override
+    public boolean send(byte[] frame) {
       Connection theirs = moved ? null : invited.get(link.endpoint().fingerprint());
       if (theirs != null && !theirs.equals(noted)) {
         noted = theirs;
@@ -99,9 +104,7 @@ private final class Single implements Peer {
       }
       Connection own = link.connection();
       Connection open = theirs != null && (leads || own == null) ? theirs : own;
-      return open == null
-          ? link.send(frame)
-          : Peer.sendIfRoom(open, frame);
+      return open == null ? link.send(frame) : Peer.sendIfRoom(open, frame);
     }
   }
 
@@ -111,28 +114,36 @@ private final class Single implements Peer {
   }
 
   /** From now on it reads mail. Until then it only keeps the connections that others make. */
-void serve() { serving = true; }
+  void serve() {
+    serving = true;
+  }
 
-/** Tells all who dial that this is the copy which serves, unless they hear of a later epoch. */
-void announce(long epoch) {
- byte[] frame = PairedPeer.greeting(epoch);
- greeting = frame;
- accepted.forEach(connection -> connection.send(frame));
-}
+  /** Tells all who dial that this is the copy which serves, unless they hear of a later epoch. */
+  void announce(long epoch) {
+    byte[] frame = PairedPeer.greeting(epoch);
+    greeting = frame;
+    accepted.forEach(connection -> connection.send(frame));
+  }
 
-/** The node at one address or two, which is kept until each caller has {@link #release}d it. */
-synchronized Peer at(List<Endpoint> copies) {
- Peer peer = peers.computeIfAbsent(copies, _ -> copies.size() == 1 ? new Single(copies.getFirst()) : new PairedPeer(transport, copies, new Side(true), recent));
- users.add(peer);
- return peer;
-}
+  /** The node at one address or two, which is kept until each caller has {@link #release}d it. */
+  synchronized Peer at(List<Endpoint> copies) {
+    Peer peer =
+        peers.computeIfAbsent(
+            copies,
+            _ ->
+                copies.size() == 1
+                    ? new Single(copies.getFirst())
+                    : new PairedPeer(transport, copies, new Side(true), recent));
+    users.add(peer);
+    return peer;
+  }
 
-synchronized void release(Peer peer) {
- if (users.remove(peer, 1) == 1) {
-  peers.remove(peer.endpoints());
-  peer.close();
- }
-}
+  synchronized void release(Peer peer) {
+    if (users.remove(peer, 1) == 1) {
+      peers.remove(peer.endpoints());
+      peer.close();
+    }
+  }
 
   /**
    * Why a dial to an address does not reach this very process, or null if it does. Another copy of
@@ -182,7 +193,10 @@ synchronized void release(Peer peer) {
       if (direct && dialled) {
         connection.send(INVITATION);
       }
-if (!dialled) { accepted.add(connection); Optional.ofNullable(greeting).ifPresent(connection::send); }
+      if (!dialled) {
+        accepted.add(connection);
+        Optional.ofNullable(greeting).ifPresent(connection::send);
+      }
     }
 
     @Override
@@ -190,11 +204,13 @@ if (!dialled) { accepted.add(connection); Optional.ofNullable(greeting).ifPresen
       if (isProbe(connection, frame)) {
         Optional.ofNullable(probes.get(new Blob(frame))).ifPresent(CountDownLatch::countDown);
       } else if (Arrays.equals(frame, INVITATION)) {
- if (direct) { invited.put(connection.peer(), connection); }
-} else if (serving && !PairedPeer.isGreeting(frame)) {
- recent.onHeard(connection.peer());
- inbound.onFrame(connection, frame);
-}
+        if (direct) {
+          invited.put(connection.peer(), connection);
+        }
+      } else if (serving && !PairedPeer.isGreeting(frame)) {
+        recent.onHeard(connection.peer());
+        inbound.onFrame(connection, frame);
+      }
     }
 
     private boolean isProbe(Connection connection, byte[] frame) {
@@ -214,7 +230,8 @@ if (!dialled) { accepted.add(connection); Optional.ofNullable(greeting).ifPresen
 
     @Override
     public void onClose(Connection connection) {
-      invited.remove(connection.peer(), connection); accepted.remove(connection);
+      invited.remove(connection.peer(), connection);
+      accepted.remove(connection);
       inbound.onClose(connection);
     }
   }

@@ -1,13 +1,14 @@
 package org.keelrow.node;
 
-import java.util.Queue;
-import java.util.Map;
-import java.util.List;
 import java.time.Duration;
-import org.keelrow.net.Fingerprint;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.keelrow.net.Fingerprint;
+
 /**
  * The last mail that a node has sent to nodes with standbys, to be sent again after a takeover.
  * Parties bear duplicates, and would repeat it all in time, so it may forget any of it.

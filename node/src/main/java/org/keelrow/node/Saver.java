@@ -1,7 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.keeper.client.StandbyState;
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,11 +7,13 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.Digested;
@@ -33,7 +33,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private final Tally tally;
   private final LongConsumer whenSaved;
   private final Runnable whenFenced;
-  private final Runnable startTurns; private final BooleanSupplier seesLedger;
+  private final Runnable startTurns;
+  private final BooleanSupplier seesLedger;
 
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
   private final Queue<List<Digested>> unsaved = new ConcurrentLinkedQueue<>();
@@ -56,7 +57,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
       Tally tally,
       LongConsumer whenSaved,
       Runnable whenFenced,
-      Runnable startTurns, BooleanSupplier seesLedger) { this.seesLedger = seesLedger;
+      Runnable startTurns,
+      BooleanSupplier seesLedger) {
+    this.seesLedger = seesLedger;
     this.startTurns = startTurns;
     this.store = store;
     this.tally = tally;
@@ -70,13 +73,16 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    *
    * @return whether that took any writes
    */
- boolean open(Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache, Takeover from) throws InterruptedException {
+  boolean open(
+      Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache, Takeover from)
+      throws InterruptedException {
     log = KeeperLog.open(transport, key, keepers, cache, from, store, this);
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
     while (saved < ticket[0] && !stopped) {
       Thread.sleep(RESUME_POLL_MS);
-    } return ticket[0] > 0;
+    }
+    return ticket[0] > 0;
   }
 
   /** Adds a batch of any size, to be saved whole or not at all, and returns its ticket. */
@@ -143,15 +149,25 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null ? List.of() : open.keepersOutOfStep();
   }
 
-  StandbyState standby() { KeeperLog open = log; return open == null ? StandbyState.ABSENT : open.standby(); }
+  StandbyState standby() {
+    KeeperLog open = log;
+    return open == null ? StandbyState.ABSENT : open.standby();
+  }
 
-long epoch() { return Objects.requireNonNull(log).epoch(); }
+  long epoch() {
+    return Objects.requireNonNull(log).epoch();
+  }
 
-void resign() { Objects.requireNonNull(log).resign(); }
+  void resign() {
+    Objects.requireNonNull(log).resign();
+  }
 
-@Override public boolean seesLedger() { return seesLedger.getAsBoolean(); }
+  @Override
+  public boolean seesLedger() {
+    return seesLedger.getAsBoolean();
+  }
 
-boolean hasQuorum() {
+  boolean hasQuorum() {
     KeeperLog open = log;
     return open != null && open.hasQuorum();
   }

@@ -1,14 +1,14 @@
 package org.keelrow.node;
 
-import java.util.function.Consumer;
-import java.util.List;
-import org.keelrow.ledger.client.Following;
 import java.time.Duration;
-import org.keelrow.ledger.client.ViewClock;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.ledger.client.LedgerClient;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.Following;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.protocol.chain.Block;
 
 /** A standby's view of the ledger: the directory, by which it admits peers, and how old that is. */
 final class StandbyView implements Follower, AutoCloseable {

@@ -1,24 +1,24 @@
 package org.keelrow.node;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.keelrow.protocol.party.Preload;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.client.FollowedLog;
+import org.keelrow.keeper.client.LogFollower;
+import org.keelrow.keeper.client.Start;
+import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.quorum.Standby;
+import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.slf4j.Logger;
-import org.keelrow.keeper.client.LogFollower;
+import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.store.Write;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.BooleanSupplier;
-import org.keelrow.keeper.client.Start;
-import java.time.Duration;
-import org.keelrow.keeper.client.Takeover;
-import org.keelrow.keeper.seal.LogKey;
-import org.keelrow.keeper.client.FollowedLog;
-import org.keelrow.net.Endpoint;
-import org.keelrow.keeper.client.Cache;
-import org.keelrow.keeper.quorum.Standby;
 
 /** A node from its boot until it may fence the other copy. It keeps its parties' head start. */
 final class StandingBy implements FollowedLog.Copy {
@@ -39,7 +39,7 @@ final class StandingBy implements FollowedLog.Copy {
   private @Nullable Preload preload;
   private volatile @Nullable Problem problem;
   private long endedNanos = System.nanoTime();
-private long complainAt = System.nanoTime() + LATE_NANOS;
+  private long complainAt = System.nanoTime() + LATE_NANOS;
 
   StandingBy(
       Tenure tenure,
@@ -58,11 +58,13 @@ private long complainAt = System.nanoTime() + LATE_NANOS;
     onReplaced();
     try {
       Takeover due = FollowedLog.untilDue(transport, key, cache, tenure.backoff(), this);
-if (due.why() == Standby.Verdict.TAKE_OVER || due.why() == Standby.Verdict.SUCCEED) {
- endedNanos = System.nanoTime();
- LOG.info("Taking over, since the other copy {}", due.why() == Standby.Verdict.SUCCEED ? "has stopped" : "is silent");
-}
-return due;
+      if (due.why() == Standby.Verdict.TAKE_OVER || due.why() == Standby.Verdict.SUCCEED) {
+        endedNanos = System.nanoTime();
+        LOG.info(
+            "Taking over, since the other copy {}",
+            due.why() == Standby.Verdict.SUCCEED ? "has stopped" : "is silent");
+      }
+      return due;
     } finally {
       problem = null;
     }
@@ -74,9 +76,11 @@ return due;
   }
 
   /** When its takeover began, or else its boot. */
-long endedNanos() { return endedNanos; }
+  long endedNanos() {
+    return endedNanos;
+  }
 
-/** Once the log is open. */
+  /** Once the log is open. */
   Preload.@Nullable Indexes takePreload(int account) {
     return preload == null ? null : preload.take(account);
   }
@@ -107,7 +111,9 @@ long endedNanos() { return endedNanos; }
       problem = Problem.waitingFor("standby", "its records to load, as the standby");
       long began = System.nanoTime();
       preload = loader.get();
-      LOG.info("Standing by, after {} ms to load", Duration.ofNanos(System.nanoTime() - began).toMillis());
+      LOG.info(
+          "Standing by, after {} ms to load",
+          Duration.ofNanos(System.nanoTime() - began).toMillis());
     }
     Standby standby = follower.standby();
     if (standby.standsBy()) {
@@ -140,8 +146,11 @@ long endedNanos() { return endedNanos; }
       return Problem.waitingFor("ledger", "news from the ledger, as the standby");
     }
     if (!follower.standby().isInTouch()) {
-      return Problem.waitingFor("keepers", Start.QUORUM + Start.noAnswerFrom(follower.standby().unheard()));
+      return Problem.waitingFor(
+          "keepers", Start.QUORUM + Start.noAnswerFrom(follower.standby().unheard()));
     }
-    return follower.keepsUp() ? READY : Problem.waitingFor("standby", "the log's latest entries, as the standby");
+    return follower.keepsUp()
+        ? READY
+        : Problem.waitingFor("standby", "the log's latest entries, as the standby");
   }
 }

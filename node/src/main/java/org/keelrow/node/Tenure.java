@@ -1,7 +1,8 @@
 package org.keelrow.node;
 
-import org.keelrow.keeper.quorum.Backoff;
 import org.keelrow.keeper.client.FollowedLog;
+import org.keelrow.keeper.quorum.Backoff;
+
 /**
  * One turn of a process as a node: it stands by, serves, and is replaced. A node with a standby
  * then begins its next turn in the same process, whose code is compiled already.

@@ -1,10 +1,10 @@
 package org.keelrow.node;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,7 +41,8 @@ class PeersTest {
                 assertThat(frame).isEqualTo(MAIL);
                 heardOn.add(connection);
               });
-      peers.serve(); endpoint =
+      peers.serve();
+      endpoint =
           transport
               .listen(Address.loopback(0), _ -> callers.incrementAndGet() > 0, peers.listener())
               .endpoint();
@@ -72,26 +73,29 @@ class PeersTest {
     }
   }
 
-  @Test void mailFollowsATakeoverAndWhatWasInFlightIsSentAgain() throws Exception {
- Identity both = Identity.generate();
- try (End neighbour = new End(true); End frozen = new End(both, true); End standby = new End(both, true)) {
-  Peer hub = neighbour.peers.at(List.of(frozen.endpoint, standby.endpoint));
-  frozen.peers.announce(1);
-  hub.send(MAIL);
-  assertThat(frozen.heardOn.poll(20, SECONDS)).isNotNull();
-  assertThat(standby.heardOn).isEmpty();
+  @Test
+  void mailFollowsATakeoverAndWhatWasInFlightIsSentAgain() throws Exception {
+    Identity both = Identity.generate();
+    try (End neighbour = new End(true);
+        End frozen = new End(both, true);
+        End standby = new End(both, true)) {
+      Peer hub = neighbour.peers.at(List.of(frozen.endpoint, standby.endpoint));
+      frozen.peers.announce(1);
+      hub.send(MAIL);
+      assertThat(frozen.heardOn.poll(20, SECONDS)).isNotNull();
+      assertThat(standby.heardOn).isEmpty();
 
-  standby.peers.announce(2);
-  assertThat(standby.heardOn.poll(20, SECONDS)).as("the mail in flight").isNotNull();
-  frozen.peers.announce(1);
-  hub.send(MAIL);
+      standby.peers.announce(2);
+      assertThat(standby.heardOn.poll(20, SECONDS)).as("the mail in flight").isNotNull();
+      frozen.peers.announce(1);
+      hub.send(MAIL);
 
-  assertThat(standby.heardOn.poll(20, SECONDS)).as("new mail").isNotNull();
-  assertThat(frozen.heardOn).isEmpty();
- }
-}
+      assertThat(standby.heardOn.poll(20, SECONDS)).as("new mail").isNotNull();
+      assertThat(frozen.heardOn).isEmpty();
+    }
+  }
 
-@Test
+  @Test
   void dialsOnceTheOthersConnectionHasClosed() throws Exception {
     try (End first = new End(true);
         End second = new End(true)) {

@@ -1,8 +1,10 @@
 package org.keelrow.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.keelrow.net.Fingerprint;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RecentMailTest {
   private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
 

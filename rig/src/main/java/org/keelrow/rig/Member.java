@@ -93,6 +93,10 @@ public final class Member {
     wires.mute(name, towards);
   }
 
+  public synchronized boolean isHeld() {
+    return !holds.isEmpty();
+  }
+
   /** Whether it is gone though no fault killed it. */
   public synchronized boolean hasCrashed() {
     return !holds.contains(Hold.KILLED) && !child.isAlive();

@@ -2,11 +2,14 @@ package org.keelrow.rig;
 
 import static java.util.Objects.requireNonNull;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.Blueprint;
@@ -21,6 +24,7 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.deploy.Standbys;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
@@ -38,6 +42,7 @@ public final class Rig implements AutoCloseable {
   private final Fleet fleet;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<String, KeelrowClient> apis = new LinkedHashMap<>();
+  private final Map<String, Pair> pairs = new HashMap<>();
   private int newcomers;
 
   /** Lays a network out in a folder and starts it, without waiting for it. It closes the wires. */
@@ -52,8 +57,15 @@ public final class Rig implements AutoCloseable {
     fleet = starter.apply(site);
     for (Child child : fleet.children()) {
       members.put(child.name(), new Member(child, wires));
+    }
+    for (Child child : fleet.children()) {
       Home home = child.home();
-      if (home.isNode()) {
+      if (members.get(Standbys.nameFor(child.name())) instanceof Member standby) {
+        Pair pair = new Pair(member(child.name()), standby);
+        pair.copies().forEach(copy -> pairs.put(copy.name(), pair));
+        List<URI> copies = List.of(home.api().uri(), standby.child().home().api().uri());
+        apis.put(child.name(), new KeelrowClient(copies, home.operatorToken()));
+      } else if (home.isNode()) {
         apis.put(child.name(), new KeelrowClient(home.api().uri(), home.operatorToken()));
       }
     }
@@ -82,6 +94,12 @@ public final class Rig implements AutoCloseable {
     return requireNonNull(members.get(name));
   }
 
+  /** By the name of either copy. Empty unless the node has a standby. */
+  public Optional<Pair> pair(String node) {
+    return Optional.ofNullable(pairs.get(node));
+  }
+
+  /** A standby does once it is ready to take over. */
   public boolean serves(Member member) {
     return fleet.isReady(member.child());
   }

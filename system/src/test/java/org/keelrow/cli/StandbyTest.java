@@ -1,27 +1,28 @@
 package org.keelrow.cli;
 
-import org.keelrow.api.Errors;
-import java.net.URI;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import org.keelrow.deploy.RunLock;
-import org.keelrow.deploy.Home;
-import org.keelrow.api.KeelrowClient;
-import java.util.List;
-import io.grpc.StatusRuntimeException;
-import org.keelrow.deploy.Site;
-import org.keelrow.deploy.Layout;
-import org.keelrow.deploy.Folders;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.deploy.Condition;
-import org.keelrow.api.v1.NodeStatus;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.grpc.StatusRuntimeException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.Errors;
+import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.deploy.Condition;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.net.ProcessConfig;
 
 /** A desk and the hubs each get a standby while they run, and move between their copies. */
 class StandbyTest extends OnAMachineTestBase {
@@ -90,7 +91,11 @@ class StandbyTest extends OnAMachineTestBase {
   private void theConsoleMayCallTheOtherCopy() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       var page = HttpRequest.newBuilder(apiOf(DESKS_STANDBY).resolve("/console/")).build();
-      assertThat(http.send(page, HttpResponse.BodyHandlers.discarding()).headers().firstValue("Content-Security-Policy").orElseThrow())
+      assertThat(
+              http.send(page, HttpResponse.BodyHandlers.discarding())
+                  .headers()
+                  .firstValue("Content-Security-Policy")
+                  .orElseThrow())
           .endsWith("connect-src 'self' " + apiOf(DESK));
       for (String origin : List.of(apiOf(DESK).toString(), "https://stranger.example")) {
         var preflight =
@@ -98,7 +103,11 @@ class StandbyTest extends OnAMachineTestBase {
                 .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
                 .headers("Origin", origin, "Access-Control-Request-Method", "POST")
                 .build();
-        assertThat(http.send(preflight, HttpResponse.BodyHandlers.discarding()).headers().firstValue("Access-Control-Allow-Origin").isPresent())
+        assertThat(
+                http.send(preflight, HttpResponse.BodyHandlers.discarding())
+                    .headers()
+                    .firstValue("Access-Control-Allow-Origin")
+                    .isPresent())
             .as(origin)
             .isEqualTo(!origin.contains("stranger"));
       }
@@ -107,8 +116,11 @@ class StandbyTest extends OnAMachineTestBase {
 
   /** Returns the contract's address. */
   private String open(String id) throws Exception {
-    String line = "contract open buy --with shipowner --index C5 --month 2030-03 --publisher publisher --lots 30" + " --unit tonne --price 24.55 --collateral 1,000 --as charterer --json --ref %s --request-id %s";
-    String contract = new ObjectMapper().readTree(keelrow(line.formatted(id, id)).done()).path("id").asText();
+    String line =
+        "contract open buy --with shipowner --index C5 --month 2030-03 --publisher publisher --lots 30"
+            + " --unit tonne --price 24.55 --collateral 1,000 --as charterer --json --ref %s --request-id %s";
+    String contract =
+        new ObjectMapper().readTree(keelrow(line.formatted(id, id)).done()).path("id").asText();
     assertThat(contract).isNotEmpty();
     return contract;
   }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Child;
 import org.keelrow.rig.Member;
 import org.keelrow.rig.Member.Hold;
+import org.keelrow.rig.Pair;
 
 /**
  * Breaks a network in rounds, within what the documents assume: one keeper and one replica at a
@@ -36,7 +38,9 @@ final class Nemesis implements Faults {
     MUTE,
     /** For a node: it works on without its keepers, and is then killed with all that unsaved. */
     STRAND,
-    /** For a node: a second copy starts and works, and is then lost. */
+    /**
+     * For a node: a second copy starts and works, and is then lost. With a standby, a switchover.
+     */
     TWIN,
     WIPE,
     ROLL_BACK,
@@ -97,7 +101,7 @@ final class Nemesis implements Faults {
           faults.entrySet().stream()
               .anyMatch(
                   fault ->
-                      fault.getValue().spoilsDisk() && !Testbed.NODES.contains(fault.getKey()));
+                      fault.getValue().spoilsDisk() && !network.copies().contains(fault.getKey()));
       if (spoils && diskInDoubt && !awaitWhole()) {
         return;
       }
@@ -147,7 +151,7 @@ final class Nemesis implements Faults {
       faults.replace(place, Fault.TWIN, Fault.WIPE);
       for (String other : network.keepers.contains(place) ? network.keepers : Testbed.REPLICAS) {
         Fault fault = faults.get(other);
-        if (!Testbed.NODES.contains(place) && fault != null && fault.spoilsDisk()) {
+        if (!network.copies().contains(place) && fault != null && fault.spoilsDisk()) {
           faults.compute(other, (_, _) -> faults.get(place));
           faults.put(place, fault);
         }
@@ -161,12 +165,17 @@ final class Nemesis implements Faults {
    * recovered as docs/operations.md says. That must lose nothing.
    */
   private boolean spoilAllKeepers() {
-    List<String> unsound = Testbed.NODES.stream().filter(flipped::contains).toList();
+    List<String> unsound = network.copies().stream().filter(flipped::contains).toList();
     unsound.forEach(node -> begin(node, Fault.WIPE));
     unsound.forEach(node -> end(node, Fault.WIPE));
     if (!awaitWhole()) {
       return false;
     }
+    // So that it is known which copy served last, which is the one to recover.
+    network.standbys().forEach(standby -> begin(standby, Fault.KILL));
+    network.paired.forEach(
+        node ->
+            Tasks.await(Testbed.PATIENCE, () -> pairOf(node).flatMap(Pair::serving).isPresent()));
     Tasks.sleep(random.nextInt(500, 3000));
     Map<String, Fault> faults = new TreeMap<>();
     boolean allEmpty = random.nextBoolean();
@@ -188,7 +197,7 @@ final class Nemesis implements Faults {
     Tasks.forEach(
         Testbed.NODES,
         node -> Tasks.await(Testbed.PATIENCE, () -> network.rig.recover(network.rig.member(node))));
-    Testbed.NODES.forEach(node -> end(node, Fault.KILL));
+    network.copies().forEach(node -> end(node, Fault.KILL));
     return awaitWhole();
   }
 
@@ -199,14 +208,30 @@ final class Nemesis implements Faults {
 
   private Map<String, Fault> some() {
     Map<String, Fault> faults = new TreeMap<>();
-    faults.put(Tasks.pick(random, Testbed.NODES), draw());
-    faults.put(Tasks.pick(random, Testbed.NODES), draw());
+    faults.put(aCopyOf(Tasks.pick(random, Testbed.NODES)), draw());
+    faults.put(aCopyOf(Tasks.pick(random, Testbed.NODES)), draw());
     for (List<String> group : List.of(network.keepers, Testbed.REPLICAS)) {
       if (random.nextInt(3) > 0) {
         faults.put(Tasks.pick(random, group), Tasks.pick(random, FOR_ANY_PROCESS));
       }
     }
     return faults;
+  }
+
+  /** Mostly the one that serves. */
+  private String aCopyOf(String node) {
+    return pairOf(node)
+        .map(
+            pair ->
+                pair.serving()
+                    .filter(_ -> random.nextBoolean())
+                    .orElseGet(() -> Tasks.pick(random, pair.copies())))
+        .map(Member::name)
+        .orElse(node);
+  }
+
+  private Optional<Pair> pairOf(String copy) {
+    return network.rig.pair(copy);
   }
 
   private Map<String, Fault> everything() {
@@ -238,7 +263,10 @@ final class Nemesis implements Faults {
     Tasks.forEach(
         faults.entrySet(),
         fault -> {
-          if (fault.getValue() == Fault.TWIN) {
+          if (fault.getValue() == Fault.TWIN && pairOf(fault.getKey()).isPresent()) {
+            var _ =
+                pairOf(fault.getKey()).orElseThrow().switchOver(network.rig.member(fault.getKey()));
+          } else if (fault.getValue() == Fault.TWIN) {
             runTwice(network.rig.member(fault.getKey()), millis);
           } else {
             begin(fault.getKey(), fault.getValue());
@@ -278,7 +306,7 @@ final class Nemesis implements Faults {
       }
       case PAUSE -> member.hold(Hold.PAUSED);
       case CUT -> member.hold(Hold.CUT_OFF);
-      case MUTE -> member.mute(Set.copyOf(Testbed.NODES));
+      case MUTE -> member.mute(Set.copyOf(network.copies()));
       case STRAND -> member.mute(Set.copyOf(network.keepers));
       case WIPE -> member.wipe();
       case ROLL_BACK -> member.rollBack();

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
@@ -17,6 +18,7 @@ import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Fleet;
 import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.Standbys;
 import org.keelrow.rig.Addresses;
 import org.keelrow.rig.Member;
 import org.keelrow.rig.Rig;
@@ -34,8 +36,12 @@ public final class Testbed implements Network {
   final List<String> keepers;
   final Rig rig;
 
+  /** The nodes that have a standby. */
+  final List<String> paired;
+
   /** Lays the network out in a folder and starts it, without waiting for it. */
-  public Testbed(Path folder, int keeperCount) {
+  public Testbed(Path folder, int keeperCount, boolean standbys) {
+    paired = standbys ? List.of("traders-0", "hubs-0") : List.of();
     keepers = IntStream.range(0, keeperCount).mapToObj(i -> "keeper-" + i).toList();
     rig = new Rig(folder, new Wires(ROUND_TRIP, true), this::blueprint, Fleet::start);
   }
@@ -53,6 +59,15 @@ public final class Testbed implements Network {
   @Override
   public Faults faults(RecordFile record, Random random, Consumer<String> log) {
     return new Nemesis(this, record, random, log);
+  }
+
+  List<String> standbys() {
+    return paired.stream().map(Standbys::nameFor).toList();
+  }
+
+  /** The nodes and their standbys. */
+  List<String> copies() {
+    return Stream.concat(NODES.stream(), standbys().stream()).toList();
   }
 
   List<String> names() {
@@ -89,7 +104,16 @@ public final class Testbed implements Network {
         keepers.stream().map(server).toList(),
         NODES.stream()
             .map(
-                node -> new Blueprint.Node(server.apply(node), addresses.next(), keepers, Map.of()))
+                node ->
+                    new Blueprint.Node(
+                        server.apply(node),
+                        addresses.next(),
+                        keepers,
+                        Map.of(),
+                        paired.contains(node)
+                            ? new Blueprint.Standby(
+                                server.apply(Standbys.nameFor(node)), addresses.next())
+                            : null))
             .toList());
   }
 

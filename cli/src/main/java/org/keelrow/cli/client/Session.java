@@ -1,8 +1,5 @@
 package org.keelrow.cli.client;
 
-import org.keelrow.api.NodeCopies;
-import java.util.stream.Stream;
-import org.keelrow.deploy.Standbys;
 import com.google.protobuf.MessageOrBuilder;
 import io.grpc.StatusRuntimeException;
 import java.io.Console;
@@ -23,6 +20,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -30,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.AddressFile;
 import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.NodeCopies;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
 import org.keelrow.api.v1.NodeQuery;
@@ -43,6 +42,7 @@ import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Times;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LocalApi;
+import org.keelrow.deploy.Standbys;
 import org.keelrow.net.PrivateFiles;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,7 +67,8 @@ public final class Session {
       paramLabel = "URL",
       order = 91,
       defaultValue = "${env:KEELROW_NODE:-}",
-      description = "A node's API, in place of --dir; with a standby, URL,URL. Default: $KEELROW_NODE")
+      description =
+          "A node's API, in place of --dir; with a standby, URL,URL. Default: $KEELROW_NODE")
   private String url;
 
   @Option(
@@ -99,9 +100,11 @@ public final class Session {
   }
 
   /** In place of the node that hosts the party. */
-void useNode(String process) { homes = withStandby(site.node(process)); }
+  void useNode(String process) {
+    homes = withStandby(site.node(process));
+  }
 
-String party() {
+  String party() {
     return party;
   }
 
@@ -197,34 +200,42 @@ String party() {
   }
 
   KeelrowClient client() {
-    return new KeelrowClient(copies()); }
+    return new KeelrowClient(copies());
+  }
 
-/** To the copy that serves. */
-HttpChannel channel() { return copies().serving(); }
+  /** To the copy that serves. */
+  HttpChannel channel() {
+    return copies().serving();
+  }
 
-private NodeCopies<HttpChannel> copies() {
- if (copies == null) {
-  copies = new NodeCopies<>(url.isEmpty()
-    ? homes().stream().map(home -> channelTo(addressOf(home), home)).toList()
-    : addresses().stream().map(address -> channelTo(address, null)).toList());
- }
- return copies;
-}
+  private NodeCopies<HttpChannel> copies() {
+    if (copies == null) {
+      copies =
+          new NodeCopies<>(
+              url.isEmpty()
+                  ? homes().stream().map(home -> channelTo(addressOf(home), home)).toList()
+                  : addresses().stream().map(address -> channelTo(address, null)).toList());
+    }
+    return copies;
+  }
 
-private HttpChannel channelTo(URI address, @Nullable Home home) {
- return new HttpChannel(address, token(), address.getScheme().equals("https") ? sockets(home) : null);
-}
+  private HttpChannel channelTo(URI address, @Nullable Home home) {
+    return new HttpChannel(
+        address, token(), address.getScheme().equals("https") ? sockets(home) : null);
+  }
 
-/** Of the node's one copy, or of both. */
-List<URI> addresses() {
- return url.isEmpty() ? homes().stream().map(Session::addressOf).toList() : Stream.of(url.split(",", -1)).map(String::strip).map(Session::parse).toList();
-}
+  /** Of the node's one copy, or of both. */
+  List<URI> addresses() {
+    return url.isEmpty()
+        ? homes().stream().map(Session::addressOf).toList()
+        : Stream.of(url.split(",", -1)).map(String::strip).map(Session::parse).toList();
+  }
 
-private static URI addressOf(Home home) {
- return new AddressFile(home.folder()).read(home.configFile()).orElseGet(() -> home.api().uri());
-}
+  private static URI addressOf(Home home) {
+    return new AddressFile(home.folder()).read(home.configFile()).orElseGet(() -> home.api().uri());
+  }
 
-private static URI parse(String url) {
+  private static URI parse(String url) {
     if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
       throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");
     }
@@ -255,7 +266,8 @@ private static URI parse(String url) {
     return homes().getFirst().operatorToken();
   }
 
-  private @Nullable SSLSocketFactory sockets(@Nullable Home home) { Optional<TrustManager> trust =
+  private @Nullable SSLSocketFactory sockets(@Nullable Home home) {
+    Optional<TrustManager> trust =
         authority != null
             ? Optional.of(trusting(authority))
             : home != null ? home.api().trust() : Optional.empty();
@@ -278,14 +290,18 @@ private static URI parse(String url) {
   }
 
   private List<Home> homes() {
- if (homes.isEmpty()) { homes = withStandby(findHome()); }
- return homes;
-}
+    if (homes.isEmpty()) {
+      homes = withStandby(findHome());
+    }
+    return homes;
+  }
 
-/** This machine's copies of a node. */
-private List<Home> withStandby(Home node) {
- return site.existing().homes().stream().filter(other -> Standbys.areCopies(node, other)).toList();
-}
+  /** This machine's copies of a node. */
+  private List<Home> withStandby(Home node) {
+    return site.existing().homes().stream()
+        .filter(other -> Standbys.areCopies(node, other))
+        .toList();
+  }
 
   private Home findHome() {
     List<Home> nodes = site.existing().homes().stream().filter(Home::isNode).toList();

@@ -1,9 +1,10 @@
 package org.keelrow.cli.client;
 
-import java.net.URI;
 import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;

@@ -163,7 +163,8 @@ public final class PlanCommand implements Runnable {
               market.nodesOfTraders(),
               _ -> 1,
               updates);
-      placement.addStandbys(market.nodesOfHubs()); Params usual = Params.DEFAULT;
+      placement.addStandbys(market.nodesOfHubs());
+      Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(
               new Params(
@@ -177,10 +178,14 @@ public final class PlanCommand implements Runnable {
       Layout.write(
           blueprint, server -> new Site(out.resolve(placement.machineOf(server.name()).name())));
       report(machines, blueprint, placement);
-long without = market.nodesOfHubs().size() - blueprint.nodes().stream().filter(node -> node.standby() != null).count();
-if (without > 0) {
- screen.say("There is no host for the standbys of %d of the hubs' nodes. 'keelrow standby' adds one later.".formatted(without));
-}
+      long without =
+          market.nodesOfHubs().size()
+              - blueprint.nodes().stream().filter(node -> node.standby() != null).count();
+      if (without > 0) {
+        screen.say(
+            "There is no host for the standbys of %d of the hubs' nodes. 'keelrow standby' adds one later."
+                .formatted(without));
+      }
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }

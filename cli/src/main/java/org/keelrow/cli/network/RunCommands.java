@@ -99,7 +99,8 @@ public final class RunCommands {
     screen.say(
         next.version().isEmpty()
             ? name + " has restarted. It " + next.why() + "."
-            : name + (next.standsBy() ? " has restarted, and is the standby." : " is serving again."));
+            : name
+                + (next.standsBy() ? " has restarted, and is the standby." : " is serving again."));
   }
 
   private static void requireThatItCanStart(Site site, Home home) {

@@ -2,6 +2,7 @@ package org.keelrow.drill.local;
 
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Standbys;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.scenario.Scenario;
@@ -50,6 +51,10 @@ final class Blueprints {
         IntStream.range(0, each)
             .mapToObj(i -> keeper((each * number + i) % network.keepers()))
             .toList(),
-        Founders.policy(market));
+        Founders.policy(market),
+        network.standbyHubs().stream().map(hosting.hosts()::get).anyMatch(name::equals)
+            ? new Blueprint.Standby(
+                addresses.server(Standbys.nameFor(name), hosting.node(name)), addresses.next())
+            : null);
   }
 }

@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,15 +27,18 @@ import org.keelrow.drill.scenario.Fault;
 import org.keelrow.drill.scenario.Target;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.rig.Member;
+import org.keelrow.rig.Pair;
 
 /** Does a scenario's faults to a local network, and times each recovery. */
 public final class Faults implements Hooks {
   private static final Duration LEADER_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration SERVING_PATIENCE = Duration.ofSeconds(5);
 
   /** What became of one of the file's faults, over all the times that it struck. */
   private static final class Tally {
     final List<String> hit = new CopyOnWriteArrayList<>();
     final List<Double> recoveries = new CopyOnWriteArrayList<>();
+    final List<Double> takeovers = new CopyOnWriteArrayList<>();
   }
 
   private final Run run;
@@ -97,9 +102,16 @@ public final class Faults implements Hooks {
       entry
           .put("do", faults.get(i).kind().toString())
           .put("target", faults.get(i).target().toString());
-      entry.put("serving_again_s", Math.round(Collections.max(tally.recoveries) * 100) / 100.0);
+      entry.put("serving_again_s", longest(tally.recoveries));
+      if (!tally.takeovers.isEmpty()) {
+        entry.put("takeover_s", longest(tally.takeovers));
+      }
       tally.hit.forEach(entry.putArray("processes")::add);
     }
+  }
+
+  private static double longest(List<Double> seconds) {
+    return Math.round(Collections.max(seconds) * 100) / 100.0;
   }
 
   private void repeat(int number) {
@@ -121,27 +133,69 @@ public final class Faults implements Hooks {
     List<String> names = victims.stream().map(victim -> victim.child().name()).toList();
     tally.hit.addAll(names);
     run.log(fault.kind() + " " + String.join(", ", names));
-    atOnce(victims, victim -> begin(victim, fault.kind()));
+    AtomicBoolean recovered = new AtomicBoolean();
+    run.scenario()
+        .network()
+        .standbyHubs()
+        .forEach(hub -> timeTakeover(hub, victims, recovered, tally));
+    atOnce(victims, victim -> begin(victim, fault));
     Threads.sleepUntil(run.nanosAt(until));
     long ended = System.nanoTime();
-    atOnce(victims, victim -> victim.release(holdOf(fault.kind())));
+    holdOf(fault.kind()).ifPresent(hold -> atOnce(victims, victim -> victim.release(hold)));
     recoveries.add(
-        run.threads().start("recovery", () -> timeRecovery(fault, victims, ended, tally)));
+        run.threads()
+            .start(
+                "recovery",
+                () -> {
+                  timeRecovery(fault, victims, ended, tally);
+                  recovered.set(true);
+                }));
   }
 
-  private static void begin(Member victim, Fault.Kind fault) {
-    switch (fault) {
-      case WIPE -> victim.wipe();
-      case ROLLBACK -> victim.rollBack();
-      case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault));
+  /** Only if the fault hits the copy that serves, and spares the other. */
+  private void timeTakeover(int hub, List<Member> victims, AtomicBoolean recovered, Tally tally) {
+    Pair pair = pairOf(hub);
+    List<Member> hit = pair.copies().stream().filter(victims::contains).toList();
+    if (hit.size() == 1 && pair.serving().filter(hit::contains).isPresent()) {
+      var timer = new TakeoverTimer(run, hub, pair, hit.getFirst());
+      recoveries.add(
+          run.threads()
+              .start(
+                  "takeover",
+                  () ->
+                      timer
+                          .await(() -> recovered.get() && pair.serving().isPresent())
+                          .ifPresent(
+                              seconds -> {
+                                tally.takeovers.add(seconds);
+                                run.log(
+                                    "hub:%d is served by its other copy, after %.2f s"
+                                        .formatted(hub, seconds));
+                              })));
     }
   }
 
-  private static Member.Hold holdOf(Fault.Kind fault) {
+  private Pair pairOf(int hub) {
+    return network.rig().pair(run.nodeOf(hub).name()).orElseThrow();
+  }
+
+  private void begin(Member victim, Fault fault) {
+    switch (fault.kind()) {
+      case WIPE -> victim.wipe();
+      case ROLLBACK -> victim.rollBack();
+      case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault.kind()).orElseThrow());
+      // An operator who is refused tries again, and that time counts.
+      case SWITCHOVER ->
+          Threads.await(run.patience(), () -> pairOf(fault.target().number()).switchOver(victim));
+    }
+  }
+
+  private static Optional<Member.Hold> holdOf(Fault.Kind fault) {
     return switch (fault) {
-      case KILL, WIPE, ROLLBACK -> Member.Hold.KILLED;
-      case PAUSE -> Member.Hold.PAUSED;
-      case ISOLATE -> Member.Hold.CUT_OFF;
+      case KILL, WIPE, ROLLBACK -> Optional.of(Member.Hold.KILLED);
+      case PAUSE -> Optional.of(Member.Hold.PAUSED);
+      case ISOLATE -> Optional.of(Member.Hold.CUT_OFF);
+      case SWITCHOVER -> Optional.empty();
     };
   }
 
@@ -179,14 +233,15 @@ public final class Faults implements Hooks {
         // While other faults leave the ledger without a leader, any replica is as good a target.
         yield List.of(candidates.get(leader().orElse(0)));
       }
-      case HUB, TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
+      case HUB -> candidates.size() == 1 ? candidates : List.of(serving(pairOf(target.number())));
+      case TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
     };
   }
 
   private List<Member> candidates(Target target) {
     int number = target.number();
     return switch (target.kind()) {
-      case HUB -> List.of(network.rig().member(run.nodeOf(number).name()));
+      case HUB -> network.copiesOf(run.nodeOf(number).name());
       case TRADER ->
           List.of(network.rig().member(run.nodeOf(run.market().roster().trader(number)).name()));
       case TRADER_ALL ->
@@ -201,6 +256,12 @@ public final class Faults implements Hooks {
           replicas().mapToObj(i -> network.rig().member(Blueprints.replica(i))).toList();
       case ANY, ALL -> network.rig().members();
     };
+  }
+
+  /** While other faults leave a hub with no copy that serves, either is as good a target. */
+  private static Member serving(Pair pair) {
+    Threads.await(SERVING_PATIENCE, () -> pair.serving().isPresent());
+    return pair.serving().orElse(pair.copies().getFirst());
   }
 
   private OptionalInt leader() {

@@ -2,6 +2,7 @@ package org.keelrow.drill.local;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Fault;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.rig.Member;
+import org.keelrow.rig.Pair;
 import org.keelrow.rig.Rig;
 import org.keelrow.rig.Wires;
 
@@ -67,9 +69,24 @@ public final class LocalNetwork implements Testbed {
 
   private NodeApi connect(String node) {
     NodeApi api = new NodeApi(node, rig.api(node));
-    rig.member(node)
-        .watch(holds -> api.setFaults(!holds.isEmpty(), holds.contains(Member.Hold.CUT_OFF)));
+    Map<Member, Set<Member.Hold>> held = new HashMap<>();
+    for (Member copy : copiesOf(node)) {
+      held.put(copy, Set.of());
+      copy.watch(
+          holds -> {
+            synchronized (held) {
+              held.put(copy, holds);
+              api.setFaults(
+                  held.values().stream().noneMatch(Set::isEmpty),
+                  held.values().stream().allMatch(its -> its.contains(Member.Hold.CUT_OFF)));
+            }
+          });
+    }
     return api;
+  }
+
+  List<Member> copiesOf(String node) {
+    return rig.pair(node).map(Pair::copies).orElse(List.of(rig.member(node)));
   }
 
   @Override
@@ -104,8 +121,12 @@ public final class LocalNetwork implements Testbed {
 
   /** From now until the last phase ends, a hub hears other nodes and they hear nothing from it. */
   public void withhold(int hub) {
-    rig.member(access.hosts().get(hub).name())
-        .mute(access.nodes().stream().map(NodeApi::name).collect(Collectors.toSet()));
+    Set<String> nodes =
+        access.nodes().stream()
+            .flatMap(node -> copiesOf(node.name()).stream())
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    copiesOf(access.hosts().get(hub).name()).forEach(copy -> copy.mute(nodes));
   }
 
   public void endWithholding() {

@@ -18,7 +18,9 @@ public record Fault(
     PAUSE,
     ISOLATE,
     WIPE,
-    ROLLBACK;
+    ROLLBACK,
+    /** The operator moves a hub to its standby. */
+    SWITCHOVER;
 
     public boolean losesData() {
       return this == WIPE || this == ROLLBACK;

@@ -47,7 +47,8 @@ public record Scenario(
       double hubSkew,
       double traderSkew,
       double roundTripMs,
-      int silentHubS) {}
+      int silentHubS,
+      Set<Integer> standbyHubs) {}
 
   /** The contracts that are opened before time 0. */
   public record Book(
@@ -78,6 +79,7 @@ public record Scenario(
       double updateSkew,
       double opens,
       @Nullable Integer opensThroughHub,
+      boolean opensChoosePath,
       double closes,
       double handOffs,
       double reroutes,
@@ -103,9 +105,11 @@ public record Scenario(
     return faults.stream().anyMatch(fault -> fault.kind() == kind);
   }
 
-  /** The hubs that a fault or an act names. Each has a process of its own. */
+  /**
+   * The hubs that have a standby, or that a fault or an act names. Each has a process of its own.
+   */
   public Set<Integer> namedHubs() {
-    Set<Integer> named = new TreeSet<>();
+    Set<Integer> named = new TreeSet<>(network.standbyHubs());
     faults.stream()
         .map(Fault::target)
         .filter(target -> target.kind() == Target.Kind.HUB)

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.keelrow.drill.scenario.Scenario.Book;
 import org.keelrow.drill.scenario.Scenario.Parties;
 import org.keelrow.drill.scenario.Scenario.Phase;
@@ -36,6 +37,7 @@ public final class ScenarioFile {
   private final int keepersPerNode;
   private final int hubs;
   private final int traders;
+  private final Set<Integer> standbyHubs = new TreeSet<>();
 
   // Scaling down stops at these, so that every party that the file names still exists.
   private int hubsNeeded = FEWEST_SCALED_HUBS;
@@ -53,7 +55,7 @@ public final class ScenarioFile {
         file.section("network")
             .allowing(
                 "hubs traders keepers interest_ppm hubs_per_path hub_skew trader_skew round_trip_ms"
-                    + " silent_hub_s keepers_per_node");
+                    + " silent_hub_s keepers_per_node standby_hubs");
     this.replicas = ledger.count("replicas", 3, 5, 3);
     ledger.require(replicas != 4, "replicas", "must be 3 or 5");
     this.keepersPerNode = network.count("keepers_per_node", 1, 1000, KeeperCount.USUAL);
@@ -61,6 +63,10 @@ public final class ScenarioFile {
     this.keepers = Math.max(keepersPerNode, network.count("keepers", 0, 1000, keepersPerNode));
     this.hubs = network.count("hubs", 1, MOST_HUBS, 20);
     this.traders = network.count("traders", 2, MOST_TRADERS, 1000);
+    for (long hub : network.wholes("standby_hubs", 0, hubs - 1, List.of())) {
+      standbyHubs.add((int) hub);
+      hubsNeeded = Math.max(hubsNeeded, (int) hub + 1);
+    }
   }
 
   /**
@@ -132,7 +138,8 @@ public final class ScenarioFile {
         network.number("hub_skew", 0, MOST_SKEW, 0.8),
         network.number("trader_skew", 0, MOST_SKEW, 0.8),
         network.number("round_trip_ms", 0, 10_000, 0),
-        network.count("silent_hub_s", 1, (int) MOST_SECONDS, 0));
+        network.count("silent_hub_s", 1, (int) MOST_SECONDS, 0),
+        standbyHubs);
   }
 
   private Book book(Params params, int longestPath) {
@@ -197,7 +204,7 @@ public final class ScenarioFile {
     for (Section entry : file.sections("phase")) {
       entry.allowing(
           "name seconds updates_per_s update_skew opens_per_s opens_through_hub closes_per_s"
-              + " handoffs_per_s reroutes_per_s resizes_per_s mark_indexes baseline");
+              + " handoffs_per_s reroutes_per_s resizes_per_s mark_indexes baseline opens_choose_path");
       Phase phase =
           new Phase(
               entry.has("name") ? entry.text("name") : "peak",
@@ -206,6 +213,7 @@ public final class ScenarioFile {
               entry.number("update_skew", 0, MOST_SKEW, 0.99),
               rate(entry, "opens_per_s"),
               entry.has("opens_through_hub") ? hub(entry, "opens_through_hub") : null,
+              entry.flag("opens_choose_path"),
               rate(entry, "closes_per_s"),
               rate(entry, "handoffs_per_s"),
               rate(entry, "reroutes_per_s"),
@@ -216,6 +224,10 @@ public final class ScenarioFile {
           !phase.baseline() || phases.stream().noneMatch(Phase::baseline),
           "baseline",
           "is set in an earlier phase");
+      entry.require(
+          !phase.opensChoosePath() || phase.opensThroughHub() == null,
+          "opens_choose_path",
+          "cannot go with opens_through_hub");
       entry.require(names.add(phase.name()), "name", "is that of an earlier phase");
       planned += phase.opens() * phase.seconds();
       entry.require(
@@ -238,6 +250,14 @@ public final class ScenarioFile {
         "cannot be " + target + " for a " + kind + ": no copy of the data would be left");
     Double lasts = entry.has("for_s") ? entry.number("for_s", 0, MOST_SECONDS) : null;
     Double every = entry.has("every_s") ? entry.number("every_s", 0.1, MOST_SECONDS) : null;
+    if (kind == Fault.Kind.SWITCHOVER) {
+      entry.require(
+          target.kind() == Target.Kind.HUB && standbyHubs.contains(target.number()),
+          "target",
+          "must be one of standby_hubs for a switchover");
+      entry.require(lasts == null, "for_s", "has no meaning for a switchover");
+      lasts = 0.0;
+    }
     return new Fault(moment(entry, end), kind, target, lasts, every);
   }
 

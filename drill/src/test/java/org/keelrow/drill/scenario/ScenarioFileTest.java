@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,9 @@ class ScenarioFileTest {
     assertThat(scenario.name()).isEqualTo("empty");
     assertThat(scenario.ledger()).isEqualTo(Params.DEFAULT);
     assertThat(scenario.network())
-        .isEqualTo(new Scenario.Parties(20, 1000, 4, 4, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0));
+        .isEqualTo(
+            new Scenario.Parties(
+                20, 1000, 4, 4, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0, Set.of()));
     assertThat(scenario.book().contracts()).isEqualTo(10_000);
   }
 

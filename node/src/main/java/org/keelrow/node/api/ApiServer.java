@@ -53,7 +53,6 @@ public final class ApiServer implements AutoCloseable {
   private static final int CONNECTION_WINDOW = 1 << 30;
 
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
-  
 
   private final Server server;
   private final EventLoopGroup loops;
@@ -105,7 +104,9 @@ public final class ApiServer implements AutoCloseable {
     Commands commands = new Commands(host, access, audit);
     Blotters blotters = new Blotters(host, access.names(), audit);
     TokenRecords tokenRecords = new TokenRecords(host, tokens);
-    tokens.beforeEachCheck(tokenRecords::catchUp); tokens.beforeRefusing(tokenRecords::requireAllKnown); ConsoleOrigins origins = new ConsoleOrigins(host);
+    tokens.beforeEachCheck(tokenRecords::catchUp);
+    tokens.beforeRefusing(tokenRecords::requireAllKnown);
+    ConsoleOrigins origins = new ConsoleOrigins(host);
     TokenCalls tokenCalls = new TokenCalls(access, tokens, tokenRecords, audit);
     new PlainRoutes(access, commands).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
@@ -116,7 +117,8 @@ public final class ApiServer implements AutoCloseable {
                 limits.strangers() + limits.connections() + Descriptors.API_CLOSING.fit(1024))
             .meterRegistry(NoopMeterRegistry.get())
             .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
-            .decorator(new Gate(tokens, connections, limits)).decorator(origins::admitting)
+            .decorator(new Gate(tokens, connections, limits))
+            .decorator(origins::admitting)
             .errorHandler(HttpErrors::ofFailure)
             .pingInterval(limits.pingGap())
             .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)
@@ -134,7 +136,8 @@ public final class ApiServer implements AutoCloseable {
             .serviceUnder(
                 "/console",
                 FileService.builder(ApiServer.class.getClassLoader(), "console")
-                    .build().decorate(origins::withPolicy)
+                    .build()
+                    .decorate(origins::withPolicy)
                     .decorate(Gate::beforeTheBody))
             .service("/", (_, _) -> HttpResponse.ofRedirect("/console/"))
             .build();
@@ -184,9 +187,11 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** After {@link #close}: waits until the port is free. */
-public void awaitClosed() { server.stop().join(); }
+  public void awaitClosed() {
+    server.stop().join();
+  }
 
-private static ServerBuilder listener(
+  private static ServerBuilder listener(
       ProcessConfig.NodeSettings settings, @Nullable ApiCertificate certificate) {
     InetSocketAddress address;
     try {

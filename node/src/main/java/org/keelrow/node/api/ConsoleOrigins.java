@@ -1,11 +1,11 @@
 package org.keelrow.node.api;
 
-import java.time.Duration;
-import org.keelrow.node.Host;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.cors.CorsService;
+import java.time.Duration;
+import org.keelrow.node.Host;
 
 /** Lets a console talk to its own node and to that node's other copy, and to nothing else. */
 record ConsoleOrigins(Host host) {
@@ -25,7 +25,8 @@ record ConsoleOrigins(Host host) {
 
   /** For everything that the other copy's console calls. */
   HttpService admitting(HttpService api) {
-    return CorsService.builder(origin -> NodeReport.standbyApi(host).filter(origin::equals).isPresent())
+    return CorsService.builder(
+            origin -> NodeReport.standbyApi(host).filter(origin::equals).isPresent())
         .allowRequestMethods(HttpMethod.GET, HttpMethod.POST)
         .allowRequestHeaders(HttpHeaderNames.AUTHORIZATION, HttpHeaderNames.CONTENT_TYPE)
         .maxAge(Duration.ofMinutes(10))

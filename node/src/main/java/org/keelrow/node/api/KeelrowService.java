@@ -354,11 +354,17 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     respond(out, call -> node.status(call.caller()));
   }
 
-  @Override public void switchOver(NodeQuery query, StreamObserver<NodeStatus> out) {
- respond(out, call -> { access.requireOperator(call.caller()); return node.switchOver(call.caller()); });
-}
+  @Override
+  public void switchOver(NodeQuery query, StreamObserver<NodeStatus> out) {
+    respond(
+        out,
+        call -> {
+          access.requireOperator(call.caller());
+          return node.switchOver(call.caller());
+        });
+  }
 
-@Override
+  @Override
   public void createToken(AccessToken wanted, StreamObserver<AccessToken> out) {
     change(out, caller -> tokens.create(caller, wanted));
   }

@@ -1,17 +1,16 @@
 package org.keelrow.node.api;
 
 import java.util.Optional;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.api.v1.ErrorCode;
-import org.keelrow.api.Errors;
-import org.keelrow.api.v1.AccessToken;
-import org.keelrow.node.api.common.ApiError;
 import java.util.concurrent.TimeUnit;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.books.LedgerReport;
+import org.keelrow.node.api.common.ApiError;
 
 /** How the node itself is doing. */
 final class NodeReport {
@@ -23,18 +22,21 @@ final class NodeReport {
   }
 
   /** The origin of the other copy's API and console. */
-static Optional<String> standbyApi(Host host) { return Optional.ofNullable(host.otherCopy()).map(ProcessConfig.OtherCopy::api); }
+  static Optional<String> standbyApi(Host host) {
+    return Optional.ofNullable(host.otherCopy()).map(ProcessConfig.OtherCopy::api);
+  }
 
-NodeStatus switchOver(Caller operator) {
- 
- NodeStatus before = status(operator);
- if (!host.switchOver()) {
-  throw new ApiError(ErrorCode.NOT_READY, "the standby has not taken over yet" + Errors.UNDECIDED);
- }
- return before;
-}
+  NodeStatus switchOver(Caller operator) {
 
-NodeStatus status(Caller caller) {
+    NodeStatus before = status(operator);
+    if (!host.switchOver()) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the standby has not taken over yet" + Errors.UNDECIDED);
+    }
+    return before;
+  }
+
+  NodeStatus status(Caller caller) {
     Host.Health health = host.health();
     Host.Counters counters = host.counters();
     String why = host.problems().whyNotReady();
@@ -54,7 +56,9 @@ NodeStatus status(Caller caller) {
         .setRenewals(counters.renewals())
         .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos))
         .setParams(LedgerReport.show(host.network().params()))
-        .setKeepsChoices(true).setEpoch(host.epoch()).setStandbyApi(standbyApi(host).orElse(""))
+        .setKeepsChoices(true)
+        .setEpoch(host.epoch())
+        .setStandbyApi(standbyApi(host).orElse(""))
         .setCaller(TradingLimits.withUse(host, caller))
         .build();
   }

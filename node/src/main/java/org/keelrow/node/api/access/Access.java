@@ -61,9 +61,12 @@ public record Access(Host host, Names names) {
     return own != null && host.accounts().contains(own) ? Set.of(own) : Set.of();
   }
 
-  public void requireOperator(Caller caller) { caller.require(Role.OPERATOR); requireServing(); }
+  public void requireOperator(Caller caller) {
+    caller.require(Role.OPERATOR);
+    requireServing();
+  }
 
-public boolean isServing() {
+  public boolean isServing() {
     return host.health().state() == Host.State.SERVING;
   }
 

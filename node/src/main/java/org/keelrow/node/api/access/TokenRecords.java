@@ -1,13 +1,12 @@
 package org.keelrow.node.api.access;
 
-import org.keelrow.protocol.crypto.Hash;
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Records;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,28 +31,36 @@ public final class TokenRecords implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(TokenRecords.class);
   private static final Duration POLL = Duration.ofMillis(200);
+
   /** Format 1 has no hash. */
-private static final int FORMAT = 2;
+  private static final int FORMAT = 2;
 
   private static final int MOST_BYTES = 1024;
   private static final AccessToken REVOKED = AccessToken.getDefaultInstance();
   private static final AccessToken OPERATORS =
       AccessToken.newBuilder().setRole(Role.OPERATOR).build();
 
-  /** A token as it is after so many changes, with the hash of its secret if a standby needs that. */
+  /**
+   * A token as it is after so many changes, with the hash of its secret if a standby needs that.
+   */
   private record Change(long number, AccessToken token, @Nullable Hash hash) {
     static Change read(In in) {
-      int format = in.formatUpTo(FORMAT); long number = in.count();
+      int format = in.formatUpTo(FORMAT);
+      long number = in.count();
       try {
-        return new Change(number, AccessToken.parseFrom(Blob.read(in, MOST_BYTES).bytes()), format == FORMAT ? Hash.read(in) : null);
+        return new Change(
+            number,
+            AccessToken.parseFrom(Blob.read(in, MOST_BYTES).bytes()),
+            format == FORMAT ? Hash.read(in) : null);
       } catch (InvalidProtocolBufferException damaged) {
         throw new Malformed("a token's record is damaged: " + damaged.getMessage());
       }
     }
 
     Blob toBlob() {
-      Out out = new Out().u8(hash == null ? 1 : FORMAT).count(number).put(new Blob(token.toByteArray()));
-return new Blob((hash == null ? out : out.put(hash)).toBytes());
+      Out out =
+          new Out().u8(hash == null ? 1 : FORMAT).count(number).put(new Blob(token.toByteArray()));
+      return new Blob((hash == null ? out : out.put(hash)).toBytes());
     }
   }
 
@@ -94,30 +102,30 @@ return new Blob((hash == null ? out : out.put(hash)).toBytes());
   }
 
   /** Gives the token with its secret. With a standby, it blocks until that will know it too. */
-AccessToken create(AccessToken wanted) {
- AccessToken made = tokens.create(wanted);
- if (host.otherCopy() != null) {
-  synchronized (changing) {
-   try {
-    requireCaughtUp();
-    save(made.getId(), made.toBuilder().clearSecret().build());
-   } catch (RuntimeException unsaved) {
-    tokens.remove(made.getId());
-    throw unsaved;
-   }
+  AccessToken create(AccessToken wanted) {
+    AccessToken made = tokens.create(wanted);
+    if (host.otherCopy() != null) {
+      synchronized (changing) {
+        try {
+          requireCaughtUp();
+          save(made.getId(), made.toBuilder().clearSecret().build());
+        } catch (RuntimeException unsaved) {
+          tokens.remove(made.getId());
+          throw unsaved;
+        }
+      }
+    }
+    return made;
   }
- }
- return made;
-}
 
-/** A standby cannot tell a wrong token from one that the other copy has made. */
-public void requireAllKnown() {
- if (!caughtUp && host.otherCopy() != null) {
-  throw new ApiError(ErrorCode.NOT_READY, "this copy of the node does not serve now");
- }
-}
+  /** A standby cannot tell a wrong token from one that the other copy has made. */
+  public void requireAllKnown() {
+    if (!caughtUp && host.otherCopy() != null) {
+      throw new ApiError(ErrorCode.NOT_READY, "this copy of the node does not serve now");
+    }
+  }
 
-/** Blocks. Gives the token as it now is. */
+  /** Blocks. Gives the token as it now is. */
   AccessToken update(AccessToken change) {
     synchronized (changing) {
       requireCaughtUp();
@@ -168,7 +176,8 @@ public void requireAllKnown() {
     caughtUp = true;
   }
 
-  private void apply(String id, Change change) { AccessToken saved = change.token;
+  private void apply(String id, Change change) {
+    AccessToken saved = change.token;
     Caller caller = tokens.withId(id);
     if (id.equals(tokens.operatorId()) && saved.equals(REVOKED)) {
       LOG.warn(
@@ -178,7 +187,9 @@ public void requireAllKnown() {
       tokens.remove(id);
     } else if (caller != null && !saved.equals(caller.token()) && !caller.isStopped()) {
       tokens.replace(saved);
-    } else if (caller == null && change.hash != null) { tokens.adopt(change.hash, saved); }
+    } else if (caller == null && change.hash != null) {
+      tokens.adopt(change.hash, saved);
+    }
   }
 
   private boolean savedOperator() {
@@ -211,8 +222,11 @@ public void requireAllKnown() {
   private void save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
-      Hash hash = host.otherCopy() == null || token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
-Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
+      Hash hash =
+          host.otherCopy() == null || token.equals(REVOKED)
+              ? null
+              : tokens.hashOfId(id).orElse(null);
+      Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
       sent.put(id, next);
       new Notes(host, Collections.min(host.accounts()))
           .putToken(id, next.toBlob(), () -> applyIfLate(id, next));

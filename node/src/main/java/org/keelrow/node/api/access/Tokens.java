@@ -56,7 +56,7 @@ public final class Tokens {
   private final SecureRandom random = new SecureRandom();
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable onUnknown = () -> {};
-private volatile Operator operator;
+  private volatile Operator operator;
   private volatile Map<Hash, Caller> issued = Map.of();
   private volatile Map<String, Caller> byId = Map.of();
 
@@ -80,19 +80,23 @@ private volatile Operator operator;
   }
 
   /** Has this run before an unknown token is refused. It may throw another error. */
-public void beforeRefusing(Runnable onUnknown) { this.onUnknown = onUnknown; }
+  public void beforeRefusing(Runnable onUnknown) {
+    this.onUnknown = onUnknown;
+  }
 
-/** Takes a token that the node's other copy made. */
-synchronized void adopt(Hash hash, AccessToken token) {
- Map<Hash, Caller> next = new LinkedHashMap<>(issued);
- next.put(hash, callerWith(token));
- save(next);
-}
+  /** Takes a token that the node's other copy made. */
+  synchronized void adopt(Hash hash, AccessToken token) {
+    Map<Hash, Caller> next = new LinkedHashMap<>(issued);
+    next.put(hash, callerWith(token));
+    save(next);
+  }
 
-/** Of an issued token's secret. */
-Optional<Hash> hashOfId(String id) { return issued.keySet().stream().filter(hash -> idOf(hash).equals(id)).findAny(); }
+  /** Of an issued token's secret. */
+  Optional<Hash> hashOfId(String id) {
+    return issued.keySet().stream().filter(hash -> idOf(hash).equals(id)).findAny();
+  }
 
-/** Unlike the one that callers see, it differs for each secret. */
+  /** Unlike the one that callers see, it differs for each secret. */
   String operatorId() {
     return idOf(operator.hash);
   }
@@ -125,9 +129,13 @@ Optional<Hash> hashOfId(String id) { return issued.keySet().stream().filter(hash
           ErrorCode.UNAUTHENTICATED, "send the header 'Authorization: Bearer TOKEN'");
     }
     Hash hash = hashOf(header.substring(scheme.length()).strip());
-    catchUp.run(); Operator present = operator;
+    catchUp.run();
+    Operator present = operator;
     Caller caller = hash.equals(present.hash) ? present.caller : issued.get(hash);
-    if (caller == null) { onUnknown.run(); onUnknown.run(); throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+    if (caller == null) {
+      onUnknown.run();
+      onUnknown.run();
+      throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
     caller.requireValid();
     return caller;
@@ -143,7 +151,8 @@ Optional<Hash> hashOfId(String id) { return issued.keySet().stream().filter(hash
     String label = Inputs.text("label", wanted.getLabel(), MAX_LABEL);
     AccessToken.Builder usual =
         describe(hash, role, wanted.getParty(), label).setExpiresAt(after(USUAL_LIFE));
-    AccessToken token = changed(usual, wanted); adopt(hash, token);
+    AccessToken token = changed(usual, wanted);
+    adopt(hash, token);
     return token.toBuilder().setSecret(secret).build();
   }
 
