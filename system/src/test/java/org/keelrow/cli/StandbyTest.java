@@ -32,7 +32,9 @@ class StandbyTest extends OnAMachineTestBase {
   @Test
   void tradingTokensAndRequestIdsCarryOver() throws Exception {
     keelrow("up --fast").done();
-    keelrow("policy --trust charterer --as shipowner").done();
+    keelrow(
+            "policy --trust charterer --trust-any-price true --trust-publishers publisher --as shipowner")
+        .done();
     assertThat(keelrow("switchover hubs").failed(1)).contains("has no standby");
     for (String node : List.of("hubs", DESK)) {
       keelrow("standby %s --listen %s --api %s".formatted(node, ports.next(), ports.next())).done();
