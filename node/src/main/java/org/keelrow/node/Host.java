@@ -69,6 +69,8 @@ public interface Host {
   /** The number of a party's latest saved event, or 0. Cheap enough to poll. */
   long lastEvent(int account);
 
+  AuditTrail trail();
+
   Health health();
 
   /** The node's other copy, as its config names that now. */

@@ -29,6 +29,9 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.history.History;
+import org.keelrow.node.history.Packer;
+import org.keelrow.node.history.SavedTrail;
 import org.keelrow.node.store.DefendedRecords;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.node.store.WithArchive;
@@ -90,7 +93,9 @@ public final class Node implements Host, AutoCloseable {
   private final RocksCache cache;
   private final StartAttempts attempts;
   private final WriteBehindStore store;
-  private final Archiver archiver;
+  private final History history;
+  private final SavedTrail trail;
+  private final Packer packer;
   private final Store books;
   private final Saver saver;
   private final Credits credits;
@@ -136,12 +141,22 @@ public final class Node implements Host, AutoCloseable {
     this.cache = new RocksCache(data.records());
     this.attempts = new StartAttempts(cache);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
-    this.archiver = new Archiver(this);
-    this.books = new WithArchive(store, archiver.archive());
     this.transport = new Transport(identity, config.proxy(), 1);
     this.saver =
         new Saver(store, tally, this::onSaved, this::onFenced, this::startTurns, this::seesLedger);
 
+    this.history =
+        new History(
+            config.data(),
+            logKey,
+            store,
+            new HistoryLog(saver, () -> keepers),
+            transport,
+            this::height);
+    this.trail = new SavedTrail(history);
+    this.packer = new Packer(this, history, trail);
+    this.books = new WithArchive(store, history.archive(), true);
+    Store forParties = new WithArchive(store, history.archive(), false);
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
@@ -158,7 +173,7 @@ public final class Node implements Host, AutoCloseable {
         new Checkup(
             this, this::submitOwn, new KeepersCheck(saver, () -> keepers), peers, signers.size());
     this.bookmarks = new Bookmarks(config.data(), saver::append);
-    problems.watch(cache.damage()::problem).watch(bookmarks::problem);
+    problems.watch(cache.damage()::problem).watch(bookmarks::problem).watch(history::problem);
 
     this.feed =
         new LedgerFeed(
@@ -180,7 +195,7 @@ public final class Node implements Host, AutoCloseable {
                         network,
                         directory,
                         StandardRules.BOOK,
-                        books,
+                        forParties,
                         policy,
                         () -> overQuota)
                     .with(invitations)
@@ -193,7 +208,7 @@ public final class Node implements Host, AutoCloseable {
             config.standby() != null,
             () -> keepers,
             standbyView::isFresh,
-            () -> new Preload(network.params(), cache, books, invitations));
+            () -> new Preload(network.params(), cache, forParties, invitations));
     useStandby(config.standby());
   }
 
@@ -217,6 +232,7 @@ public final class Node implements Host, AutoCloseable {
    */
   public void start() throws InterruptedException, ExecutionException {
     data.forgetFenced();
+    history.follow();
     if (standingBy.isPaired()) {
       standbyView.start(ledger);
       listen();
@@ -225,6 +241,7 @@ public final class Node implements Host, AutoCloseable {
         var _ = new StartingWatch(cache, ledger, this::toLedger)) {
       attempts.untilAccepted(this::openLog);
     }
+    history.lead(cache.end().epoch());
     bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
@@ -244,7 +261,7 @@ public final class Node implements Host, AutoCloseable {
     if (state.compareAndSet(State.LOADING, State.SERVING)) {
       useStandby(otherCopy);
       problems.watch(this::standbyProblem);
-      archiver.start();
+      packer.start();
       LOG.info(
           "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
           accounts().size(),
@@ -261,7 +278,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     try {
-      if (saver.open(transport, logKey, () -> keepers, cache, due)) {
+      if (saver.open(transport, logKey, history::keepersToUse, cache, due)) {
         standingBy.onReplaced();
       }
     } catch (IllegalStateException e) {
@@ -394,6 +411,11 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
+  public AuditTrail trail() {
+    return trail;
+  }
+
+  @Override
   public long lastEvent(int account) {
     return lastEvents.getOrDefault(account, 0L);
   }
@@ -440,10 +462,12 @@ public final class Node implements Host, AutoCloseable {
     if (was == State.STOPPED) {
       return;
     }
-    archiver.stop();
+    packer.stop();
     checkup.close();
     ledger.close();
     stopShards();
+    trail.stop();
+    history.close();
     saver.close();
     transport.close();
     store.close();
@@ -453,6 +477,10 @@ public final class Node implements Host, AutoCloseable {
       saver.noteClosed();
     }
     cache.close();
+  }
+
+  private long height() {
+    return feed.height();
   }
 
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {

@@ -44,7 +44,9 @@ class StoredStateTest {
             Records.Kind.NOTE,
             Records.Kind.INSTALMENT,
             Records.Kind.TOKEN_USE,
-            Records.Kind.BOOKMARK);
+            Records.Kind.BOOKMARK,
+            Records.Kind.SEGMENT,
+            Records.Kind.AUDIT);
     assertThat(refused).isPositive();
   }
 

@@ -99,10 +99,13 @@ class BoundariesTest {
   @Test
   void theApiSeesTheNodeOnlyAsAHost() {
     classes()
-        .that(belongToAnyOf(Node.class).or(resideInAnyPackage("org.keelrow.node.store..")))
+        .that(
+            belongToAnyOf(Node.class)
+                .or(resideInAnyPackage("org.keelrow.node.store..", "org.keelrow.node.history")))
         .should()
         .onlyHaveDependentClassesThat()
-        .resideInAnyPackage("org.keelrow.node", "org.keelrow.node.store")
+        .resideInAnyPackage(
+            "org.keelrow.node", "org.keelrow.node.store", "org.keelrow.node.history")
         .check(PRODUCT);
   }
 

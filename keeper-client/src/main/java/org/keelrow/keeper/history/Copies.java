@@ -89,27 +89,22 @@ public final class Copies {
   /**
    * Gives each keeper those that it lacks and this machine has, and asks it for a sample of one.
    *
-   * @return the keepers that now hold them all
+   * @return for each keeper that answers, whether it now holds them all
    */
-  public Set<Fingerprint> fill(List<SegmentName> names, RandomGenerator random) throws IOException {
+  public Map<Fingerprint, Boolean> fill(List<SegmentName> names, RandomGenerator random)
+      throws IOException {
     List<SegmentName> here = names.stream().filter(own.names()::contains).toList();
-    Set<Fingerprint> full = new HashSet<>();
+    Map<Fingerprint, Boolean> holdsAll = new HashMap<>();
     for (Fingerprint keeper : List.copyOf(keepers.keySet())) {
-      if (here.isEmpty() || (give(keeper, here) && passesSample(keeper, here, random))) {
-        full.add(keeper);
+      if (ask(keeper, Holder::names) instanceof Set<SegmentName> held) {
+        boolean all = true;
+        for (SegmentName name : here) {
+          all &= held.contains(name) || (keepers.containsKey(keeper) && send(keeper, name));
+        }
+        holdsAll.put(keeper, all && (here.isEmpty() || passesSample(keeper, here, random)));
       }
     }
-    return full;
-  }
-
-  private boolean give(Fingerprint keeper, List<SegmentName> names) throws IOException {
-    Set<SegmentName> held = ask(keeper, Holder::names);
-    for (SegmentName name : names) {
-      if (held == null || !(held.contains(name) || send(keeper, name))) {
-        return false;
-      }
-    }
-    return true;
+    return holdsAll;
   }
 
   private boolean passesSample(Fingerprint keeper, List<SegmentName> names, RandomGenerator random)

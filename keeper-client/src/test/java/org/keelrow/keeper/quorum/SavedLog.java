@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,9 @@ final class SavedLog {
   }
 
   void onWritten(Entry entry) {
-    Map<Integer, Write> records = new TreeMap<>();
+    Map<byte[], Write> records =
+        new TreeMap<>(
+            Comparator.comparingInt(Records::account).thenComparing(Arrays::compareUnsigned));
     List<Write> junctions = new ArrayList<>();
     Stream.concat(recordsAt(entry.previous()).stream(), Writes.decode(entry.writes()).stream())
         .forEach(
@@ -59,8 +62,7 @@ final class SavedLog {
               if (Junction.of(write.key()) != null) {
                 junctions.add(write);
               } else {
-                records.compute(
-                    Records.account(write.key()), (_, _) -> write.value() == null ? null : write);
+                records.compute(write.key(), (_, _) -> write.value() == null ? null : write);
               }
             });
     List<Write> all = Stream.concat(records.values().stream(), junctions.stream()).toList();

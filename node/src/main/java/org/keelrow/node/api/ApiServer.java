@@ -16,7 +16,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +28,9 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Audit;
-import org.keelrow.node.api.access.AuditLog;
-import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TokenCalls;
 import org.keelrow.node.api.access.TokenRecords;
 import org.keelrow.node.api.access.Tokens;
-import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.blotter.Blotters;
 import org.keelrow.node.api.commands.Commands;
 import org.keelrow.node.api.common.Names;
@@ -89,18 +85,7 @@ public final class ApiServer implements AutoCloseable {
     Tokens tokens = new Tokens(settings.tokens());
     Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
-    AuditLog trail = new AuditLog(settings.tokens().resolveSibling("audit"));
-    Audit audit = new Audit(trail, access, tokens);
-    Map<String, Caller> callers = tokens.byId();
-    if (callers.values().stream().anyMatch(TradingLimits::applyTo)) {
-      audit.replay(
-          entry -> {
-            Caller caller = callers.get(entry.getToken());
-            if (caller != null) {
-              caller.earlierUse().read(entry);
-            }
-          });
-    }
+    Audit audit = new Audit(access, tokens);
     Commands commands = new Commands(host, access, audit);
     Blotters blotters = new Blotters(host, access.names(), audit);
     TokenRecords tokenRecords = new TokenRecords(host, tokens);

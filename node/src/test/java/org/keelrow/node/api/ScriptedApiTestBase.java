@@ -35,9 +35,13 @@ public abstract class ScriptedApiTestBase {
   ApiServer server;
   public KeelrowClient operator;
 
+  /** It outlasts a restart, as what the keepers hold does. */
+  private final HeapTrail trail = new HeapTrail();
+
   @BeforeEach
   public void start() {
     host = new ScriptedHost(folder);
+    host.trail = trail;
     server = ApiServer.start(host, limits());
     operator = client(host.operatorToken());
   }

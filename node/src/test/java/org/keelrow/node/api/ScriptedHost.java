@@ -25,6 +25,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.node.AuditTrail;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.common.Notes;
@@ -69,6 +70,7 @@ public final class ScriptedHost implements Host {
   volatile Duration lag = Duration.ZERO;
   public volatile long height = 1;
   public volatile List<Event> events = List.of();
+  public volatile HeapTrail trail = new HeapTrail();
   public volatile Archive archive = Archive.NONE;
 
   /** The keys of its other records, in order. Their values are empty. */
@@ -248,8 +250,13 @@ public final class ScriptedHost implements Host {
   }
 
   @Override
+  public AuditTrail trail() {
+    return trail;
+  }
+
+  @Override
   public long lastEvent(int account) {
-    return events.isEmpty() ? archive.through(ALICE) : events.getLast().number();
+    return events.isEmpty() ? 0 : events.getLast().number();
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Labels;
+import org.keelrow.protocol.store.Write;
 
 /** What a party's owner asks of it. Each says when its {@link Reply.Done} comes. */
 public sealed interface Command {
@@ -391,6 +392,9 @@ public sealed interface Command {
    * @param notes by id of at most 200 bytes; an empty value deletes
    */
   record PutNotes(Map<Blob, Blob> notes) implements Command {}
+
+  /** From the party's own node: its archive holds these records, so each group may be deleted. */
+  record DropPacked(List<List<Write>> groups) implements Command {}
 
   /**
    * Answered with a {@link Summary}. Single objects and lists are read through {@code Views}.

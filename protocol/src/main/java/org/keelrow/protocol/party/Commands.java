@@ -38,6 +38,9 @@ final class Commands {
     long id = Requests.idOf(c.account, requestId);
     Reply reply;
     try {
+      if (command.asGiven() instanceof Command.Once) {
+        c.saved.archive().requireRecords(); // Or a repeat could pass for a new request.
+      }
       reply =
           Refused.ifMalformed(() -> Optional.ofNullable(start(id, requestId, command, null)))
               .orElse(null);
@@ -94,6 +97,7 @@ final class Commands {
       case Command.FirstMeaning first ->
           c.requests.atOnce(id, first, () -> new Reply.Done(first.meaning(), c.height(), null));
       case Command.PutNotes put -> putNotes(put.notes());
+      case Command.DropPacked packed -> new PackedDrops(c, machines).drop(packed);
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
   }

@@ -164,9 +164,9 @@ public final class Views {
 
   /** Visits ids and notes. */
   public void notes(Blob from, BiPredicate<Blob, Blob> visitor) {
-    scan(
-        Records.Kind.NOTE,
-        from.bytes(),
+    store.scan(
+        Records.prefix(account, Records.Kind.NOTE),
+        Records.key(account, Records.Kind.NOTE, from.bytes()),
         (key, value) -> visitor.test(new Blob(Records.id(key)), noteIn(value)));
   }
 
@@ -206,7 +206,9 @@ public final class Views {
   }
 
   private void scan(Records.Kind kind, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    store.scan(Records.prefix(account, kind), Records.key(account, kind, from), visitor);
+    store
+        .archive()
+        .scanWith(store, Records.prefix(account, kind), Records.key(account, kind, from), visitor);
   }
 
   private static Blob noteIn(byte[] value) {

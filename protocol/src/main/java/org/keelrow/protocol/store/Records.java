@@ -55,6 +55,8 @@ public final class Records {
     AUDIT
   }
 
+  private static final Kind[] KINDS = Kind.values();
+
   private Records() {}
 
   public static byte[] prefix(int account, Kind kind) {
@@ -79,6 +81,22 @@ public final class Records {
 
   public static int account(byte[] key) {
     return ByteBuffer.wrap(key).getInt();
+  }
+
+  public static Kind kind(byte[] key) {
+    return KINDS[key[Integer.BYTES]];
+  }
+
+  /** The first key that sorts after this one. */
+  public static byte[] justAfter(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** The first so many records of a scan. */
+  public static List<Write> page(Store store, byte[] prefix, byte[] from, int most) {
+    List<Write> page = new ArrayList<>();
+    store.scan(prefix, from, (key, value) -> page.add(new Write(key, value)) && page.size() < most);
+    return page;
   }
 
   /** The accounts that have records, in order. */

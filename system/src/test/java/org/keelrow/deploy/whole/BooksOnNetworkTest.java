@@ -6,7 +6,6 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,6 @@ class BooksOnNetworkTest {
   void aRowNeverChangesAndNeverVanishes() throws Exception {
     try (OneJvmNetwork network = new OneJvmNetwork(folder, QUICK)) {
       Path file = network.home("alice").configFile();
-      Files.writeString(file, "node.keep_events = 1\n" + Files.readString(file));
       network.start();
       network.stop("alice");
       network.start(ProcessConfig.read(file));

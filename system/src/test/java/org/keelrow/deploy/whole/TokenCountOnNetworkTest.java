@@ -22,7 +22,6 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.Result.Outcome;
-import org.keelrow.deploy.Folders;
 
 /** Every try that a party takes is counted once, and saved with its deal. Bob approves by hand. */
 class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
@@ -72,14 +71,13 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
-  void theCountOutlastsTheDiskAndTheTrail() throws Exception {
+  void theCountOutlastsTheDisk() throws Exception {
     Request first = offer("");
     approveOpen(run(first).getId());
     upload("KEPT", "sell", "30000", "1");
     long counted = atRisk();
     assertThat(counted).isGreaterThan(130_000_00);
 
-    Folders.delete(network.home("alice").config().nodeSettings().tokens().resolveSibling("audit"));
     restart("alice", true);
     assertThat(atRisk()).isEqualTo(counted);
     assertThat(run(offer("")).getCode()).isEqualTo(ErrorCode.FORBIDDEN);

@@ -1,15 +1,18 @@
 package org.keelrow.node.api.access;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
@@ -21,6 +24,7 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
+import org.keelrow.node.AuditTrail;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Names;
@@ -41,7 +45,7 @@ public final class Audit implements AutoCloseable {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long MOST_BYTES_A_DAY = 64 << 20;
   private static final int REMEMBERED = 10_000;
-  private static final String UNWRITABLE = "audit_unwritable";
+  private static final String UNSAVED = "audit_unsaved";
 
   /** After a look for outcomes, it rests this many times as long as that took. */
   private static final int REST = 20;
@@ -55,13 +59,13 @@ public final class Audit implements AutoCloseable {
     }
   }
 
+  private final AuditTrail trail;
   private final AuditLog log;
   private final Host host;
   private final Tokens tokens;
   private final LateOutcomes late;
   private final Names names;
   private final Problems problems;
-  private final long startedMs = System.currentTimeMillis();
   private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
 
@@ -72,9 +76,11 @@ public final class Audit implements AutoCloseable {
   private volatile boolean closed;
 
   private boolean resumed;
+  private final Supplier<Boolean> earlierUse = Suppliers.memoize(this::readEarlierUse);
 
-  public Audit(AuditLog log, Access access, Tokens tokens) {
-    this.log = log;
+  public Audit(Access access, Tokens tokens) {
+    this.trail = access.host().trail();
+    this.log = new AuditLog(trail);
     this.tokens = tokens;
     this.host = access.host();
     this.names = access.names();
@@ -83,6 +89,7 @@ public final class Audit implements AutoCloseable {
   }
 
   public void start() {
+    trail.beforeStop(this::close);
     Thread.ofPlatform().name("audit").daemon().start(this::keepWriting);
     Thread.ofPlatform().name("audit-outcomes").daemon().start(this::keepFollowing);
   }
@@ -110,8 +117,11 @@ public final class Audit implements AutoCloseable {
     if (caller.token().getRole() == Role.OPERATOR) {
       return;
     }
+    if (TradingLimits.applyTo(caller) && host.health().state() == Host.State.SERVING) {
+      var _ = earlierUse.get();
+    }
     if (log.isBehind()) {
-      throw new ApiError(ErrorCode.OVERLOADED, "the audit trail waits for the disk");
+      throw new ApiError(ErrorCode.OVERLOADED, "the audit trail waits for the keepers");
     }
     if (bytesOf(caller.token().getId()).get() > MOST_BYTES_A_DAY) {
       throw new ApiError(
@@ -200,17 +210,33 @@ public final class Audit implements AutoCloseable {
     return found.setNextPageToken(page.nextToken()).build();
   }
 
-  /** Visits the last 24 hours' entries, and perhaps some before. */
-  public void replay(Consumer<AuditEntry> visitor) {
-    replay(System.currentTimeMillis() - DAY_MS, visitor);
+  /** Only a trail from before an upgrade in the last 24 hours can have any. */
+  private boolean readEarlierUse() {
+    long since = System.currentTimeMillis() - DAY_MS;
+    AtomicBoolean any = new AtomicBoolean();
+    trail.scan(0, AuditTrail.FIRST, since, _ -> any.getAndSet(true));
+    if (any.get()) {
+      Map<String, Caller> callers = tokens.byId();
+      replay(
+          since,
+          entry -> {
+            if (callers.get(entry.getToken()) instanceof Caller caller) {
+              caller.earlierUse().read(entry);
+            }
+          });
+    }
+    return any.get();
   }
 
+  /** Visits earlier runs' entries since a time, and perhaps some before. */
   private void replay(long sinceMs, Consumer<AuditEntry> visitor) {
-    log.scan(
-        "",
+    AuditTrail.Batch last = trail.lastOfEarlierRuns();
+    trail.scan(
+        0,
+        last == null ? AuditTrail.FIRST : last.number() + 1,
         sinceMs,
-        one -> {
-          visitor.accept(one.entry());
+        batch -> {
+          batch.entries().forEach(visitor);
           return true;
         });
   }
@@ -275,31 +301,36 @@ public final class Audit implements AutoCloseable {
     try {
       if (host.health().state() == Host.State.SERVING) {
         if (!resumed) {
+          resume();
           resumed = true;
-          countEarlierBytes();
-          // An ask stands for half a lease length at most.
-          Params params = host.network().params();
-          replay(log.lastBegunMs() - (long) params.lease() * params.blockMs(), late::note);
         }
         late.sweep(this::answered);
       }
-    } catch (Refused stopping) {
-      // The next start goes on from the trail.
+    } catch (Refused stoppingOrLackingHistory) {
+      // The next look, or the next start, goes on from the trail.
     } catch (RuntimeException e) {
       LOG.warn("The audit trail may lack the outcomes of some pending commands: {}", e.toString());
     }
   }
 
-  /** A restart gives no token a new day. */
-  private void countEarlierBytes() {
+  /** A restart gives no token a new day, and an ask stands for half a lease length at most. */
+  private void resume() {
+    var _ = earlierUse.get();
     long today = System.currentTimeMillis() / DAY_MS * DAY_MS;
+    AuditTrail.Batch last = trail.lastOfEarlierRuns();
+    Params params = host.network().params();
+    long pendingSince =
+        last == null ? 0 : last.latestMs() - (long) params.lease() * params.blockMs();
+    Map<String, Long> bytes = new HashMap<>();
     replay(
-        today,
+        Math.min(today, pendingSince),
         entry -> {
-          if (entry.getTimeMs() >= today && entry.getTimeMs() < startedMs) {
-            bytesOf(entry.getToken()).addAndGet(entry.getSerializedSize());
+          late.note(entry);
+          if (entry.getTimeMs() >= today) {
+            bytes.merge(entry.getToken(), (long) entry.getSerializedSize(), Long::sum);
           }
         });
+    bytes.forEach((token, used) -> bytesOf(token).addAndGet(used));
   }
 
   private void keepWriting() {
@@ -332,16 +363,18 @@ public final class Audit implements AutoCloseable {
 
   private void sync() {
     try {
-      log.sync();
-      problems.clear(UNWRITABLE);
-    } catch (IOException | RuntimeException e) {
-      problems.raise(Problem.warning(UNWRITABLE, "cannot write its audit trail"));
+      if (!log.save()) {
+        problems.raise(Problem.warning(UNSAVED, "cannot save its audit trail"));
+        return;
+      }
+    } catch (Refused startingOrStopping) {
       return;
     }
+    problems.clear(UNSAVED);
     long lost = log.takeDropped();
     if (lost > 0) {
       var gap = AuditEntry.newBuilder().setTimeMs(System.currentTimeMillis()).setAction("gap");
-      log.add(gap.setDetail(lost + " entries were lost while the disk was behind").build());
+      log.add(gap.setDetail(lost + " entries were lost while the keepers were behind").build());
     }
   }
 }

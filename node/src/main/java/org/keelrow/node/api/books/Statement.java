@@ -168,7 +168,7 @@ public final class Statement {
 
   private boolean recordsHaveAll() {
     boolean[] first = {false};
-    if (host.store().archive().through(account) == 0) {
+    if (!host.store().archive().mayHaveEventsOf(account)) {
       views.keptEvents(
           0,
           event -> {

@@ -165,7 +165,7 @@ public final class Commands {
   }
 
   private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
-    boolean early = !access.isServing();
+    boolean early = !access.isServing() || !host.store().archive().hasAllRecords();
     int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
     String requestId = requestId(request.getRequestId());
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);

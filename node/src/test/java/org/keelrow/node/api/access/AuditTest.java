@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.KeelrowClient;
@@ -31,7 +27,7 @@ import org.keelrow.node.api.ScriptedApiTestBase;
 @Timeout(60)
 class AuditTest extends ScriptedApiTestBase {
   @Test
-  void theTrailSaysWhoDidWhatAndOutlastsATornFile() throws Exception {
+  void theTrailSaysWhoDidWhatAndOutlastsARestart() throws Exception {
     AccessToken admin = token("alice", Role.ADMIN);
     Request.Builder policy = Request.newBuilder().setRequestId("p");
     policy.getSetPolicyBuilder().setMaxRatePpm(90_000);
@@ -41,11 +37,9 @@ class AuditTest extends ScriptedApiTestBase {
     calls.execute(mark("").build());
     operator.calls().execute(policy.setParty("bob").build());
     stop();
-    try (Stream<Path> files = Files.list(folder.resolve("audit"))) {
-      Path file = files.findAny().orElseThrow();
-      assertThat(Files.readAllBytes(file)).asString().doesNotContain(admin.getSecret());
-      Files.write(file, new byte[] {100, 8}, StandardOpenOption.APPEND);
-    }
+    assertThat(host.trail.batches.toString())
+        .contains(admin.getId())
+        .doesNotContain(admin.getSecret());
     start();
     Request.Builder transfer = Request.newBuilder().setRequestId("t");
     transfer.getTransferBuilder().setTo("bob").setAmount(5);

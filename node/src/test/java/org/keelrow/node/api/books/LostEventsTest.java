@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.node.api.ScriptedHost.ALICE;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,23 +18,41 @@ import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.node.api.common.BlockClock;
-import org.keelrow.node.store.ArchiveFiles;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Archive;
 
 /** Event n is in block n. The archive has 1 to 4 and 5 to 8, and the records have 9 to 12. */
 class LostEventsTest extends ScriptedApiTestBase {
+  private final List<Event> archived = new CopyOnWriteArrayList<>(events(1, 8));
+  private volatile boolean arriving;
+
   @BeforeEach
-  void archive() throws IOException {
-    var archive = new ArchiveFiles(folder);
-    archive.add(ALICE, events(1, 4));
-    archive.add(ALICE, events(5, 8));
-    host.archive = archive;
+  void archive() {
+    host.archive =
+        new Archive() {
+          @Override
+          public boolean mayHaveEventsOf(int account) {
+            return true;
+          }
+
+          @Override
+          public boolean readEvents(int account, long after, Predicate<Event> visitor) {
+            return archived.stream().filter(event -> event.number() > after).allMatch(visitor);
+          }
+
+          @Override
+          public void awaitEvents() {
+            if (arriving) {
+              throw Archive.notHere();
+            }
+          }
+        };
     host.events = events(9, 12);
   }
 
   @Test
-  void noListStepsOverAGap() throws IOException {
+  void noListStepsOverAGap() {
     lose(8);
     assertRefused(ErrorCode.EXPIRED, () -> list(query()));
     assertThat(numbers(query().setPageSize(4))).containsExactly(1L, 2L, 3L, 4L);
@@ -47,7 +64,7 @@ class LostEventsTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void interestIsNotSummedOverAGap() throws IOException {
+  void interestIsNotSummedOverAGap() {
     lose(8);
     PartyQuery alice = PartyQuery.newBuilder().setParty("alice").build();
     assertRefused(ErrorCode.EXPIRED, () -> operator.calls().getInterest(alice));
@@ -61,7 +78,7 @@ class LostEventsTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void daysThatEndInAGapAreRefused() throws IOException {
+  void daysThatEndInAGapAreRefused() {
     lose(8);
     // Block n is on the nth of January.
     var clock = new BlockClock(12, Instant.parse("2030-01-12T00:00:00Z"), 86_400_000);
@@ -81,14 +98,20 @@ class LostEventsTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void aDamagedFileLosesOnlyItsOwnEvents() throws Exception {
-    byte[] bytes = Files.readAllBytes(file(4));
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(file(4), bytes);
-
+  void aStatementNeedsOnlyTheEventsFromItsStart() throws Exception {
+    lose(4);
     assertThat(statementAfter(4)).contains("CLOSING_BALANCE");
     assertThat(statementAfter(0)).contains("events 1 to 4 ");
-    assertThat(((ArchiveFiles) host.archive).unreadable()).containsExactly(file(4));
+  }
+
+  @Test
+  void eventsThatHaveYetToArriveAreNeitherSkippedNorCalledLost() throws Exception {
+    lose(4);
+    arriving = true;
+    assertRefused(ErrorCode.NOT_READY, () -> list(query()));
+    assertRefused(ErrorCode.NOT_READY, () -> list(query().setFromHeight(3)));
+    assertThat(statementAfter(0)).contains("has yet to get").doesNotContain("OPENING_BALANCE");
+    assertThat(statementAfter(4)).contains("CLOSING_BALANCE");
   }
 
   @Test
@@ -102,13 +125,8 @@ class LostEventsTest extends ScriptedApiTestBase {
     return http("/statement.csv?party=alice&after=" + after, host.operatorToken(), null).body();
   }
 
-  private void lose(long last) throws IOException {
-    Files.delete(file(last));
-    host.archive = new ArchiveFiles(folder);
-  }
-
-  private Path file(long last) {
-    return folder.resolve("0/%015d.events.gz".formatted(last));
+  private void lose(long last) {
+    archived.removeAll(events(last - 3, last));
   }
 
   private static EventQuery.Builder query() {

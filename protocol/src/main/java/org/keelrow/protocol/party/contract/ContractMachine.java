@@ -160,6 +160,9 @@ public final class ContractMachine extends Machine<ContractState> {
   }
 
   public void onMessage(int from, ContractMessage message) {
+    if (message instanceof ContractMessage.Request && !c.store.archive().hasAllRecords()) {
+      return; // That ask or contract may have ended. Its sender repeats it.
+    }
     Hash address = message.contract();
     catchUp(address);
     ContractState contract = c.contracts.get(address);

@@ -128,8 +128,7 @@ public final class ContractRecord {
     return contract;
   }
 
-  private static @Nullable ContractState join(
-      Store store, int account, Hash address, byte[] value) {
+  static @Nullable ContractState join(Store store, int account, Hash address, byte[] value) {
     In in = new In(value);
     Unshown unshown = Unshown.read(in, address);
     Cosigned<ContractVersion> complete = Records.completeVersion(in, address);
@@ -194,11 +193,15 @@ public final class ContractRecord {
     Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
     Thaws thaws = in.isDone() ? Thaws.none() : Thaws.read(in);
 
+    // One that comes back from the archive brings its terms, since a start must find those live.
+    boolean packed =
+        phase.endedAt().isPresent()
+            && store.archive().get(Records.key(account, Records.Kind.CONTRACT, address)) != null;
     ContractState contract =
         new ContractState(
             address,
             fixed,
-            brief,
+            brief && !packed,
             versions,
             new Asks(asks, prices, consents, openUntilMs),
             new RecentSteps(recent, overflowed, agedSince),

@@ -161,12 +161,10 @@ final class Contracts {
         c.book(Event.Kind.CONTRACT_ENDED, contract, contract.funding.payout(), contract.reason());
       }
     }
-    // Until maturity the same terms could be opened again, and old versions shown against them.
-    long maturity = c.rulesOf(contract).maturity(contract.terms.params());
     long forget =
         Math.max(
             contract.phase().endedAt().orElseThrow() + c.margins.retention(),
-            contract.versions.held().number() > 0 ? maturity : 0);
+            EndedContract.neededUntil(contract, c.rulesOf(contract)));
     if (c.height() > forget && !contract.isPinned()) {
       c.contracts.delete(contract);
     } else if (forget < In.MAX_CENTS) {

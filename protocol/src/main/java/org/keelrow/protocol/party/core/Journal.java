@@ -59,7 +59,8 @@ public final class Journal {
 
   /**
    * Steps over lost events. A scan is no snapshot: of two records written while it runs, it may see
-   * only the later. So a gap is believed only when a second scan finds it too.
+   * only the later. So a gap is believed only when a second scan finds it too, with the whole
+   * archive.
    */
   public static void readKept(Store store, int account, long after, Predicate<Event> visitor) {
     var reader =
@@ -83,8 +84,11 @@ public final class Journal {
           }
         };
     do {
+      if (reader.stoppedAtGap) {
+        store.archive().awaitEvents();
+      }
       reader.stoppedAtGap = false;
-      if (!store.archive().read(account, reader.next - 1, reader)) {
+      if (!store.archive().readEvents(account, reader.next - 1, reader)) {
         continue;
       }
       store.scan(

@@ -64,6 +64,10 @@ public abstract class Machine<R extends Stored> {
     return records.hasChanges();
   }
 
+  public final boolean isInMemory(Hash address) {
+    return records.peek(address) != null;
+  }
+
   public final boolean hasRecordsInMemory() {
     return !records.inMemory().isEmpty();
   }

@@ -10,6 +10,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.store.Store;
 
 /**
  * What all of a party's machines may use: who it is, the time, and where its effects go. Each
@@ -27,6 +28,7 @@ public class MachineContext {
   public final Outbox outbox;
   public final Credit credit;
   public final Journal journal;
+  public final Store saved;
   public final Requests requests;
   public final PartyState self;
   private final LedgerTime time;
@@ -47,6 +49,7 @@ public class MachineContext {
     breaches = new Breaches(setup.onBreach());
     outbox = new Outbox(setup, breaches);
     credit = setup.credit();
+    saved = setup.store();
     self = PartyState.load(setup.store(), account);
     journal = new Journal(self, time);
     requests = new Requests(setup.store(), account, batches, time, outbox);
@@ -65,6 +68,7 @@ public class MachineContext {
     credit = shared.credit;
     journal = shared.journal;
     requests = shared.requests;
+    saved = shared.saved;
     self = shared.self;
     time = shared.time;
     signer = shared.signer;

@@ -88,7 +88,7 @@ public final class RequestState extends Stored {
     return failed;
   }
 
-  boolean isPending() {
+  public boolean isPending() {
     return done == null && failed == null;
   }
 
