@@ -241,12 +241,12 @@ public final class Node implements Host, AutoCloseable {
         var _ = new StartingWatch(cache, ledger, this::toLedger)) {
       attempts.untilAccepted(this::openLog);
     }
-    history.lead(cache.end().epoch());
     bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
       return;
     }
+    history.lead(saver.epoch());
     crew.start();
     var _ =
         transport

@@ -11,6 +11,9 @@ public final class FirstFailure {
     for (long seed = from; seed < from + count; seed++) {
       try {
         new Simulation(seed).run();
+        if (seed % 8 == 0) {
+          new SimHistory(new Simulation(seed)).run();
+        }
         if (seed % 10 == 0) {
           new StandbySimulation(seed / 10).run();
         }

@@ -109,14 +109,17 @@ final class SimNode implements Start.Host {
       return;
     }
     byte[] value = clock.percent(15) ? null : new Out().count(clock.now()).toBytes();
-    List<Write> writes =
-        List.of(new Write(Records.prefix(clock.between(1, 3), Records.Kind.PARTY), value));
+    write(new Write(Records.prefix(clock.between(1, 3), Records.Kind.PARTY), value));
+  }
+
+  void write(Write record) {
+    List<Write> writes = List.of(record);
     Sealer.Batch batch = sealer.seal(writes);
     Draft draft = writer.draft();
     if (writer.isChangeDue()) {
       world.onChange(this, draft.members());
     }
-    Appender.Signed entry = appender.sign(draft, List.of(batch));
+    Appender.Signed entry = requireNonNull(appender).sign(draft, List.of(batch));
     world.log.onWritten(new Entry(draft.previous(), draft.epoch(), entry.writes()));
     unsaved.add(new Unsaved(writes, batch, entry.after()));
     writer.append(draft, entry.writes());

@@ -219,6 +219,9 @@ public final class History implements AutoCloseable {
       segments.refresh();
     }
     List<Segment> listed = segments.listed();
+    Copies.prune(
+        segments.files,
+        number -> number > listed.size() || number < 1 ? null : listed.get((int) number - 1));
     segments.openAll();
     // Commands wait for the records, so those come first.
     fetch(
@@ -230,7 +233,6 @@ public final class History implements AutoCloseable {
         && (!keepers.equals(surveyed)
             || full.size() < keepers.size()
             || System.nanoTime() - surveyedNanos > SURVEY.toNanos())) {
-      Copies.prune(segments.files, number -> Segment.in(live.get(Segment.key(number))));
       survey(copies, listed, keepers);
     }
   }
