@@ -9,9 +9,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Write;
 
 /** The signatures of one party that a keeper could read before they were saved. */
@@ -35,7 +38,9 @@ final class EarlySignatures {
       return;
     }
     Hash digest = digestOf(answer);
-    if (!world.archive.hasSigned(account, digest) && !isIn(saved.peek(write.key()), digest)) {
+    if (!world.archive.hasSigned(account, digest)
+        && !isIn(saved.peek(write.key()), digest)
+        && !isImplied(answer, saved)) {
       unsaved.computeIfAbsent(new Blob(write.key()), _ -> new HashSet<>()).add(digest);
       first = first == null ? answer : first;
     }
@@ -60,6 +65,18 @@ final class EarlySignatures {
         "%s let its keepers read %s before its signature was saved",
         world.plan.nameOf(account),
         String.valueOf(first));
+  }
+
+  /** A first end's saved proxy stands for its signature on the first term. */
+  private boolean isImplied(Answer answer, Disk saved) {
+    return answer instanceof Answer.OnLease(var address, var signed, _)
+        && signed.version() instanceof LeaseVersion.Active term
+        && term.number() == 1
+        && new Views(account, world.network, saved.uncounted()).lease(address)
+            instanceof LeaseView lease
+        && lease.position() == 0
+        && lease.stage() == LeaseView.Stage.INSTALLING
+        && lease.right() != null;
   }
 
   private boolean isIn(byte @Nullable [] record, Hash digest) {

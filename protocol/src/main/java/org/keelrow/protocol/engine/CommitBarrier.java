@@ -12,8 +12,8 @@ import org.keelrow.protocol.store.Write;
 
 /**
  * The only way out of a party: nothing is sent, submitted or replied before the writes of its flush
- * and all of that party's earlier writes are saved. Only {@link #onSaved} may be called outside the
- * engine's turns.
+ * and all of that party's earlier writes are saved, but for mail that rests on none of them. Only
+ * {@link #onSaved} may be called outside the engine's turns.
  */
 final class CommitBarrier {
   private static final long BATCH_BYTES = 1 << 20;
@@ -50,7 +50,11 @@ final class CommitBarrier {
     this.heldMail = ports.parcel();
   }
 
-  void add(Hosted hosted, Effects effects) {
+  /**
+   * @param canSave if not, no mail goes early, since it would draw others into a round that this
+   *     party cannot finish
+   */
+  void add(Hosted hosted, Effects effects, boolean canSave) {
     reply(hosted, effects.confirmations());
     if (effects.writes().isEmpty() && hosted.unsavedFlushes == 0) {
       sendFreely(hosted.account, effects.sends());
@@ -64,7 +68,13 @@ final class CommitBarrier {
     hosted.unsavedFlushes++;
     held.add(new Held(hosted, effects));
     writes.addAll(effects.writes());
-    heldMail.add(hosted.account, effects.sends());
+    for (Effects.Send send : effects.sends()) {
+      if (send.early() && canSave) {
+        sendFreely(hosted.account, List.of(send));
+      } else {
+        heldMail.add(hosted.account, List.of(send));
+      }
+    }
     bytes += size;
   }
 

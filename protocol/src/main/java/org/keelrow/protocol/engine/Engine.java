@@ -231,7 +231,7 @@ public final class Engine {
     long began = ports.nanos();
     int due = withBacklog ? hosted.backlogStride.steps() : 0;
     hosted.bulk.seekCredit(due, height + params.window() / 3);
-    barrier.add(hosted, party.flush(fresh, hosted.inputStride.steps(), due));
+    barrier.add(hosted, party.flush(fresh, hosted.inputStride.steps(), due), canSave);
     (withBacklog ? hosted.backlogStride : hosted.inputStride)
         .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();

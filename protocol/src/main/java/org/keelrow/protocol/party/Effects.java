@@ -23,8 +23,16 @@ public record Effects(
     List<Answered> confirmations,
     long lastEvent) {
 
-  /** A message for another party. */
-  public record Send(int to, Message message) {}
+  /**
+   * A message for another party.
+   *
+   * @param early whether it rests on no unsaved write, and so may leave ahead of them
+   */
+  public record Send(int to, Message message, boolean early) {
+    public Send(int to, Message message) {
+      this(to, message, false);
+    }
+  }
 
   /** The one reply to the command that came with this ticket. */
   public record Answered(long ticket, Reply reply) {}

@@ -50,7 +50,12 @@ public final class Outbox {
   }
 
   public void send(int to, Message message) {
-    sends = ShortLived.add(sends, new Effects.Send(to, message));
+    send(to, message, false);
+  }
+
+  /** See {@link Effects.Send#early}. */
+  public void send(int to, Message message, boolean early) {
+    sends = ShortLived.add(sends, new Effects.Send(to, message, early));
   }
 
   /** Writes a record that no table holds. */

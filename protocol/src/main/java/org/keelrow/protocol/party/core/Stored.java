@@ -124,6 +124,11 @@ public abstract class Stored {
     return dirty;
   }
 
+  /** Whether a write of it is on its way to the keepers. */
+  public final boolean isBeingSaved() {
+    return writtenIn > 0;
+  }
+
   public final boolean isDeferred() {
     return deferred;
   }

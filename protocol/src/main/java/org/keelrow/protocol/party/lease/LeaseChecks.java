@@ -204,8 +204,9 @@ final class LeaseChecks {
 
   private static boolean maySignTerm(
       LeaseContext c, LeaseState lease, LeaseVersion.Active version) {
+    boolean again = lease.round.isPresumed(version);
     if (!isWanted(c, lease, version)
-        || version.rank() <= lease.round.signedRank()
+        || (version.rank() <= lease.round.signedRank() && !again)
         || version.deadline() < c.margins.earliestDeadline(lease.terms)) {
       return false;
     }
@@ -213,7 +214,7 @@ final class LeaseChecks {
     boolean inTime =
         renews
             ? continues(c, lease, version)
-            : c.height() <= lease.terms.armBy() && !lease.round.hasSigned();
+            : c.height() <= lease.terms.armBy() && (again || !lease.round.hasSigned());
     // The second end does not let a lease that backs nothing go on locking its stake.
     if (!inTime || (lease.isLast() && renews && Pots.leftShare(c, lease) != null)) {
       return false;

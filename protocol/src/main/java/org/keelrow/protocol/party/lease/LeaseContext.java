@@ -81,6 +81,7 @@ final class LeaseContext extends MachineContext {
   LeaseState decode(Hash address, byte[] stored) {
     LeaseState lease = LeaseRecord.decode(account, address, stored, params);
     lease.inFlight.stored = stored;
+    ImpliedSignatures.onLoad(lease);
     Repayments.onLoad(lease, this::removalsIn, params);
     HandOffsUnderWay.onLoad(this, lease);
     return lease;

@@ -65,10 +65,16 @@ final class LeaseRounds {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
     } else if (inTurn
         && LeaseChecks.isOpenToSigning(c, lease)
-        && signed.version().rank() > lease.round.signedRank()
+        && (signed.version().rank() > lease.round.signedRank()
+            || lease.round.isPresumed(signed.version()))
         && !signed.equals(lease.round.offered())
         && signed.isSigned(c.network, c.directory, lease.terms, count)) {
-      lease.round.offer(signed);
+      if (ImpliedSignatures.covers(lease, signed.version())
+          && LeaseChecks.maySign(c, lease, signed.version())) {
+        sign(c, lease, signed);
+      } else {
+        lease.round.offer(signed);
+      }
     }
   }
 
@@ -137,14 +143,31 @@ final class LeaseRounds {
         && LeaseChecks.isOpenToSigning(c, lease)) {
       // Those who signed it sign nothing else, so only a hand-off can end the lease now.
       LeaseExit.now(c, lease, "the close came back too late to be signed");
+    } else if (repeat && waiting != null && lease.round.isPresumed(waiting.version())) {
+      enquire(c, lease);
     } else if (repeat && waiting != null && !lease.ending.hasSeenAPot()) {
       sendSignatures(c, lease, waiting);
       if (isCutOffUnarmed(c, lease)) {
         c.outbox.send(lease.partyAt(0), new LeaseMessage.Signatures(lease.terms, waiting));
       }
     }
+    if (repeat && lease.isDeferred() && !lease.isArmed()) {
+      // The open has stalled, so its owner should see what has been signed.
+      c.leases.write(lease);
+    }
     if (lease.incomplete() != null && !lease.ending.hasSeenAPot()) {
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
+    }
+  }
+
+  /** A hub that has no signatures to repeat asks whether the lease has armed. */
+  private static void enquire(LeaseContext c, LeaseState lease) {
+    var enquiry = new LeaseMessage.Enquiry(lease.address, 0);
+    if (lease.isHub()) {
+      c.outbox.send(lease.partyAt(lease.position - 1), enquiry);
+    }
+    if (isCutOffUnarmed(c, lease)) {
+      c.outbox.send(lease.partyAt(0), enquiry);
     }
   }
 
@@ -159,12 +182,13 @@ final class LeaseRounds {
         && !c.channelOf(lease, lease.position - 1).isUsable();
   }
 
-  /** Whether a term is on its way right, or its signatures on their way back. */
+  /** Whether it has no use for its proxies until the signatures on a term come back. */
   static boolean awaitsSignatures(LeaseContext c, LeaseState lease) {
     return lease.round.draft() instanceof LeaseVersion.Active draft
         && !lease.round.hasSigned(draft, lease.active())
         && lease.round.offered() == null
-        && LeaseChecks.isOpenToSigning(c, lease);
+        && LeaseChecks.isOpenToSigning(c, lease)
+        && !ImpliedSignatures.isNear(c, lease);
   }
 
   /**
@@ -251,7 +275,7 @@ final class LeaseRounds {
   }
 
   private static void onTermOffer(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
-    if (lease.round.signedTerm() != null) {
+    if (lease.round.signedTerm() != null && !lease.round.signedTerm().signatures().isEmpty()) {
       sendSignatures(c, lease, lease.round.signedTerm());
     }
     LeaseVersion.Active held = lease.active();
@@ -327,12 +351,14 @@ final class LeaseRounds {
 
   private static void sign(LeaseContext c, LeaseState lease, SignedLease offered) {
     LeaseVersion version = offered.version();
+    boolean written = ImpliedSignatures.covers(lease, version);
+    boolean saved = written && !lease.isBeingSaved();
     Mandate mandate = null;
     if (version instanceof LeaseVersion.Active term && term.mandated() && !lease.isHub()) {
       mandate = EndMandates.grant(c, lease, term);
     }
     Hash digest = SignedLease.digest(c.network, lease.address, version, lease.position, mandate);
-    SignedLease signed = offered.and(lease.sign(c, digest), mandate);
+    SignedLease signed = offered.and(saved ? c.sign(digest) : lease.sign(c, digest), mandate);
     lease.signed(signed, c.height());
     SignedLease extended = Extensions.completed(lease, signed);
     if (extended != null) {
@@ -343,7 +369,13 @@ final class LeaseRounds {
       return;
     }
     if (!lease.isFirst()) {
-      sendSignatures(c, lease, signed);
+      if (written) {
+        c.leases.defer(lease);
+      }
+      c.outbox.send(
+          lease.partyAt(lease.position - 1),
+          new LeaseMessage.Signatures(lease.terms, signed),
+          saved);
       return;
     }
     boolean opens = opens(lease, version);

@@ -383,6 +383,11 @@ final class LeaseState extends Defended {
   }
 
   @Override
+  public boolean isPinned() {
+    return !round.hasSigned() && ImpliedSignatures.isImplied(this);
+  }
+
+  @Override
   protected void checkInvariants() {
     require(round.unfinished().size() <= Round.MOST_UNFINISHED, "a restart can read its renewals");
     require(ending.requests().size() <= Ending.MOST_REQUESTS, "a restart can read its requests");

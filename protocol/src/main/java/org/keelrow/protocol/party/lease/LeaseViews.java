@@ -10,6 +10,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.seam.ChannelFacts;
@@ -119,7 +120,9 @@ public final class LeaseViews implements SavedProxies {
         stage,
         lease.agreement().term(),
         lease.agreement().closed(),
-        lease.incomplete(),
+        lease.incomplete() instanceof SignedLease half && !half.signatures().isEmpty()
+            ? half
+            : null,
         !lease.isFirst() ? lease.proxy(lease.position - 1) : null,
         lease.isLast() ? null : lease.proxy(lease.position),
         lease.status(),

@@ -53,6 +53,12 @@ final class Mandates extends Stored.Part {
     save();
   }
 
+  /** The first end may have signed what it planned, and may yet do so again. */
+  void presumeSigned(long deadline) {
+    signedUntil = Math.max(signedUntil, Math.max(plannedUntil, deadline));
+    saveWithTheNextChange();
+  }
+
   void keep(Mandate.Signed mandate) {
     next = mandate;
     save();

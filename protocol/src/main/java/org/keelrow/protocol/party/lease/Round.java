@@ -88,10 +88,20 @@ final class Round extends Stored.Part {
 
   /** Whether it has signed this draft, perhaps as a later hub shortened it, or a higher term. */
   boolean hasSigned(LeaseVersion.Active next, LeaseVersion.@Nullable Active held) {
+    if (isPresumed(next)) {
+      return false;
+    }
     return next.rank() <= signedRank
         || (signedTerm != null
             && next.isSameRound((LeaseVersion.Active) signedTerm.version())
             && (held == null || !next.isSameRound(held)));
+  }
+
+  /** Whether it may have signed this first term, and lacks the signatures. It may sign it again. */
+  boolean isPresumed(LeaseVersion version) {
+    return signedTerm != null
+        && signedTerm.signatures().isEmpty()
+        && signedTerm.version().equals(version);
   }
 
   /** The rank of the highest ACTIVE version that this party ever signed, or 0. */
@@ -155,6 +165,14 @@ final class Round extends Stored.Part {
     }
     offered = null;
     changed();
+  }
+
+  /** See {@link ImpliedSignatures}. */
+  void presumeSigned(LeaseVersion.Active term) {
+    signedTerm = new SignedLease(term, List.of());
+    signedRank = term.rank();
+    greatestDeadline = term.deadline();
+    saveWithTheNextChange();
   }
 
   /** A close stays under way, since only a term can be declined. */
