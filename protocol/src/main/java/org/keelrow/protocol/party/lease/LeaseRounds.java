@@ -207,9 +207,13 @@ final class LeaseRounds {
       }
     } else if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
       long renewAt = !lease.isArmed() ? Heights.stored(lease.round.renewAt()) : 0;
+      // A hub that forgets a new lease is offered it again. A later draft must not overtake its
+      // base.
+      boolean early = lease.isHub() && !lease.isArmed();
       c.outbox.send(
           lease.partyAt(lease.position + 1),
-          new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt));
+          new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt),
+          early);
     }
   }
 
