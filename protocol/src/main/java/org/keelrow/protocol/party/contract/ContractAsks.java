@@ -481,7 +481,10 @@ final class ContractAsks {
   }
 
   private static void send(ContractContext c, ContractState contract, Ask ask) {
+    // Asking to open binds nobody. If it is never saved, it is repeated or it expires.
     c.outbox.send(
-        contract.peer(), new ContractMessage.Request(contract.terms, contract.reference, ask));
+        contract.peer(),
+        new ContractMessage.Request(contract.terms, contract.reference, ask),
+        !contract.isOpened());
   }
 }
