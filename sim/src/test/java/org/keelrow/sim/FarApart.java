@@ -75,7 +75,9 @@ final class FarApart {
 
   private void send(int from, List<Effects.Send> sends, int leaving) {
     for (Effects.Send send : sends) {
-      at(leaving + MESSAGE, () -> parties.get(send.to()).party().onMessage(from, send.message()));
+      at(
+          (send.early() ? now : leaving) + MESSAGE,
+          () -> parties.get(send.to()).party().onMessage(from, send.message()));
     }
   }
 

@@ -27,7 +27,8 @@ class ImpliedSignaturesTest {
   @ParameterizedTest
   @ValueSource(ints = {ALICE, 2, 3})
   void oneThatHadNotSignedStillDoes(int party) {
-    world.wires.gates.add(letter -> !(letter.to() == party && letter.message() instanceof LeaseMessage.Signatures));
+    world.wires.gates.add(
+        letter -> !(letter.to() == party && letter.message() instanceof LeaseMessage.Signatures));
     Clients.Request open = scene.askToOpen(LEASE);
     world.run(1);
     scene.restart(party);
@@ -52,7 +53,8 @@ class ImpliedSignaturesTest {
 
     List<Wires.Letter> proposals = new ArrayList<>();
     world.wires.gates.clear();
-    world.wires.gates.add(letter -> !(letter.message() instanceof ChannelMessage.Propose) || proposals.add(letter));
+    world.wires.gates.add(
+        letter -> !(letter.message() instanceof ChannelMessage.Propose) || proposals.add(letter));
     world.host(HUB).start();
     world.run(3);
 

@@ -54,7 +54,7 @@ class LeaseWorkTest {
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "writes", 51));
     assertThat(work.get("bytes")).isLessThan(14_500);
-    assertThat(network.confirmedAfter()).isEqualTo(24);
+    assertThat(network.confirmedAfter()).isEqualTo(17);
   }
 
   @Test
@@ -158,7 +158,9 @@ class LeaseWorkTest {
     }
     parties.stop(1);
     network.run();
-    assertThat(lockedEvents()).as("only the earlier lease's").isEqualTo(8);
+    assertThat(lockedEvents())
+        .as("all but the last hub's, which lacks its other proxy")
+        .isEqualTo(8 + 5);
 
     blocks(1);
     assertThat(lockedEvents()).isEqualTo(8 + 6);

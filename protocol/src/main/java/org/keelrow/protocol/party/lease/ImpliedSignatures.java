@@ -60,6 +60,13 @@ final class ImpliedSignatures {
     }
   }
 
+  /** If an open has outlasted its block, the owner should see what has been signed. */
+  static void atBlock(LeaseContext c, LeaseState lease) {
+    if (lease.isDeferred() && !lease.isArmed()) {
+      c.leases.write(lease);
+    }
+  }
+
   private static boolean awaitsFirstTerm(LeaseState lease) {
     return !lease.isArmed()
         && !lease.isLast()

@@ -251,6 +251,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     c.shelved.atBlock(c);
     c.leases.forEachHolding(
         lease -> {
+          ImpliedSignatures.atBlock(c, lease);
           if (!lease.inFlight.repaying || lease.holdsAWakeBy(c.height())) {
             lease.scheduleHeld(c.agenda, lease.address, c.height());
           }

@@ -151,10 +151,6 @@ final class LeaseRounds {
         c.outbox.send(lease.partyAt(0), new LeaseMessage.Signatures(lease.terms, waiting));
       }
     }
-    if (repeat && lease.isDeferred() && !lease.isArmed()) {
-      // The open has stalled, so its owner should see what has been signed.
-      c.leases.write(lease);
-    }
     if (lease.incomplete() != null && !lease.ending.hasSeenAPot()) {
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
