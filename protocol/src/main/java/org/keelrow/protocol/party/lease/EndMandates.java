@@ -173,7 +173,9 @@ final class EndMandates {
   }
 
   private static long earliest(LeaseContext c, LeaseState lease) {
-    return Math.max(c.margins.earliestDeadline(lease.terms), lease.round.greatestDeadline());
+    // A first term that is presumed signed must get the same mandate again.
+    long signed = lease.isArmed() ? lease.round.greatestDeadline() : 0;
+    return Math.max(c.margins.earliestDeadline(lease.terms), signed);
   }
 
   /** The last height, from the draft's deadline up to {@code most}, that so many cents pay for. */
