@@ -292,15 +292,21 @@ class ExitWorkTest {
     openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, RIGHT_HUB, DEAD_HUB);
     run(2 * parties.network.params().window());
     parties.stop(DEAD_HUB);
-    closeChannel(RIGHT_HUB);
-    parties.settle();
-    parties.watcher = this::count;
-    run(1);
+    for (int hub : List.of(LEFT_HUB, RIGHT_HUB)) {
+      closeChannel(hub);
+      while (parties.get(hub).party().hasWork()) {
+        parties.flush(hub);
+      }
+      parties.nextBlock();
+    }
+    IntStream.range(0, TRADERS).forEach(parties::flush);
 
-    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * LEASES);
-    assertThat(work.get("versions"))
-        .as("one a trader, and two between the hubs")
-        .isEqualTo(TRADERS + 2);
+    assertThat(parties.flush(LEFT_HUB).sends())
+        .as("while it takes in the first block")
+        .isNotEmpty()
+        .allMatch(send -> send.message() instanceof ChannelMessage.Accept);
+    parties.settle();
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(3 * LEASES);
   }
 
   @Test
