@@ -86,7 +86,7 @@ class ExitWorkTest {
 
     assertThat(work).doesNotContainKey("LEASE writes");
     assertThat(work.get("reads")).as("once each, and at a claim").isLessThan(6.1 * LEASES);
-    assertThat(work.get("bytes")).isLessThan(1200.0 * LEASES);
+    assertThat(work.get("bytes")).as("%s", work).isLessThan(900.0 * LEASES);
     assertThat(work.get("versions")).isEqualTo(TRADERS);
     assertRepaidWithOneEventEach();
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.party.channel.ChannelCodec;
 import org.keelrow.protocol.party.contract.ContractCodec;
+import org.keelrow.protocol.party.core.EventsRecord;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.PartyState;
 import org.keelrow.protocol.party.core.RequestState;
@@ -28,7 +29,7 @@ public final class RecordCodecs {
       case TERMS -> ContractCodec.recodeTerms(value);
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
-      case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
+      case EVENTS -> EventsRecord.encode(Journal.decode(value));
       case NEIGHBOUR_COSTS -> LeaseCodec.recodeCosts(value);
       case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK, SEGMENT, AUDIT ->
           throw new IllegalArgumentException("only a host has it written");

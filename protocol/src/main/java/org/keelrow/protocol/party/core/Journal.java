@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
@@ -99,9 +98,7 @@ public final class Journal {
   }
 
   public static List<Event> decode(byte[] value) {
-    In in = new In(value);
-    Records.answer(in);
-    return in.list(Integer.MAX_VALUE, Event::read);
+    return EventsRecord.decode(value);
   }
 
   public void restore(Store store, int account) {
@@ -227,7 +224,7 @@ public final class Journal {
     for (int from = 0; from < fresh.size(); from += MOST_A_RECORD) {
       List<Event> some = fresh.subList(from, Math.min(fresh.size(), from + MOST_A_RECORD));
       byte[] key = Records.key(account, Records.Kind.EVENTS, some.getLast().number());
-      writes.add(new Write(key, Records.begin(null).list(some).toBytes()));
+      writes.add(new Write(key, EventsRecord.encode(some)));
     }
     fresh.clear();
   }
