@@ -91,6 +91,32 @@ class DrillTest {
   }
 
   @Test
+  void resizedContractsAndLoneWithdrawalsAreAuditedToTheCent() throws IOException {
+    Path scenario =
+        Files.writeString(
+            folder.resolve("sleep.toml"),
+            """
+            cash_out = true
+            ledger = { block_ms = 250, window_blocks = 20, lease_blocks = 4000 }
+            network = { hubs = 3, traders = 4, hubs_per_path = [2], silent_hub_s = 4 }
+            book = { contracts = 40, through_hub = { hub = 0, contracts = 30 } }
+            phase = [{ name = "busy", seconds = 6, resizes_per_s = 5 }, { seconds = 34 }]
+            fault = [
+              { at_s = 10, do = "pause", target = "trader:all", for_s = 28 },
+              { at_s = 10, do = "kill", target = "hub:0" },
+            ]
+            """);
+    Path file = folder.resolve("report.json");
+
+    int code = drill(scenario.toString(), "--cores", "2", "--report", file.toString());
+
+    assertThat(code).as("%s", output).isZero();
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/phases/0/resize/confirmed").asInt()).as("%s", output).isPositive();
+    assertThat(report.at("/totals/withdrawn_cents").asLong()).as("%s", output).isPositive();
+  }
+
+  @Test
   void aBadFileIsRefusedBeforeAnythingStarts() throws IOException {
     Path file = Files.writeString(folder.resolve("bad.toml"), "[book]\ncontracts = -1\n");
 
