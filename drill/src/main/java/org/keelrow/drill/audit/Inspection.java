@@ -44,6 +44,7 @@ final class Inspection {
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
   private final Set<Hash> stubbed = ConcurrentHashMap.newKeySet();
+  private final Set<String> closeReasons = ConcurrentHashMap.newKeySet();
   private long readAt;
   private int frozen;
 
@@ -244,6 +245,16 @@ final class Inspection {
     statement.rememberFromNow();
     List<Channel> channels = exports.channels(party);
     exports.events(party, cursor, statement::add);
+    channels.stream()
+        .filter(channel -> channel.getStage() != Channel.Stage.OPEN)
+        .map(channel -> channel.getReason().replaceAll("\\p{XDigit}*\\d\\p{XDigit}*", "N"))
+        .map(
+            reason ->
+                (run.market().roster().isHub(party) ? "a hub" : "a trader")
+                    + " has a channel closed because "
+                    + reason)
+        .filter(closeReasons::add)
+        .forEach(run::log);
     List<Finding> found =
         new PartyCheck(evidence, book, party, statement, occasion)
             .check(channelsByParty.getOrDefault(party, List.of()), channels);
