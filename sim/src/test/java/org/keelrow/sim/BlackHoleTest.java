@@ -105,9 +105,10 @@ class BlackHoleTest {
     open();
     long after = world.height();
 
-    // The hub has closed the channel in which it got no answer, so the stranger opens another.
-    world.run(30 * WINDOW);
+    // The hub's owner closes the channel in which it got no answer, so the stranger opens another.
     int channel = world.genesis.channels().size();
+    scene.clients.ask(HUB, new Command.CloseChannel(channel, ""));
+    world.run(30 * WINDOW);
     assertThat(world.chain.channel(channel).closed()).isTrue();
     submit(new Item.OpenChannel(HUB, 2, 10 * STAKE));
     scene.done(scene.clients.ask(HUB, new Command.Deposit(channel + 2, 10 * STAKE)));

@@ -23,9 +23,15 @@ class LateVerdictsTest {
   private static final int LEASE = 80 * WINDOW;
   private static final int PATIENCE = LEASE / 8;
 
+  /** Under edition 3 the hub does not wait for an absent neighbour, but withdraws alone. */
   private final Scene scene =
       new Scene(
-          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500));
+          1,
+          false,
+          new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500),
+          List.of(),
+          Chain.BOOK.latest().numbered(2));
+
   private final World world = scene.world;
 
   private long handedOff;

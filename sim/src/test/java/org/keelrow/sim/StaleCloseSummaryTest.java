@@ -242,7 +242,7 @@ class StaleCloseSummaryTest {
     scene.world.chain.submitNow(hub, new Item.ClaimChannel(id, stale.signed()));
     BooleanSupplier payable =
         () ->
-            scene.channel(ALICE, hub).closed()
+            channel(ALICE, hub).status().closed()
                 && Stream.ofNullable(scene.world.chain.ledger.lease(lease.address()))
                     .anyMatch(status -> status.verdict() != null);
     assertThat(scene.world.runUntil(LEASE, payable)).isTrue();
