@@ -3,7 +3,6 @@ package org.keelrow.protocol.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -11,8 +10,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -30,7 +30,7 @@ final class Disputes {
   private final Params params;
   private final Accounts accounts;
   private final WindowBudget budget;
-  private final Map<Hash, Dispute> open = new ConcurrentHashMap<>();
+  private final CopyableMap<Hash, Dispute> open = new CopyableMap<>();
 
   /** May still list a window that has ended early or been replaced. */
   private final Map<Long, List<Hash>> byEnd = new TreeMap<>();
@@ -47,8 +47,12 @@ final class Disputes {
     return open.get(key);
   }
 
-  Collection<Dispute> all() {
-    return open.values();
+  int count() {
+    return open.size();
+  }
+
+  Supplier<Stream<Dispute>> copy() {
+    return open.copy();
   }
 
   /** A plan to post a bond and open a window, in place of any that is open on the same object. */
@@ -126,7 +130,7 @@ final class Disputes {
         .flatMap(end -> end.getValue().stream().filter(key -> endsAt(key, end.getKey())))
         .distinct()
         .limit(most)
-        .map(open::get)
+        .map(key -> requireNonNull(open.get(key)))
         .toList();
   }
 

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Item;
@@ -46,7 +45,7 @@ public final class Image {
   private final List<Hash> segments;
   private final Supplier<Stream<ColdStore.Row>> leases;
   private final Supplier<Stream<ColdStore.Row>> contracts;
-  private final List<Dispute> disputes;
+  private final Supplier<Stream<Dispute>> disputes;
   private final List<Writable> transactions;
   private final List<TxQueue.Backlog> backlogs;
 
@@ -63,7 +62,7 @@ public final class Image {
     segments = state.cold.segments();
     leases = state.leases.table().copy();
     contracts = state.contracts.table().copy();
-    disputes = new ArrayList<>(state.disputes.all());
+    disputes = state.disputes.copy();
     transactions = queue.stored();
     backlogs = queue.backlogs();
   }
@@ -76,7 +75,7 @@ public final class Image {
     write(chunks, Part.SEGMENT, segments);
     write(chunks, Part.LEASE, values(leases.get()));
     write(chunks, Part.CONTRACT, values(contracts.get()));
-    write(chunks, Part.DISPUTE, sorted(disputes, Dispute::key));
+    write(chunks, Part.DISPUTE, disputes.get().sorted(Comparator.comparing(Dispute::key)).toList());
     write(chunks, Part.TRANSACTION, transactions);
     write(chunks, Part.BACKLOG, backlogs);
     chunks.accept(chunk(Part.END).toBytes());
@@ -143,10 +142,6 @@ public final class Image {
   private static In next(Iterator<byte[]> chunks) {
     Malformed.unless(chunks.hasNext(), "the ledger image is cut short");
     return new In(chunks.next()).format(FORMAT);
-  }
-
-  private static <T> List<T> sorted(List<T> values, Function<T, Hash> key) {
-    return values.stream().sorted(Comparator.comparing(key)).toList();
   }
 
   private static Out chunk(Part part) {

@@ -250,7 +250,7 @@ public final class Ledger {
   }
 
   public int openWindows() {
-    return state.disputes.all().size();
+    return state.disputes.count();
   }
 
   /** The statuses of the objects whose windows end soonest. */

@@ -2,9 +2,9 @@ package org.keelrow.protocol.ledger;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,30 +49,13 @@ final class Table<H extends Table.Value> {
     }
   }
 
-  private static final class Slot {
-    final ColdStore.Row row;
-    final long inPot;
-    final boolean finished;
-
-    /** Its place in the list of the live or the finished. */
-    int position;
-
-    Slot(ColdStore.Row row, long inPot, boolean finished) {
-      this.row = row;
-      this.inPot = inPot;
-      this.finished = finished;
-    }
-  }
+  private record Slot(ColdStore.Row row, long inPot) {}
 
   private final Kind kind;
   private final Function<In, H> reader;
   private final ColdRecords cold;
-  private final Map<Hash, Slot> byAddress = new ConcurrentHashMap<>();
-
-  // A copy of an array takes a hundredth of the time that a walk through the map does.
-  private final List<Slot> live = new ArrayList<>();
-  private final List<Slot> finished = new ArrayList<>();
-
+  private final CopyableMap<Hash, Slot> byAddress = new CopyableMap<>();
+  private Map<Hash, ColdStore.Row> finished = new HashMap<>();
   private long inPots;
 
   Table(Kind kind, Function<In, H> reader, ColdRecords cold) {
@@ -88,7 +71,7 @@ final class Table<H extends Table.Value> {
   }
 
   boolean has(Hash address) {
-    return byAddress.containsKey(address) || decodeCold(cold.find(address)) != null;
+    return byAddress.get(address) != null || decodeCold(cold.find(address)) != null;
   }
 
   H get(Hash address) {
@@ -100,28 +83,15 @@ final class Table<H extends Table.Value> {
   }
 
   void put(Hash address, H held) {
-    Slot old = byAddress.get(address);
-    var row =
-        old == null
-            ? new ColdStore.Row(
-                address, new IntArrayList(held.status().accounts()).toIntArray(), held.encode())
-            : new ColdStore.Row(old.row.address(), old.row.accounts(), held.encode());
-    var slot = new Slot(row, held.inPot(), held.isFinished());
-    if (old != null) {
-      Slot last = listOf(old).getLast();
-      last.position = old.position;
-      listOf(old).set(old.position, last);
-      listOf(old).removeLast();
-      inPots -= old.inPot;
+    int[] accounts = new IntArrayList(held.status().accounts()).toIntArray();
+    var row = new ColdStore.Row(address, accounts, held.encode());
+    Slot old = byAddress.put(address, new Slot(row, held.inPot()));
+    inPots += held.inPot() - (old == null ? 0 : old.inPot);
+    if (held.isFinished()) {
+      finished.put(address, row);
+    } else {
+      finished.remove(address);
     }
-    slot.position = listOf(slot).size();
-    listOf(slot).add(slot);
-    inPots += slot.inPot;
-    byAddress.put(address, slot);
-  }
-
-  private List<Slot> listOf(Slot slot) {
-    return slot.finished ? finished : live;
   }
 
   long inPots() {
@@ -129,7 +99,7 @@ final class Table<H extends Table.Value> {
   }
 
   int onHeap() {
-    return live.size() + finished.size();
+    return byAddress.size();
   }
 
   int finishedCount() {
@@ -139,23 +109,22 @@ final class Table<H extends Table.Value> {
   /** As the cold store keeps them. */
   List<ColdStore.Row> finishedRows() {
     List<ColdStore.Row> rows = new ArrayList<>();
-    for (Slot slot : finished) {
-      byte[] value = new Out(256).choice(kind).put(decode(slot.row).withoutSignatures()).toBytes();
-      rows.add(new ColdStore.Row(slot.row.address(), slot.row.accounts(), value));
+    for (ColdStore.Row row : finished.values()) {
+      byte[] value = new Out(256).choice(kind).put(decode(row).withoutSignatures()).toBytes();
+      rows.add(new ColdStore.Row(row.address(), row.accounts(), value));
     }
     return rows;
   }
 
   void dropFinished() {
-    finished.forEach(slot -> byAddress.remove(slot.row.address()));
-    finished.clear();
+    finished.keySet().forEach(byAddress::remove);
+    finished = new HashMap<>();
   }
 
   /** The rows that are on the heap now, in no order, for any thread to read later. */
   Supplier<Stream<ColdStore.Row>> copy() {
-    List<Slot> slots = new ArrayList<>(live);
-    List<Slot> more = new ArrayList<>(finished);
-    return () -> Stream.concat(slots.stream(), more.stream()).map(slot -> slot.row);
+    Supplier<Stream<Slot>> slots = byAddress.copy();
+    return () -> slots.get().map(Slot::row);
   }
 
   H decode(ColdStore.Row row) {
