@@ -16,7 +16,7 @@ import org.keelrow.protocol.crypto.Hash;
 /** The latest blocks. Subscriptions pull from here, so a slow follower costs no memory. */
 public final class Feed {
   private static final int MAX_BLOCKS = 2048;
-  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();

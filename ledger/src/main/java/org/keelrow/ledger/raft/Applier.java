@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -31,6 +33,7 @@ final class Applier<R> extends BaseStateMachine {
   private static final byte FORMAT = 2;
 
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   record Applied<R>(long index, R result) {}
 
@@ -116,7 +119,9 @@ final class Applier<R> extends BaseStateMachine {
     byte[] payload = new byte[entry.remaining()];
     entry.get(payload);
     begun = at.getIndex();
+    long started = THREADS.getCurrentThreadCpuTime();
     R result = machine.apply(payload);
+    checkpoints.worked(THREADS.getCurrentThreadCpuTime() - started);
     if (format == 1) {
       return;
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +32,9 @@ final class Checkpoints {
 
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
   private static final long LEAST_BYTES_PER_SNAPSHOT = 64 << 20;
+
+  /** A start repeats this work. The few bytes that make a block can cause a second of it. */
+  private static final long CPU_NANOS_PER_SNAPSHOT = Duration.ofSeconds(4).toNanos();
 
   /** A checkpoint that is not settled after so many more entries may be replaced. */
   private static final int ENTRIES_TO_SETTLE = 1000;
@@ -64,6 +68,7 @@ final class Checkpoints {
   private final AtomicLong newlyKept = new AtomicLong(NONE);
   private final AtomicLong entriesSince = new AtomicLong();
   private final AtomicLong bytesSince = new AtomicLong();
+  private final AtomicLong cpuNanosSince = new AtomicLong();
 
   private volatile long last = NONE;
   private volatile long settled = NONE;
@@ -83,6 +88,7 @@ final class Checkpoints {
     boolean due =
         wanted
             || entriesSince.get() >= entriesPerSnapshot
+            || cpuNanosSince.get() >= CPU_NANOS_PER_SNAPSHOT
             || bytesSince.get() >= Math.max(LEAST_BYTES_PER_SNAPSHOT, snapshotBytes);
     long latest = last;
     return due && (settled >= latest || entriesSince.get() >= ENTRIES_TO_SETTLE) ? latest : NONE;
@@ -91,6 +97,11 @@ final class Checkpoints {
   /** Makes the next entry that this replica appends a checkpoint. */
   void want() {
     wanted = true;
+  }
+
+  /** Counts the CPU time that applying an entry took. */
+  void worked(long nanos) {
+    cpuNanosSince.addAndGet(nanos);
   }
 
   /** Counts an entry that was just applied, and writes the state if it is a checkpoint. */
@@ -120,6 +131,7 @@ final class Checkpoints {
   private void startAt(long index) {
     entriesSince.set(0);
     bytesSince.set(0);
+    cpuNanosSince.set(0);
     wanted = false;
     last = index;
   }
