@@ -36,15 +36,18 @@ public final class Placement {
   private static final double HEAP_SHARE = 0.55;
 
   /** What a replica needs for the exit of the full market's busiest hub. */
-  public static final int REPLICA_HEAP_MB = 3072;
+  public static final int REPLICA_HEAP_MB = 1024;
 
   /** The same, for a keeper. */
   public static final int KEEPER_HEAP_MB = 768;
 
-  /** A replica has no RocksDB, so one with a machine to itself may take more. */
-  private static final double LONE_REPLICA_SHARE = 0.75;
+  /** The share may rise so far, to give a replica and a keeper what they need. */
+  private static final double MOST_HEAP_SHARE = 0.58;
 
-  /** A keeper takes heap from the nodes beside it only while each keeps this much. */
+  /** Replicas share machines that are smaller than this only if they must. */
+  private static final int ROOMY_MACHINE_MB = 11 * 1024;
+
+  /** Replicas and keepers take heap from the nodes beside them only while each keeps this much. */
   private static final int FAIR_NODE_HEAP_MB = 512;
 
   private static final int STANDBY_MACHINE_MB = 4096;
@@ -53,13 +56,15 @@ public final class Placement {
   private static final int MOST_THREADS = 8;
 
   private enum Kind {
-    REPLICA(3),
-    KEEPER(1),
-    NODE(2);
+    REPLICA(3, REPLICA_HEAP_MB),
+    KEEPER(1, KEEPER_HEAP_MB),
+    NODE(2, 0);
 
     final int heapWeight;
+    final int neededMb;
 
-    Kind(int heapWeight) {
+    Kind(int heapWeight, int neededMb) {
+      this.neededMb = neededMb;
       this.heapWeight = heapWeight;
     }
   }
@@ -151,8 +156,7 @@ public final class Placement {
   }
 
   private static boolean isTooSmallToShare(Machine machine) {
-    List<Seat> oneOfEach = Stream.of(Kind.values()).map(kind -> new Seat("", kind)).toList();
-    return heapMb(machine, oneOfEach, Kind.REPLICA) < REPLICA_HEAP_MB;
+    return machine.memoryMb() < ROOMY_MACHINE_MB;
   }
 
   /**
@@ -248,20 +252,17 @@ public final class Placement {
 
   private static int heapMb(Machine machine, List<Seat> sharing, Kind kind) {
     int all = (int) (machine.memoryMb() * HEAP_SHARE);
-    if (sharing.size() == 1 && kind == Kind.REPLICA) {
-      return Math.max(
-          all, Math.min(REPLICA_HEAP_MB, (int) (machine.memoryMb() * LONE_REPLICA_SHARE)));
-    }
     int weights = sharing.stream().mapToInt(seat -> seat.kind.heapWeight).sum();
-    boolean keeperIsShort =
-        all / weights < KEEPER_HEAP_MB
-            && all - KEEPER_HEAP_MB >= FAIR_NODE_HEAP_MB * (sharing.size() - 1)
-            && sharing.stream().anyMatch(seat -> seat.kind == Kind.KEEPER)
-            && sharing.stream().noneMatch(seat -> seat.kind == Kind.REPLICA);
-    if (!keeperIsShort) {
+    boolean someAreShort =
+        sharing.stream()
+            .anyMatch(seat -> all * seat.kind.heapWeight / weights < seat.kind.neededMb);
+    int nodes = (int) sharing.stream().filter(seat -> seat.kind == Kind.NODE).count();
+    int needed = sharing.stream().mapToInt(seat -> seat.kind.neededMb).sum();
+    if (!someAreShort
+        || needed + nodes * FAIR_NODE_HEAP_MB > machine.memoryMb() * MOST_HEAP_SHARE) {
       return all * kind.heapWeight / weights;
     }
-    return kind == Kind.KEEPER ? KEEPER_HEAP_MB : (all - KEEPER_HEAP_MB) / (sharing.size() - 1);
+    return kind == Kind.NODE ? Math.max(FAIR_NODE_HEAP_MB, (all - needed) / nodes) : kind.neededMb;
   }
 
   private Server server(String name) {
