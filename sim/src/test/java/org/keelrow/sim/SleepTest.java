@@ -60,9 +60,9 @@ class SleepTest {
     BOTH.forEach(end -> scene.world.host(end).kill());
 
     for (int visit = 0; visit < 10; visit++) {
-      scene.world.run(6 * DAY + 5);
+      scene.world.run(5 * DAY + 5);
       scene.world.host(visit % 2).start();
-      scene.world.run(2);
+      scene.world.run(4 * WINDOW + 2);
       scene.world.host(visit % 2).kill();
     }
 

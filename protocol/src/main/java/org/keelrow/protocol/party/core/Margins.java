@@ -107,7 +107,15 @@ public record Margins(Params params) {
 
   /** How long an end that has woken asks for a lease's term before it believes it has run out. */
   public long wakingWait() {
-    return params.lease() / 48;
+    return Math.max(4L * window(), params.lease() / 48);
+  }
+
+  /**
+   * When an end that has woken renews a mandate whose term is not due yet. Its leases take turns,
+   * after it has caught up on them all.
+   */
+  public long wakingTurn(long wokeAt, Hash lease) {
+    return wokeAt + 2L * window() + lease.spread(2L * window());
   }
 
   /** When a renewal that has not completed is taken to have failed. */

@@ -90,7 +90,7 @@ final class EndMandates {
    * the hubs may have extended long ago. If so, the lease is woken when the wait is over.
    */
   static boolean isCatchingUp(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    long until = c.resumedAt() + c.margins.window() / 2;
+    long until = c.resumedAt() + 2L * c.margins.window();
     boolean waits =
         c.height() < until && c.height() > term.deadline() && mayHaveBeenExtended(lease, term);
     if (waits) {
@@ -122,7 +122,12 @@ final class EndMandates {
 
   private static void enquire(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, boolean repeat) {
-    long from = Extensions.dueAt(c, lease, term) + c.margins.pingWait();
+    // All of a waking end's leases ask, and each answer takes every party's signature to check.
+    int apart = c.margins.window() / 2;
+    long from =
+        Math.max(
+            Extensions.dueAt(c, lease, term) + c.margins.pingWait(),
+            c.resumedAt() + lease.address.spread(apart));
     if (c.height() < from) {
       lease.wakeBy(from);
       return;
@@ -134,15 +139,16 @@ final class EndMandates {
         c.outbox.send(hub, new LeaseMessage.Enquiry(lease.address, lease.heldRank()));
       }
     }
-    lease.wakeBy(c.margins.retry(Math.max(from, c.resumedAt()), c.height()));
+    lease.wakeBy(c.height() + apart - (c.height() - from) % apart);
   }
 
   /** It is due after a day, and is signed from half a day on if the lease is being saved anyway. */
   private static void renewAsLastEnd(LeaseContext c, LeaseState lease, boolean repeat) {
     long until = fullUntil(c, lease, c.height());
+    long due = Math.max(renewalDue(c, lease), c.resumedAt() + c.margins.window());
     boolean renews =
         until > lease.mandates.signedUntil()
-            && c.height() >= renewalDue(c, lease) - (lease.isDirty() ? c.params.lease() / 4 : 0)
+            && c.height() >= (lease.isDirty() ? renewalDue(c, lease) - c.params.lease() / 4 : due)
             && !lease.ending.isClosing()
             && c.contractOf(lease).standsOn(lease.address);
     if (renews) {
@@ -156,9 +162,9 @@ final class EndMandates {
       if (renews || repeat) {
         c.outbox.send(hubOf(lease), new LeaseMessage.Mandating(lease.address, next));
       }
-      lease.wakeBy(c.margins.retry(Math.max(lease.since(), c.resumedAt()), c.height()));
-    } else if (c.height() < renewalDue(c, lease)) {
-      lease.wakeBy(renewalDue(c, lease));
+      lease.wakeBy(c.height() + c.margins.window());
+    } else if (c.height() < due) {
+      lease.wakeBy(due);
     }
   }
 

@@ -22,10 +22,10 @@ final class Extensions {
 
   private Extensions() {}
 
-  /** When the first hub leads. It leaves the first end time to renew, unless that is away. */
+  /** When the first hub leads. It leaves the first end time to renew. */
   static long dueAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    boolean extended = term.deadline() - term.from() > c.params.lease();
-    return LeaseDrafts.renewAt(c, lease, term) + (extended ? 0 : waitForTheEnd(c, lease, term));
+
+    return LeaseDrafts.renewAt(c, lease, term) + waitForTheEnd(c, lease, term);
   }
 
   /** The first hub's part. */
@@ -49,6 +49,9 @@ final class Extensions {
     due = Math.max(due, c.resumedAt() + Math.min(2L * c.margins.window(), left / 16));
     if (c.height() < due) {
       lease.wakeBy(due);
+      return;
+    }
+    if (draft == null && awaitsASlowEnd(c, lease, term)) {
       return;
     }
     boolean current = draft != null && LeaseChecks.continues(c, lease, draft);
@@ -170,6 +173,23 @@ final class Extensions {
     if (best != null && best.version().rank() > rank && lease.terms.parties().contains(from)) {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
     }
+  }
+
+  /**
+   * An extension would outrank the renewal of a first end that is only slow, and so double the work
+   * of an overloaded path.
+   */
+  private static boolean awaitsASlowEnd(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    long wait = waitForTheEnd(c, lease, term);
+    long until = c.margins.giveUp(LeaseDrafts.renewAt(c, lease, term), term.deadline()) - 1;
+    boolean waits =
+        c.height() < until
+            && c.port.silentFrom(lease.partyAt(0), c.height() - wait) == Long.MAX_VALUE;
+    if (waits) {
+      lease.wakeBy(Math.min(until, c.height() + wait));
+    }
+    return waits;
   }
 
   /** Many fall due together after an outage, so they go at the pace of the later hubs. */

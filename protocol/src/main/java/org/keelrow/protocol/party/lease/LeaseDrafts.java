@@ -86,7 +86,11 @@ final class LeaseDrafts {
   static long draftAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     long due = renewAt(c, lease, term);
     return term.mandated() && lease.round.renewAt().isEmpty()
-        ? Math.min(due, term.from() + c.params.lease() / 2)
+        ? Math.min(
+            due,
+            Math.max(
+                term.from() + c.params.lease() / 2,
+                c.margins.wakingTurn(c.resumedAt(), lease.address)))
         : due;
   }
 

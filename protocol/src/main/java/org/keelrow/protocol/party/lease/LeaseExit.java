@@ -102,7 +102,10 @@ final class LeaseExit {
     }
     long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(c, lease, term), term.deadline());
     if (EndMandates.mayHaveBeenExtended(lease, term)) {
-      giveUp = Math.max(giveUp, c.resumedAt() + c.margins.window() / 2);
+      // A waking end asks first. Past the deadline it could only close its channel, which can wait.
+      boolean overdue = c.resumedAt() + c.margins.window() >= term.deadline();
+      giveUp =
+          Math.max(giveUp, c.resumedAt() + (overdue ? c.margins.wakingWait() : c.margins.window()));
     }
     if (lease.ending.isClosing()) {
       giveUp = Math.min(giveUp, c.outOfPatience(lease.ending.closingSince().orElseThrow()));
