@@ -116,6 +116,7 @@ class SleepTest {
 
     assertThat(scene.transactions()).isZero();
     assertThat(term(ALICE)).isEqualTo(term(3));
+    assertThat(lease(ALICE).backBy()).isGreaterThan(term(3).deadline());
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
@@ -156,7 +157,8 @@ public final class LeaseViews implements SavedProxies {
 
   /** A party locks its money before it signs, and may then sign any term until arm-by. */
   private long latestDeadline(LeaseState lease) {
-    long signed = lease.round.greatestDeadline();
+    LeaseVersion.Active term = lease.active();
+    long signed = Math.max(lease.round.greatestDeadline(), term == null ? 0 : term.deadline());
     return signed > 0 ? signed : lease.terms.armBy() + params.lease();
   }
 
