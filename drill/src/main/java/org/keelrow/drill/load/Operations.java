@@ -61,7 +61,8 @@ final class Operations {
 
     opens.offer();
     long cutOff = run.chain().height() + deal.life();
-    Request.Builder command = Requests.open(run.market(), deal, cutOff, Requests.via(deal.hubs()));
+    List<Integer> hubs = phase.opensChoosePath() ? List.of() : deal.hubs();
+    Request.Builder command = Requests.open(run.market(), deal, cutOff, Requests.via(hubs));
     run.driver()
         .offer(
             deal.first(),

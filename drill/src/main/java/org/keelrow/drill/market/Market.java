@@ -5,11 +5,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelrow.drill.market.PathPicker.Way;
+import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.drill.scenario.Target;
 import org.keelrow.protocol.doc.Side;
 
 /** Everything that follows from a scenario and its seed, the same on every machine. */
@@ -99,11 +104,31 @@ public final class Market {
   private void planOpens(Scenario.Phase phase) {
     SplittableRandom random = scenario.random("deals " + phase.name());
     int through = Objects.requireNonNullElse(phase.opensThroughHub(), PathPicker.NO_HUB);
+    Set<Integer> lost = phase.opensChoosePath() ? lostHubs() : Set.of();
     for (Arrivals opens = Arrivals.ofOpens(scenario, phase);
         opens.peek() != Long.MAX_VALUE;
         opens.advance()) {
-      plan(random, paths.draw(random, through, PathPicker.NO_HUB), false);
+      Way way = paths.draw(random, through, PathPicker.NO_HUB);
+      // The channels are funded for this path, so the node has at least one to find.
+      for (int tries = 0;
+          tries < REROUTE_TRIES && !Collections.disjoint(way.hubs(), lost);
+          tries++) {
+        way = paths.draw(random, through, PathPicker.NO_HUB);
+      }
+      plan(random, way, false);
     }
+  }
+
+  /** The hubs that the scenario takes out for good. */
+  private Set<Integer> lostHubs() {
+    return Stream.concat(
+            scenario.faults().stream()
+                .filter(fault -> fault.target().kind() == Target.Kind.HUB && fault.forS() == null)
+                .map(fault -> fault.target().number()),
+            scenario.acts().stream()
+                .filter(act -> act.kind() == Act.Kind.DISPUTE_ALL)
+                .map(act -> Objects.requireNonNull(act.hub())))
+        .collect(Collectors.toSet());
   }
 
   private void plan(SplittableRandom random, Way way, boolean sharesDeadline) {

@@ -20,6 +20,22 @@ class MarketTest {
     return new Market(ScenarioFile.parse(text, "test", 1));
   }
 
+  @Test
+  void opensThatChooseTheirPathHaveOneWithoutAHubThatIsLost() {
+    Market market =
+        market(
+            """
+            network = { hubs = 8, traders = 40 }
+            book = { contracts = 1 }
+            phase = [{ seconds = 2, opens_per_s = 100, opens_choose_path = true }]
+            fault = [{ at_s = 1, do = "kill", target = "hub:0" }]
+            """);
+
+    assertThat(market.deals().stream().skip(1))
+        .hasSizeGreaterThan(100)
+        .noneMatch(deal -> deal.hubs().contains(0));
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.8, 0.99, 1, 2})
   void zipfDrawsEachRankAsOftenAsItShould(double exponent) {
