@@ -1,6 +1,9 @@
 package org.keelrow.protocol.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,8 +37,9 @@ public final class Records {
   /** No party has this number. It is for the records of a node's log itself. */
   public static final int LOG_ACCOUNT = Integer.MAX_VALUE - 1;
 
-  /** Most records are shorter. */
-  private static final int USUAL_BYTES = 640;
+  private static final int ID_AT = Integer.BYTES + 1;
+  private static final VarHandle ACCOUNT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** What a record is of. */
   public enum Kind {
@@ -64,23 +68,28 @@ public final class Records {
   }
 
   public static byte[] key(int account, Kind kind, byte[] id) {
-    return ByteBuffer.allocate(5 + id.length)
-        .putInt(account)
-        .put((byte) kind.ordinal())
-        .put(id)
-        .array();
+    byte[] key = keyWithRoom(account, kind, id.length);
+    System.arraycopy(id, 0, key, ID_AT, id.length);
+    return key;
   }
 
   public static byte[] key(int account, Kind kind, Hash id) {
-    return key(account, kind, id.encode());
+    return id.into(keyWithRoom(account, kind, 32), ID_AT);
   }
 
   public static byte[] key(int account, Kind kind, long id) {
-    return key(account, kind, ByteBuffer.allocate(8).putLong(id).array());
+    return ByteBuffer.wrap(keyWithRoom(account, kind, Long.BYTES)).putLong(ID_AT, id).array();
+  }
+
+  private static byte[] keyWithRoom(int account, Kind kind, int idBytes) {
+    byte[] key = new byte[ID_AT + idBytes];
+    ACCOUNT.set(key, 0, account);
+    key[Integer.BYTES] = (byte) kind.ordinal();
+    return key;
   }
 
   public static int account(byte[] key) {
-    return ByteBuffer.wrap(key).getInt();
+    return (int) ACCOUNT.get(key, 0);
   }
 
   public static Kind kind(byte[] key) {
@@ -115,7 +124,7 @@ public final class Records {
 
   /** The part of a key after its account and kind. */
   public static byte[] id(byte[] key) {
-    return Arrays.copyOfRange(key, 5, key.length);
+    return Arrays.copyOfRange(key, ID_AT, key.length);
   }
 
   /**
@@ -156,12 +165,12 @@ public final class Records {
 
   /** Starts a value. */
   public static Out begin(@Nullable Answer answer) {
-    return new Out(USUAL_BYTES).u8(FORMAT).maybe(answer);
+    return new Out().u8(FORMAT).maybe(answer);
   }
 
   /** Starts a contract's value. */
   public static Out beginContract(@Nullable Cosigned<ContractVersion> complete) {
-    Out out = new Out(USUAL_BYTES).u8(BRIEF_CONTRACT).flag(complete != null);
+    Out out = new Out().u8(BRIEF_CONTRACT).flag(complete != null);
     if (complete != null) {
       complete.body().writeBriefly(out, Hash.ZERO);
       out.put(complete.first()).put(complete.second());
