@@ -26,18 +26,30 @@ public final class CheckedOnce implements Scheme {
   @Override
   public Verifier verifier(Blob publicKey) {
     Verifier key = scheme.verifier(publicKey);
-    return (digest, signature) -> {
-      Hash check = Hash.of(new Out().put(publicKey).put(digest).raw(signature));
-      long[] words = {check.w0(), check.w1(), check.w2(), check.w3()};
-      int at = WORDS * (int) check.spread(SLOTS);
-      if (hasPassed(words, at)) {
-        return true;
+    Verifier remembering =
+        (digest, signature) -> {
+          Hash check = Hash.of(new Out().put(publicKey).put(digest).raw(signature));
+          long[] words = {check.w0(), check.w1(), check.w2(), check.w3()};
+          int at = WORDS * (int) check.spread(SLOTS);
+          if (hasPassed(words, at)) {
+            return true;
+          }
+          boolean good = key.verifies(digest, signature);
+          if (good) {
+            remember(words, at);
+          }
+          return good;
+        };
+    return new Verifier() {
+      @Override
+      public boolean verifies(Hash digest, byte[] signature) {
+        return key.verifies(digest, signature);
       }
-      boolean good = key.verifies(digest, signature);
-      if (good) {
-        remember(words, at);
+
+      @Override
+      public Verifier shared() {
+        return remembering;
       }
-      return good;
     };
   }
 

@@ -10,6 +10,7 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.crypto.Verifier;
 
 /**
  * A lease version and its signatures in path order. Parties sign from right to left, so while it is
@@ -86,9 +87,8 @@ public record SignedLease(LeaseVersion version, List<Signature> signatures, List
     for (int position = missing; position < missing + count; position++) {
       Mandate mandate = mandateAt(position, terms);
       Hash digest = mandate == null ? whole : digest(network, lease, version, position, mandate);
-      if (!signatures
-          .get(position - missing)
-          .isBy(keys.keyOf(terms.parties().get(position)), digest)) {
+      Verifier key = keys.keyOf(terms.parties().get(position));
+      if (key == null || !signatures.get(position - missing).isBy(key.shared(), digest)) {
         return false;
       }
     }

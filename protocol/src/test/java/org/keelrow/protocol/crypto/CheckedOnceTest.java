@@ -15,16 +15,17 @@ class CheckedOnceTest {
 
   @Test
   void aSignatureThatTwoPartiesCheckCostsOneCheck() {
-    assertThat(scheme.verifier(signer.publicKey()).verifies(DIGEST, signature)).isTrue();
-    assertThat(scheme.verifier(signer.publicKey()).verifies(DIGEST, signature.clone())).isTrue();
+    assertThat(scheme.verifier(signer.publicKey()).shared().verifies(DIGEST, signature)).isTrue();
+    assertThat(scheme.verifier(signer.publicKey()).shared().verifies(DIGEST, signature.clone()))
+        .isTrue();
 
     assertThat(checks).isOne();
   }
 
   @Test
   void aPassVouchesForNoOtherKeyDigestOrSignatureAndAFailureForNothing() {
-    Verifier key = scheme.verifier(signer.publicKey());
-    Verifier otherKey = scheme.verifier(scheme.signer(new byte[32]).publicKey());
+    Verifier key = scheme.verifier(signer.publicKey()).shared();
+    Verifier otherKey = scheme.verifier(scheme.signer(new byte[32]).publicKey()).shared();
     byte[] damaged = signature.clone();
     damaged[63] ^= 1;
     assertThat(key.verifies(DIGEST, signature)).isTrue();
