@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -59,6 +61,24 @@ class LeaseWorkTest {
 
   @Test
   void aMarkTakesThreeSavesAndItsReplyWaitsForNoOther() {
+    mark(openForward(), "mark");
+
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 3, "writes", 3, "saves", 3));
+    assertThat(network.confirmedAfter()).isEqualTo(4);
+  }
+
+  @Test
+  void aMarkIsFiledOnlyIfLaterOnesPushItOutWhileItCanBeRepeated() {
+    Hash contract = openForward();
+    IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i));
+    assertThat(work).containsEntry("writes", 4);
+
+    blocks(new Margins(Params.DEFAULT).markRetention() + 2);
+    mark(contract, "late");
+    assertThat(work).containsEntry("writes", 3);
+  }
+
+  private Hash openForward() {
     ForwardTerms terms =
         new ForwardTerms(
             Side.FIRST,
@@ -82,13 +102,14 @@ class LeaseWorkTest {
         .party()
         .onCommand(0, "yes", new Command.Decide(contract, Requests.idOf(0, "open"), true));
     network.run();
+    return contract;
+  }
+
+  private void mark(Hash contract, String id) {
     work.clear();
     Blob mark = new ForwardOperation.Mark(Scene.PRICE + 1).toBlob();
-    parties.get(0).party().onCommand(0, "mark", new Command.Update(contract, mark));
+    parties.get(0).party().onCommand(0, id, new Command.Update(contract, mark));
     network.run();
-
-    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 3, "writes", 3, "saves", 3));
-    assertThat(network.confirmedAfter()).isEqualTo(4);
   }
 
   @Test

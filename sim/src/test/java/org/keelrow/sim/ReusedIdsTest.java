@@ -362,6 +362,7 @@ class ReusedIdsTest {
     Command settle = new Command.Settle(contract, 5L);
     run("shared", mark(PRICE + 1));
     run("swept", mark(PRICE + 2));
+    fillTheContractsRecord();
     world.run(new Margins(world.plan.params()).markRetention() + 1);
     sendMarks(230);
     world.run(2);

@@ -14,7 +14,7 @@ import org.keelrow.protocol.rules.Refusal;
  * Remembers the requests made on a contract, so that a repeat hears how the first try ended.
  *
  * <p>Marks are most of all requests, so they have no record while the contract's own can hold their
- * ids. Once that is full it keeps the latest, and each is also filed for a short time. One that
+ * ids. One that is pushed out while it can still be repeated is filed for a short time. One that
  * fails is kept like any other request.
  */
 final class ContractRepeats {
@@ -158,20 +158,24 @@ final class ContractRepeats {
       ContractContext c, ContractState contract, Step step, Reply.Done done, boolean open) {
     if (contract.recent.isFull()) {
       startFiling(c, contract);
-      fileIfDisplaced(c, contract, contract.recent.all().getFirst());
+      pushOut(c, contract, contract.recent.all().getFirst());
     }
     boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
-    contract.recent.add(StepId.of(step), done.number(), mark);
-    if (step.by() != contract.side) {
-      return;
+    contract.recent.add(
+        StepId.of(step), done.number(), mark, ownMark ? Math.max(1, c.height()) : 0);
+    if (step.by() == contract.side && !ownMark && (!open || contract.recent.hasOverflowed())) {
+      c.requests.remember(step.id(), done);
     }
-    if (!ownMark) {
-      if (!open || contract.recent.hasOverflowed()) {
-        c.requests.remember(step.id(), done);
-      }
-    } else if (contract.recent.hasOverflowed()) {
-      c.requests.file(step.id(), mark, done.number());
+  }
+
+  /** A record that a mark already has would otherwise stay pending, and let a repeat through. */
+  private static void pushOut(ContractContext c, ContractState contract, RecentSteps.Done oldest) {
+    if (oldest.height() == 0) {
+      fileIfDisplaced(c, contract, oldest);
+    } else if (c.height() <= oldest.height() + c.margins.markRetention()
+        || c.requests.table.get(oldest.step().id()) != null) {
+      file(c, contract, oldest);
     }
   }
 
@@ -200,7 +204,10 @@ final class ContractRepeats {
     }
   }
 
-  /** Files this end's ids that only the contract's record has, before the first is pushed out. */
+  /**
+   * Files this end's ids that only the contract's record has, before the first is pushed out. Marks
+   * that have a height wait until they are.
+   */
   static void startFiling(ContractContext c, ContractState contract) {
     if (contract.recent.hasOverflowed()) {
       return;
@@ -208,7 +215,7 @@ final class ContractRepeats {
     contract.recent.all().forEach(recent -> fileIfDisplaced(c, contract, recent));
     contract.recent.overflow();
     for (RecentSteps.Done recent : contract.recent.all()) {
-      if (recent.step().by() == contract.side) {
+      if (recent.step().by() == contract.side && recent.height() == 0) {
         file(c, contract, recent);
       }
     }

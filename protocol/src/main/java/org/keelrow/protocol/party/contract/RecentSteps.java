@@ -20,8 +20,18 @@ final class RecentSteps extends Stored.Part {
    * @param mark the digest of its command if it is this end's mark, which may have no other record;
    *     otherwise, or if an older release saved it, {@link RequestState#SOME_MARK}. It is stored
    *     apart.
+   * @param height when such a mark was done; 0 if an older release saved it
    */
-  record Done(StepId step, long number, long mark) {}
+  record Done(StepId step, long number, long mark, long height) {
+    Done(StepId step, long number, long mark) {
+      this(step, number, mark, 0);
+    }
+  }
+
+  // What is stored of a step's mark.
+  private static final int NOTHING = 0;
+  private static final int DIGEST = 1;
+  private static final int DIGEST_AND_HEIGHT = 2;
 
   /** Oldest first. */
   private final List<Done> steps;
@@ -55,16 +65,25 @@ final class RecentSteps extends Stored.Part {
 
   /** Reads what {@link #writeMarks} wrote into the steps that it is for. */
   static List<Done> readMarks(In in, List<Done> steps) {
-    List<Done> whole = new ArrayList<>(steps);
-    whole.replaceAll(done -> in.flag() ? new Done(done.step, done.number, in.i64()) : done);
+    List<Done> whole = new ArrayList<>(steps.size() + 1);
+    for (Done done : steps) {
+      long stored = in.upTo(DIGEST_AND_HEIGHT);
+      whole.add(
+          stored == NOTHING
+              ? done
+              : new Done(done.step, done.number, in.i64(), stored == DIGEST ? 0 : in.count() + 1));
+    }
     return whole;
   }
 
   void writeMarks(Out out) {
     for (Done done : steps) {
-      out.flag(done.mark != RequestState.SOME_MARK);
-      if (done.mark != RequestState.SOME_MARK) {
-        out.i64(done.mark);
+      if (done.mark == RequestState.SOME_MARK) {
+        out.u8(NOTHING);
+      } else if (done.height == 0) {
+        out.u8(DIGEST).i64(done.mark);
+      } else {
+        out.u8(DIGEST_AND_HEIGHT).i64(done.mark).count(done.height - 1);
       }
     }
   }
@@ -77,7 +96,7 @@ final class RecentSteps extends Stored.Part {
     return steps.size() == MOST;
   }
 
-  /** Whether steps have been pushed out, so that this end's marks are filed as requests too. */
+  /** Whether steps have been pushed out. */
   boolean hasOverflowed() {
     return overflowed;
   }
@@ -91,12 +110,12 @@ final class RecentSteps extends Stored.Part {
     return null;
   }
 
-  void add(StepId id, long number, long mark) {
+  void add(StepId id, long number, long mark, long height) {
     if (isFull()) {
       steps.removeFirst();
     }
     steps.remove(get(id));
-    steps.add(new Done(id, number, mark));
+    steps.add(new Done(id, number, mark, height));
     save();
   }
 
