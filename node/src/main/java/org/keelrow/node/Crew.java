@@ -132,7 +132,7 @@ final class Crew {
 
   // Guarded by this.
   private final Queue<Job> turns = new ArrayDeque<>();
-  private final Queue<Job> chores = new ArrayDeque<>();
+  private final Deque<Job> chores = new ArrayDeque<>();
   private final Queue<Seat> leisurely = new ArrayDeque<>();
 
   /** The last to fall asleep is the warmest, and is woken first. */
@@ -208,6 +208,18 @@ final class Crew {
   synchronized void addChore(Runnable chore, BooleanSupplier isNeedless) {
     dropNeedlessChores();
     chores.add(new Job(chore, isNeedless, () -> false, System.nanoTime()));
+  }
+
+  /** Has a thread that sleeps do this work, or returns false if none does. */
+  boolean handOver(Runnable chore) {
+    synchronized (this) {
+      if (sleepers.isEmpty()) {
+        return false;
+      }
+      chores.addFirst(new Job(chore, () -> false, () -> false, System.nanoTime() - PATIENCE_NANOS));
+    }
+    call();
+    return true;
   }
 
   /** Wakes a thread if work waits and none is awake, or if those awake are not keeping up. */

@@ -28,6 +28,9 @@ final class Shard {
   // A turn is kept short, because what is saved meanwhile waits for its end.
   private static final int TASKS_PER_TURN = 512;
 
+  /** Fewer are sealed in less time than another thread takes to wake. */
+  private static final int WRITES_TO_HAND_OVER = 24;
+
   /** Where effects go. */
   record Outlets(
       Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
@@ -37,6 +40,7 @@ final class Shard {
   private final Crew crew;
   private final Crew.Seat seat;
   private final Engine engine;
+  private final ShardLog log;
 
   private final Queue<Runnable> fromClients = new ConcurrentLinkedQueue<>();
 
@@ -61,6 +65,7 @@ final class Shard {
     this.callers = new Callers(tally);
     this.engine = new Engine(params, credits, new NodePorts());
     this.mailbox = new Mailbox(engine::unread);
+    this.log = new ShardLog(outlets.saver::append, this::onSavedEarly);
     this.crew = crew;
     this.seat = crew.seat(this::turn, this::isLight);
   }
@@ -124,7 +129,7 @@ final class Shard {
 
   /** The node's log is saved up to this ticket. Returns whether that calls for a turn. */
   boolean onSaved(long ticket) {
-    boolean work = engine.onSaved(ticket) || heldBack;
+    boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
     if (work) {
       seat.ready();
     }
@@ -145,6 +150,12 @@ final class Shard {
   /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */
   void abandon() {
     callers.abandon();
+  }
+
+  private void onSavedEarly() {
+    if (onSaved(0)) {
+      crew.call();
+    }
   }
 
   private void checkAhead(Delivery delivery) {
@@ -181,6 +192,10 @@ final class Shard {
     }
 
     hasBacklog = full || cutShort || next != Engine.Next.NEVER;
+    boolean isBusy = cutShort || next != Engine.Next.NEVER;
+    if (!(isBusy && log.unsealedWrites() >= WRITES_TO_HAND_OVER && crew.handOver(log::flush))) {
+      log.flush();
+    }
     if (cutShort || next == Engine.Next.AT_ONCE) {
       return Crew.Next.AT_ONCE;
     }
@@ -214,7 +229,7 @@ final class Shard {
 
     @Override
     public long save(List<Write> batch) {
-      return outlets.saver.append(batch);
+      return log.add(batch);
     }
 
     @Override
