@@ -71,7 +71,7 @@ public final class Standbys {
             old.policy(),
             Layout.writeApiTls(home, server, api),
             null,
-            old.keepEvents(),
+            null,
             null);
     boolean sameHost = dialled.host().equals(server.address().host());
     TomlFiles.write(home.resourcesFile(), server.resources());

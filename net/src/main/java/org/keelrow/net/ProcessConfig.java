@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,10 +116,11 @@ public record ProcessConfig(
    * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party
    * @param policy the starting policy of its parties, by field name; absent fields keep defaults
    * @param tls required unless {@code api} is a loopback address
-   * @param archive the folder for its parties' old events; by default, beside the data folder
-   * @param keepEvents how many of each party's newest events stay at the keepers, however old
+   * @param archive where release 0.6 or earlier kept old events, if not beside the data folder
+   * @param lostSegments the numbers of segments of its history that it is to stop waiting for
    * @param address what other nodes dial, if that is not {@code listen}
    */
+  @JsonIgnoreProperties("keep_events") // Of release 0.6 and earlier.
   public record NodeSettings(
       @JsonProperty(required = true) Address api,
       @JsonProperty(required = true) Path tokens,
@@ -126,10 +128,10 @@ public record ProcessConfig(
       Map<String, Object> policy,
       @Nullable ApiTls tls,
       @Nullable Path archive,
-      @JsonProperty("keep_events") @Nullable Long keepEvents,
+      @JsonProperty("lost_segments") @Nullable List<Long> lostSegments,
       @Nullable Address address) {
     public NodeSettings {
-      require(keepEvents == null || keepEvents >= 1, "keep_events must be at least 1");
+      lostSegments = lostSegments == null || lostSegments.isEmpty() ? null : lostSegments;
     }
 
     public NodeSettings(

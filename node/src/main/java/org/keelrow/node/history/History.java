@@ -145,14 +145,17 @@ public final class History implements AutoCloseable {
     draft.clear();
   }
 
+  /** Whether the last look for it, on this disk and at the keepers, has not found it. */
+  boolean isMissing(Segment segment) {
+    return missing.contains(segment.name());
+  }
+
   public @Nullable Problem problem() {
     List<SegmentName> absent = missing;
     List<Endpoint> behind = lacking;
     String which =
-        absent.isEmpty()
-            ? ""
-            : "%d segments of its history, such as number %d"
-                .formatted(absent.size(), absent.getFirst().number());
+        "%d segments of its history, such as %s"
+            .formatted(absent.size(), absent.stream().limit(10).map(SegmentName::number).toList());
     if (segments.isLeading() && !segments.hasAllRecords()) {
       return Problem.waitingFor("history", absent.isEmpty() ? "the index of its history" : which);
     } else if (!absent.isEmpty()) {

@@ -117,7 +117,7 @@ final class OldFiles {
     return file == null
         ? null
         : Problem.warning(
-            "history_failing", "cannot read " + file + ": put it back from a backup, and restart");
+            Packer.INCOMPLETE, "cannot read " + file + ": put it back from a backup, and restart");
   }
 
   /** A file that cannot be read loses only its own events. */

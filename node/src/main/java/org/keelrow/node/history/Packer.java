@@ -1,5 +1,8 @@
 package org.keelrow.node.history;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.party.core.Journal;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -40,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class Packer {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Packer.class));
   private static final String CAUSE = "history_failing";
+  static final String INCOMPLETE = "archive_incomplete";
   private static final Duration LEAST_REST = Duration.ofSeconds(1);
 
   /** After a pass it rests this many times as long as it spent reading what stays. */
@@ -66,6 +70,8 @@ public final class Packer {
   /** The last record of events that each party has dropped. A scan of dropped ones is not free. */
   private final Map<Integer, byte[]> eventsFrom = new HashMap<>();
 
+  private volatile @Nullable Problem gap;
+  private boolean soughtGaps;
   private long endedDueAt;
   private long readingNanos;
 
@@ -80,7 +86,7 @@ public final class Packer {
   }
 
   public void start() {
-    host.problems().watch(oldFiles::problem);
+    host.problems().watch(() -> oldFiles.problem() instanceof Problem unreadable ? unreadable : gap);
     thread.start();
   }
 
@@ -116,8 +122,10 @@ public final class Packer {
 
   private void pass(long height) throws IOException, InterruptedException {
     readingNanos = 0;
+    List<Long> lost = host.config().nodeSettings().lostSegments();
     for (Segment segment : segments.listed()) {
-      if (segment.kind() == Segment.Kind.RECORDS && height > segment.last()) {
+      boolean expired = segment.kind() == Segment.Kind.RECORDS && height > segment.last();
+      if (expired || (lost != null && lost.contains(segment.name().number()) && history.isMissing(segment))) {
         history.list(segment.retired());
       }
     }
@@ -125,6 +133,7 @@ public final class Packer {
       trail.pack((long) LEASES_TO_WAIT * params.lease() * params.blockMs());
     }
     if (segments.hasAll(Segment.Kind.EVENTS, 0)) {
+      seekGapsOnce();
       new Gathering(height).pack(Records.Kind.EVENTS);
     }
     if (segments.hasAllRecords() && segments.hasAll(Segment.Kind.RECORDS, 0)) {
@@ -135,6 +144,20 @@ public final class Packer {
         endedDueAt = height + params.lease() / 4;
       }
     }
+  }
+
+  /** So that a lost archive is known while a backup may still have it. */
+  private void seekGapsOnce() {
+    for (int account : soughtGaps ? Set.<Integer>of() : host.accounts()) {
+      byte[] prefix = Records.prefix(account, Records.Kind.EVENTS);
+      for (Write oldest : Records.page(history.live, prefix, prefix, 1)) {
+        long first = Journal.decode(Objects.requireNonNull(oldest.value())).getFirst().number();
+        if (!segments.holds(account, 1, first - 1)) {
+          gap = Problem.warning(INCOMPLETE, "has lost old events of account " + account);
+        }
+      }
+    }
+    soughtGaps = true;
   }
 
   /** One walk through records of some kinds, which go into segments together. */

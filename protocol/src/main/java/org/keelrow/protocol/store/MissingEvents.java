@@ -6,7 +6,7 @@ public final class MissingEvents extends RuntimeException {
 
   public MissingEvents(long first, long last) {
     super(
-        "events %d to %d were lost before release 0.7; put the node's folder archive back and restart the node, or ask for what came after event %d"
+        "events %d to %d are lost; put back any archive from before release 0.7 and restart the node, or ask for what came after event %d"
             .formatted(first, last, last),
         null,
         false,

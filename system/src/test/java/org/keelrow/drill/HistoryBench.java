@@ -1,5 +1,9 @@
-package org.keelrow.history;
+package org.keelrow.drill;
 
+import org.keelrow.drill.local.LocalNetwork;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.drill.scenario.ScenarioFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,12 +35,13 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Write;
 
 /**
- * Times the starts of a stopped drill's hub 0 and of one of its keepers, gives that hub a long
- * history of renewals, and times them again. It takes the drill's folder, and how many renewals.
+ * Opens a scenario's book, and times the starts of hub 0 and of one of its keepers. It then gives
+ * that hub a long history of renewals, and times them again. It takes the scenario, its scale, how
+ * many renewals, and a new folder.
  */
 public final class HistoryBench {
   private static final int HUB = 0;
-  private static final int RUNS = 3;
+  private static final int RUNS = Integer.getInteger("runs", 3);
   private static final int RENEWALS_AT_ONCE = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -51,7 +56,19 @@ public final class HistoryBench {
   }
 
   public static void main(String[] args) throws Exception {
-    Site site = new Site(Path.of(args[0]));
+    Scenario scenario = ScenarioFile.parse(Files.readString(Path.of(args[0])), "history", Double.parseDouble(args[1]));
+    Training.ensureFor(scenario, System.out::println);
+    var market = new Market(scenario);
+    Path folder = Files.createDirectory(Path.of(args[3]));
+    try (var network = new LocalNetwork(market, folder, Runtime.getRuntime().availableProcessors())) {
+      Drill.load(network, market);
+      network.stop(PATIENCE);
+      run(new Site(folder), Long.parseLong(args[2]));
+    }
+    System.exit(0);
+  }
+
+  private static void run(Site site, long renewals) throws Exception {
     List<Child> all = site.homes().stream().map(Child::new).toList();
     try (var readiness = new Readiness(site)) {
       var bench = new HistoryBench(readiness, all);
@@ -60,12 +77,11 @@ public final class HistoryBench {
           .forEach(Child::start);
       bench.await(() -> readiness.hasStarted(bench.hub.config()));
       bench.timeStarts();
-      bench.addHistory(Long.parseLong(args[1]));
+      bench.addHistory(renewals);
       bench.timeStarts();
     } finally {
       all.forEach(Child::kill);
     }
-    System.exit(0);
   }
 
   private void timeStarts() throws Exception {
