@@ -33,6 +33,7 @@ final class Host {
   final Keepers keepers;
   final @Nullable Quorum quorum;
 
+  final HeapArchive archive = new HeapArchive();
   Policy policy;
   boolean overQuota;
 

@@ -88,7 +88,12 @@ final class PartyProcess {
         new Store() {
           @Override
           public byte @Nullable [] get(byte[] key) {
-            return disk.get(key);
+            return disk.get(key) instanceof byte[] live ? live : host.archive.get(key);
+          }
+
+          @Override
+          public HeapArchive archive() {
+            return host.archive;
           }
 
           @Override

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -138,7 +139,7 @@ class HistoryTest extends OnAMachineTestBase {
     for (Path file : segmentsIn(withheld)) {
       Path back = historyOf(keepers[2]).resolve(withheld.relativize(file));
       Files.createDirectories(back.getParent());
-      Files.move(file, back);
+      Files.move(file, back, StandardCopyOption.ATOMIC_MOVE);
     }
   }
 

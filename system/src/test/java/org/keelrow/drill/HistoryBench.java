@@ -1,9 +1,5 @@
 package org.keelrow.drill;
 
-import org.keelrow.drill.local.LocalNetwork;
-import org.keelrow.drill.market.Market;
-import org.keelrow.drill.scenario.Scenario;
-import org.keelrow.drill.scenario.ScenarioFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +13,10 @@ import java.util.stream.Stream;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.Site;
+import org.keelrow.drill.local.LocalNetwork;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentFiles;
@@ -56,11 +56,14 @@ public final class HistoryBench {
   }
 
   public static void main(String[] args) throws Exception {
-    Scenario scenario = ScenarioFile.parse(Files.readString(Path.of(args[0])), "history", Double.parseDouble(args[1]));
+    Scenario scenario =
+        ScenarioFile.parse(
+            Files.readString(Path.of(args[0])), "history", Double.parseDouble(args[1]));
     Training.ensureFor(scenario, System.out::println);
     var market = new Market(scenario);
     Path folder = Files.createDirectory(Path.of(args[3]));
-    try (var network = new LocalNetwork(market, folder, Runtime.getRuntime().availableProcessors())) {
+    try (var network =
+        new LocalNetwork(market, folder, Runtime.getRuntime().availableProcessors())) {
       Drill.load(network, market);
       network.stop(PATIENCE);
       run(new Site(folder), Long.parseLong(args[2]));

@@ -1,8 +1,5 @@
 package org.keelrow.node.history;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.party.core.Journal;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -14,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Warnings;
@@ -28,6 +27,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.party.Packable;
+import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Records;
@@ -86,7 +86,8 @@ public final class Packer {
   }
 
   public void start() {
-    host.problems().watch(() -> oldFiles.problem() instanceof Problem unreadable ? unreadable : gap);
+    host.problems()
+        .watch(() -> oldFiles.problem() instanceof Problem unreadable ? unreadable : gap);
     thread.start();
   }
 
@@ -125,7 +126,10 @@ public final class Packer {
     List<Long> lost = host.config().nodeSettings().lostSegments();
     for (Segment segment : segments.listed()) {
       boolean expired = segment.kind() == Segment.Kind.RECORDS && height > segment.last();
-      if (expired || (lost != null && lost.contains(segment.name().number()) && history.isMissing(segment))) {
+      if (expired
+          || (lost != null
+              && lost.contains(segment.name().number())
+              && history.isMissing(segment))) {
         history.list(segment.retired());
       }
     }
