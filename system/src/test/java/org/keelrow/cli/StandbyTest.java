@@ -1,5 +1,7 @@
 package org.keelrow.cli;
 
+import java.time.ZoneOffset;
+import java.time.YearMonth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -119,10 +121,10 @@ class StandbyTest extends OnAMachineTestBase {
   /** Returns the contract's address. */
   private String open(String id) throws Exception {
     String line =
-        "contract open buy --with shipowner --index C5 --month 2030-03 --publisher publisher --lots 30"
+        "contract open buy --with shipowner --index C5 --month %s --publisher publisher --lots 30"
             + " --unit tonne --price 24.55 --collateral 1,000 --as charterer --json --ref %s --request-id %s";
     String contract =
-        new ObjectMapper().readTree(keelrow(line.formatted(id, id)).done()).path("id").asText();
+        new ObjectMapper().readTree(keelrow(line.formatted(YearMonth.now(ZoneOffset.UTC).plusMonths(2), id, id)).done()).path("id").asText();
     assertThat(contract).isNotEmpty();
     return contract;
   }
