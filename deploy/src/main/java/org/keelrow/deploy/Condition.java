@@ -46,9 +46,18 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
     }
     Condition down =
         silent(false, 0, config, "is down" + (RunLock.isHeld(site) ? lastWords(home) : ""));
-    return home.isNode() && new NodeData(config.data()).wasFenced()
-        ? down.with(Problem.fault("fenced", "has stopped, as a newer copy of it has started"))
-        : down;
+    NodeData data = new NodeData(config.data());
+    if (!home.isNode() || !data.wasFenced()) {
+      return down;
+    }
+    Problem fenced = Problem.fault("fenced", "has stopped, as a newer copy of it has started");
+    // A supervisor that has started since then will try it again, so that is worth waiting for.
+    boolean staysDown =
+        RunLock.holder(site)
+            .flatMap(supervisor -> supervisor.info().startInstant())
+            .filter(data::wasFencedSince)
+            .isPresent();
+    return staysDown ? new Condition(false, 0, "", List.of(fenced)) : down.with(fenced);
   }
 
   public boolean isReady() {

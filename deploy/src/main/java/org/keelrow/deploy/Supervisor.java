@@ -151,7 +151,7 @@ public final class Supervisor {
         return;
       }
       if (child != null && child.wasFenced()) {
-        // A restart would fence the other copy in turn, and neither would ever serve.
+        // It is no standby, so it must not take over whenever the other copy restarts.
         LOG.error("{} runs elsewhere too, so it stays down here", home.name());
         retired = true;
         child = null;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.net.Fingerprint;
@@ -35,6 +36,10 @@ public record NodeData(Path folder) {
   /** Whether its last run ended because a newer copy had started. Only its status goes by this. */
   public boolean wasFenced() {
     return Files.exists(fencedFile());
+  }
+
+  public boolean wasFencedSince(Instant then) {
+    return fencedFile().toFile().lastModified() > then.toEpochMilli();
   }
 
   Path records() {

@@ -120,7 +120,10 @@ final class StandingBy implements FollowedLog.Copy {
       problem = describe(follower);
     } else if (System.nanoTime() - complainAt >= 0) {
       complainAt = System.nanoTime() + LATE_NANOS;
-      String needed = Start.QUORUM + Start.noAnswerFrom(standby.unheard());
+      String needed =
+          standby.unheard().isEmpty()
+              ? "its keepers to say that no other copy of it runs"
+              : Start.QUORUM + Start.noAnswerFrom(standby.unheard());
       LOG.warn("This node is waiting for {}", needed);
       problem = Problem.waitingFor("keepers", needed);
     }

@@ -1,7 +1,5 @@
 package org.keelrow.cli;
 
-import java.time.ZoneOffset;
-import java.time.YearMonth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +10,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.Errors;
@@ -124,7 +124,11 @@ class StandbyTest extends OnAMachineTestBase {
         "contract open buy --with shipowner --index C5 --month %s --publisher publisher --lots 30"
             + " --unit tonne --price 24.55 --collateral 1,000 --as charterer --json --ref %s --request-id %s";
     String contract =
-        new ObjectMapper().readTree(keelrow(line.formatted(YearMonth.now(ZoneOffset.UTC).plusMonths(2), id, id)).done()).path("id").asText();
+        new ObjectMapper()
+            .readTree(
+                keelrow(line.formatted(YearMonth.now(ZoneOffset.UTC).plusMonths(2), id, id)).done())
+            .path("id")
+            .asText();
     assertThat(contract).isNotEmpty();
     return contract;
   }

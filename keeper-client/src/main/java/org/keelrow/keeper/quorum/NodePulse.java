@@ -68,7 +68,9 @@ final class NodePulse {
   /** What to tell the node of its standby, if that is due. */
   @Nullable StandbySeen takeNotice() {
     // The last to watch before an epoch may be the copy that signed it.
-if (watchedAt <= epochAt + 1 || ticks - watchedAt >= NOTICE_TICKS || ticks - noticedAt < NOTICE_TICKS) {
+    if (watchedAt <= epochAt + 1
+        || ticks - watchedAt >= NOTICE_TICKS
+        || ticks - noticedAt < NOTICE_TICKS) {
       return null;
     }
     noticedAt = ticks;

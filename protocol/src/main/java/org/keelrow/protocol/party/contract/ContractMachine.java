@@ -54,17 +54,9 @@ public final class ContractMachine extends Machine<ContractState> {
     ContractState contract = ContractRecord.decode(c.store, c.account, address, value);
     c.breaches.check(address, contract);
     c.totals.add(contract, 1);
-    boolean atRest =
-        contract.isSaved()
-            && contract.versions.pending().isEmpty()
-            && contract.untold.all().isEmpty()
-            && (contract.phase().endedAt().isPresent()
-                || (contract.isLive()
-                    && contract.funding.leases().size() == 1
-                    && contract.asks.isEmpty()
-                    && contract.resize.need() == Resize.Need.NONE));
+
     c.agenda.add(contract.firstVisit(), address);
-    if (!atRest) {
+    if (!ContractIndex.rests(contract)) {
       c.agenda.add(0, address);
     }
   }

@@ -13,7 +13,6 @@ import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -70,10 +69,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     c.totals.add(lease, 1);
     c.stale.update(c, lease);
     c.potClaims.queueIfOwn(c, lease.status());
-    boolean atRest =
-        !c.policy().lending().draining()
-            && lease.inFlight.counted.stage() == LeaseView.Stage.ACTIVE
-            && lease.status() == null;
+    boolean atRest = !c.policy().lending().draining() && LeaseIndex.rests(lease);
     for (int hop : lease.hops()) {
       ChannelFacts channel = c.channelOf(lease, hop);
       atRest &= channel.isUsable();
@@ -87,7 +83,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
       }
     }
     c.agenda.add(lease.firstVisit(), address);
-    if (!(atRest && lease.isSaved()) && lease.firstVisit() > 0) {
+    if (!atRest && lease.firstVisit() > 0) {
       c.agenda.add(0, address);
     }
   }
