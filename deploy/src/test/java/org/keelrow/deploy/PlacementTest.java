@@ -34,6 +34,28 @@ class PlacementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"4,1,0", "12,3,3", "12,6,3", "100,40,40"})
+  void hubsGetStandbysWhileThereAreMachinesWithNoHubOrReplica(
+      int machines, int hubs, int standbys) {
+    Placement placement = place(machines, 3, 4, hubs, 3);
+    List<String> names = IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList();
+
+    placement.addStandbys(names);
+
+    assertThat(
+            placement.nodes(Map.of()).stream()
+                .flatMap(node -> Stream.ofNullable(node.standby()))
+                .map(standby -> placement.machineOf(standby.server().name())))
+        .hasSize(standbys)
+        .doesNotHaveDuplicates()
+        .doesNotContainAnyElementsOf(names.stream().map(placement::machineOf).toList())
+        .doesNotContainAnyElementsOf(
+            placement.replicas().stream()
+                .map(replica -> placement.machineOf(replica.name()))
+                .toList());
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "4,3,4,2,2",
     "5,5,4,4,5",

@@ -253,6 +253,9 @@ public final class Node implements Host, AutoCloseable {
             .scheduler()
             .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
+    if (fenced.isDone()) {
+      return;
+    }
     peers.serve();
     if (!standingBy.isPaired()) {
       listen();
@@ -310,6 +313,7 @@ public final class Node implements Host, AutoCloseable {
     }
     Refusal.WRONG_STATE.unless(
         state.compareAndSet(State.SERVING, State.FENCED), "this copy of the node does not serve");
+    trail.stop();
     resigned = true;
     crew.stop();
     saver.resign();

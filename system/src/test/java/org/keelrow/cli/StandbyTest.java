@@ -53,6 +53,7 @@ class StandbyTest extends OnAMachineTestBase {
     await("the client to follow", () -> servingCopy(client).equals(DESKS_STANDBY));
     assertThat(open("T1")).as("a repeat").isEqualTo(first);
     assertThat(keelrow("events --as charterer --json").done()).isEqualTo(events);
+    assertThat(keelrow("token audit --as charterer --json").done()).contains("create_token");
     theConsoleMayCallTheOtherCopy();
 
     killForNow("hubs");

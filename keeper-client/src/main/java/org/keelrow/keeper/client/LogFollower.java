@@ -54,7 +54,7 @@ public final class LogFollower {
   private final LogKey key;
   private final Cache cache;
   private final Backoff backoff;
-
+  private final boolean isPaired;
   private final Restore restore;
   private final UnsavedTail tail;
   private final Standby standby;
@@ -83,7 +83,7 @@ public final class LogFollower {
     this.key = key;
     this.cache = cache;
     this.backoff = backoff;
-
+    this.isPaired = isPaired;
     this.restore = new Restore(key, cache);
     this.tail = new UnsavedTail(key.proofs(), restore::watermark);
     this.note = LastSave.decode(key.id(), cache.lastSave());
