@@ -3,7 +3,7 @@ groups:
   - name: keelrow
     rules:
       - alert: KeelrowNodeDown
-        expr: up{job=~"keelrow.*"} == 0 or keelrow_ready == 0
+        expr: up{job=~"keelrow.*"} == 0 or (keelrow_ready == 0 unless on (instance) keelrow_problem{kind="standby"})
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -61,6 +61,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Keepers
 
 - [keeper-quorum](keeper-quorum.md): Three keepers of four, why no save is lost, and what the fourth costs.
+- [standbys](standbys.md): A second copy of a node that stays warm, and when it takes over.
 - [keeper-protocol](keeper-protocol.md): The keeper's log, disk, heap and watchtower in detail, with its benchmarks.
 - [keeper-log](keeper-log.md): A log with one writer, on two keepers of three.
 - [keeper-pledges](keeper-pledges.md): Restarting a keeper without taking its node's word.

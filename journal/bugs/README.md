@@ -289,6 +289,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [store-4](store-4.md): A running replica never checked its open log file.
 - [store-5](store-5.md): A leader that nobody could dial went on making blocks.
 - [store-6](store-6.md): A moved node took its old copy for itself.
+- [late-boot](late-boot.md): A machine that booted late threw out its replacement (runner-3).
 - [store-7](store-7.md): An older copy that had been waiting fenced the newer one.
 - [store-8](store-8.md): A keeper that had lost tables said that it had caught up.
 - [store-9](store-9.md): With archive files missing, sums and lists of events looked whole.

@@ -1,0 +1,95 @@
+# Standbys
+
+## The problem
+
+When a hub's machine died, a person had an hour to restore it, or its neighbours handed off its whole book. The keepers already held all of its state.
+A trial of 34 lines that followed the log and then started as usual took 6 to 12 s with 10,000 leases, and opens in flight took 11 to 24 s. The goal
+is 5 s and 7 s with 390,000 leases, and 1 s for a planned move. Three of those 5 s go to telling a death from a pause, and a restart of that hub took
+7.8 s. So a takeover could do nothing that grows with the book.
+
+## What a start does, and where each part went
+
+| step of a start | grows with | at a takeover |
+|---|---|---|
+| Checking the disk against its digest | the book | Done at the standby's boot, and kept up by each entry |
+| Reading what the disk lacks | the absence | The last few entries |
+| Reading every lease for the totals, Merkle trees and agenda | the book | Kept up by `Preload` |
+| Reading the channels | the neighbours | Still done |
+| A snapshot from the ledger | the market | Still done |
+| Publishing a new address | a block | Both addresses are listed |
+| Peers' dials | the neighbours | Done before, since the standby listens |
+| Peers' repeats | waits of 3, 6 and 12 blocks | Recent mail is sent again at once |
+
+## Keeping the parties warm
+
+Only the last of these was built, so the others have no figures.
+
+- **Run the parties at the standby too.** They would need the same mail in the same order, and must never sign. That is a second replication protocol.
+- **Save the totals and trees in the log.** Every open would write more, at every node, for the sake of a rare event.
+- **Rebuild in the background every few seconds.** The result is stale when it is needed.
+- **Keep an index up by differences.** For each record that an entry changes, take the old value out of the totals and put the new one in. The totals
+  already had `add(record, sign)`.
+
+A lease's share does not always follow from its own record. Its channel may hold its removal, or have closed. So the index takes only leases that the
+ledger has not seen, and at the takeover each channel names the leases on which it has a bearing. Those go through the ordinary `restore`.
+
+The agenda never cancels an entry, since a needless visit does nothing. That fails for a follower: every lease is once in mid-round, so a takeover
+would visit them all. The index therefore keeps a set for each height, which the agenda takes in when that height comes.
+
+One party in three restarts from such an index in the party simulator, under all of its checks.
+
+## Following only what is saved
+
+A start may put unsaved entries on its disk, because it then adopts them. A follower cannot: if the next epoch drops them, only a full copy mends the
+disk. So they wait in memory until a later seal says that they are saved. A keeper's own word on that is not used.
+
+The follower asks for entries on the connections that carry its questions, and asks a second keeper after 300 ms. The blocking `Download` would have
+stopped it for 5 s whenever the dead machine also had a keeper.
+
+## The rule
+
+[The manual](../docs/standbys.md#when-a-standby-takes-over) has the rule. Four things were added to the first design.
+
+- **Two seconds after a shared outage.** When the ledger or half of the keepers come back, the node has been silent for long, and whichever copy
+  noticed first would win.
+- **Fifteen seconds for a start.** One liar can hold a start up for about 10 s. With 3 s for that too, the copies would take turns.
+- **A stop is a message, and not an entry.** A quorum must repeat it, so a liar gains nothing, and the log's format stays as it was.
+- **The backoff is in memory.** The log shows every epoch, but cannot tell a takeover from a restart, so a rolling restart would have slowed the next
+  real one. Both processes live through a duel, so each can count it.
+
+A copy that is fenced begins again in the same process. Exiting was simpler, but would throw away its compiled code just before a move back.
+
+`StandbySimulation` runs the shipped follower, writer and keepers. It counts epochs: none for a fault that the node can bear, and one for any other.
+It passed its first 300 seeds at once, so only the mutations show that it can fail.
+
+| mutation | check that fails | first seed |
+|---|---|---|
+| `standby-believes-half` | `NO_DUEL` | 10 |
+| `standby-believes-old-news` | `NO_DUEL` | 0 |
+| `standby-ends-an-outage` | `NO_DUEL` | 40 |
+| `blind-standby` | `NO_DUEL` | 30 |
+| `standby-begins-the-log` | `PROGRESS` | 0 |
+| `resigns-to-itself` | `PROGRESS` | 10 |
+| `nobody-yields` | `NO_DUEL` | 80 |
+| `heard-is-well` | `PROGRESS` | 40 |
+| `standby-applies-unsaved` | `SAVES_KEPT` | 0 |
+
+## Sending again
+
+Parties could have been woken to repeat what they had in flight. But a lease that waits is not in memory, and each machine, the credits and the pings
+have waits of their own. Parties already bear duplicates, so a node instead keeps the frames that it sent to nodes with standbys, and sends those again.
+It sends only from a second before it last heard that node, so that a planned move does not begin with seconds of old mail.
+
+## Measurements
+
+`scenarios/failover.toml`, cut down to 480 leases, 4 opens and 40 updates a second, with all 12 processes on three cores of a busy machine and no
+cache for the JVM. One run.
+
+| fault | `takeover_s` | of which the keepers | and loading | slowest open |
+|---|---|---|---|---|
+| kill | 4.14 | 0.15 | 0.35 | 4.3 s |
+| pause | 4.24 | 0.16 | 0.57 | 4.7 s |
+| switchover | 0.43 | 0.08 | 0.11 | 0.3 s |
+
+No open failed. An earlier run had 30 opens and 500 updates a second, which those cores could not carry: opens took 3 s before any fault. Its takeovers
+took 7.4, 13.2 and 1.1 s, and its opens never caught up. The second began while the other copy was still booting. No takeover came without a fault.
