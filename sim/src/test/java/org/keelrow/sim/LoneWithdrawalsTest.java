@@ -222,11 +222,26 @@ class LoneWithdrawalsTest {
     handOff(lease);
     world.run(LEASE / 4);
     scene.assertEveryChannelIsOpen();
-    for (int block = 0; block < 6 * WINDOW; block++) {
+    for (int block = 0; block < LEASE / 8 + 3 * WINDOW; block++) {
       world.host(HUB).receive(ALICE, new ChannelMessage.Ping(id, false));
       world.run(1);
     }
     assertThat(channel().isUsable()).isFalse();
+  }
+
+  @Test
+  void aSleeperThatIsSlowToCatchUpKeepsItsChannel() {
+    Hash lease = lend();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(LEASE / 4);
+    isLost = letter -> letter.message() instanceof ChannelMessage.Propose;
+    world.host(ALICE).start();
+    world.run(4 * WINDOW + WINDOW / 2);
+
+    isLost = _ -> false;
+    wake();
+    scene.audit();
   }
 
   @Test

@@ -138,7 +138,7 @@ final class Arrears {
 
   private static boolean isAwakeOrGoneForGood(
       LeaseContext c, LeaseState lease, ChannelFacts channel) {
-    return c.port.hasStayed(channel.peer(), c.margins.leastPatience())
+    return c.port.hasStayed(channel.peer(), c.margins.patience())
         || c.height() >= lease.since() + c.margins.retention();
   }
 
@@ -201,11 +201,14 @@ final class Arrears {
 
   /**
    * A wait runs from when the verdict could first have come. One that comes later does not start it
-   * again, but leaves the neighbour a few windows.
+   * again, but leaves the neighbour a few windows. An end gives longer, since it may have just
+   * woken to weeks of verdicts, in the window of its hub's lone withdrawal.
    */
   private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
-    return Math.max(from + wait, c.outOfTime(lease.since(), c.margins.leastPatience()));
+    boolean mayHaveSlept = !lease.isHub() && c.directory.edition().hasLoneWithdrawals();
+    long least = Math.max(c.margins.leastPatience(), mayHaveSlept ? c.margins.patience() / 2 : 0);
+    return Math.max(from + wait, c.outOfTime(lease.since(), least));
   }
 
   private static long owedSince(LeaseState lease, Verdict grounds) {
