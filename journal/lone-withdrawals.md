@@ -39,6 +39,10 @@ whole path, and make every party write the lease.
 channel's events would no longer add up to the balance that both parties signed. The cost is that `recovering`, and so a drill's `exit.repaid_s`, runs
 until the sleeper wakes, although the hub has its money.
 
+**A sleeper that is back gets time.** At first the old rule stood, and either side closed the channel if an overdue proxy was still there three windows
+after both were awake. `naps.toml` then lost 80 channels on three overloaded cores. We did not record why, and leases had also missed their renewals in
+that run. But a scripted sleeper that was slow for four windows lost its channel. Now a hub that has its money waits six hours, and an end three.
+
 ## What was checked
 
 The simulator's cheats withdraw by any version, also just as an honest neighbour signs, and prove every proxy in every block. Eighteen mutations, named
@@ -47,3 +51,6 @@ the attack through to a loss.
 
 `scenarios/no-cascade.toml` ran with 500 contracts and no opens, on three cores. The dead hub's 315 leases were handed off, and the other hubs took
 $64 million out of sleepers' channels in 267 withdrawals. No channel but the dead hub's closed, and the audit was clean.
+
+A copy of `naps.toml` that fits three cores, with 800 contracts, 30 resizes a second before the nap, and 400 updates and 12 resizes a second after it, met all
+of its lines. Sixteen contracts thawed, hubs withdrew alone 125 times, and no channel closed.

@@ -98,13 +98,14 @@ class DrillTest {
             """
             cash_out = true
             ledger = { block_ms = 250, window_blocks = 20, lease_blocks = 4000 }
-            network = { hubs = 3, traders = 4, hubs_per_path = [2], silent_hub_s = 4 }
+            network = { hubs = 3, traders = 4, hubs_per_path = [2] }
             book = { contracts = 40, through_hub = { hub = 0, contracts = 30 } }
             phase = [{ name = "busy", seconds = 6, resizes_per_s = 5 }, { seconds = 34 }]
             fault = [
               { at_s = 10, do = "pause", target = "trader:all", for_s = 28 },
               { at_s = 10, do = "kill", target = "hub:0" },
             ]
+            act = [{ at_s = 11, do = "dispute_all", hub = 0 }]
             """);
     Path file = folder.resolve("report.json");
 
