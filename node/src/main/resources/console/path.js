@@ -35,6 +35,7 @@ function drawFacts(lease) {
     ['Contract', html('code', {}, lease.contract)],
     lease.locked !== '0' &&
       ['Your money in it', `${dollars(lease.locked)}, free at the latest ${clock.when(lease.back_by)}`],
+    lease.stage === 'ACTIVE' && lease.mandated_until !== '0' && ['Mandates end', clock.when(lease.mandated_until)],
     lease.waiting_for && ['It waits for', lease.waiting_for],
     lease.dispute &&
       ['Dispute', `${words(lease.dispute.kind)}, sent by ${lease.dispute.sender.name}; its window ends ${clock.when(lease.dispute.end)}`]);

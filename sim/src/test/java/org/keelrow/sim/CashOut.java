@@ -81,6 +81,7 @@ final class CashOut {
 
   /** Every contract matures and every lease ends, whether or not the cheats take part. */
   void awaitTheEnd() {
+    world.runUntil(9L * world.plan.params().lease(), () -> !lendsOnForgedMandates());
     world.runUntil(patience(), () -> world.height() % 3 == 0 && unfinished().isEmpty());
     Optional<String> stuck = unfinished();
     Check.PROGRESS.that(stuck.isEmpty(), "still waiting: %s", stuck.orElse(""));
@@ -117,6 +118,23 @@ final class CashOut {
 
   private void await(Clients.Request request) {
     Check.PROGRESS.that(world.runUntil(patience(), request::hasEnded), "no outcome: %s", request);
+  }
+
+  /** Two cheating ends can mandate a lease long past its maturity, for as long as they pay. */
+  private boolean lendsOnForgedMandates() {
+    return world.plan.cheats().size() > 1
+        && world.honest().stream()
+            .flatMap(host -> host.leases().stream())
+            .filter(lease -> lease.stage() == LeaseView.Stage.ACTIVE)
+            .map(lease -> requireNonNull(lease.term()).mandates())
+            .anyMatch(
+                both ->
+                    !both.isEmpty()
+                        && both.stream()
+                            .allMatch(
+                                mandate ->
+                                    mandate.last()
+                                        > world.height() + 9L * world.plan.params().lease()));
   }
 
   private long patience() {

@@ -198,7 +198,9 @@ final class InterestAudit {
    */
   private long earned(List<LeaseVersion.Active> byRank, int hub, long end) {
     List<LeaseVersion.Active> all =
-        byRank.stream().sorted(Comparator.comparingInt(LeaseVersion.Active::number)).toList();
+        byRank.stream()
+            .sorted(Comparator.comparingLong(term -> term.mandated() ? term.from() : 0))
+            .toList();
     long millionths = 0;
     for (int i = 0; i < all.size(); i++) {
       LeaseVersion.Active term = all.get(i);

@@ -20,9 +20,11 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.rules.StandardRules;
 
 /** Ends that are switched off with no warning, while honest hubs extend by their mandates. */
@@ -182,6 +184,24 @@ class SleepTest {
     BOTH.forEach(end -> scene.world.host(end).kill());
 
     assertHandedOffBy(scene.world.height() + 17 * DAY);
+  }
+
+  @Test
+  void aHubExtendsForSeventeenDaysAtMostWhateverTheMandatesAllow() {
+    open(List.of(2), 1, 3 * DAY);
+    BOTH.forEach(end -> scene.world.host(end).retire());
+    LeaseVersion.Active first = term(2);
+    var next = new LeaseVersion.Active(2, first.from(), first.deadline(), first.loans(), true);
+    LeaseTerms terms = lease(2).terms();
+    scene.world.host(2).receive(ALICE, new LeaseMessage.Offer(0, terms, next, 0));
+    scene.world.run(1);
+    scene
+        .world
+        .host(2)
+        .receive(ALICE, new LeaseMessage.Complete(terms, scene.signed(terms, next, 0)));
+
+    assertThat(scene.world.runUntil(17 * DAY, () -> lease(2).status() != null)).isTrue();
+    assertThat(scene.world.height()).isGreaterThan(14 * DAY);
   }
 
   @Test

@@ -90,6 +90,17 @@ class TornRenewalsTest {
   }
 
   @Test
+  void aWithheldHigherNumberDoesNotHideADearerRenewal() {
+    world.run(10);
+    var withheld = new LeaseVersion.Active(9, first.from(), first.deadline(), first.loans(), true);
+    assertThat(isSignedOnOffer(withheld)).isTrue();
+
+    // Once the first was held, the hub would take this for an extension that it had replaced.
+    LeaseVersion.Active dearer = following(first, withRate(first, DEAR));
+    assertThat(isSignedOnOffer(dearer.endingAt(first.deadline() + 1))).isFalse();
+  }
+
+  @Test
   void aHubRemembersEveryRenewalThatItSigned() {
     LeaseVersion.Active torn = tear();
     world.host(ALICE).kill();

@@ -71,8 +71,8 @@ class AuditOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   /**
-   * Alice's $100,000, and 150% a year on both ends' $300,000 until the latest maturity and for 24
-   * minutes more.
+   * Alice's $100,000, and 150% a year on both ends' $300,000 until the latest maturity and for a
+   * mandate of 76,500 blocks more.
    */
   private static long riskAt(String id, long height) {
     var node = network.node("alice");
@@ -80,7 +80,7 @@ class AuditOnNetworkTest extends ApiOnNetworkTestBase {
     long blocks = StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params()) - height;
     return 100_000_00
         + Interest.cents(300_000_00, 1_500_000, blocks, node.network().params().blockMs())
-        + Interest.cents(300_000_00, 1_500_000, 24, 60_000);
+        + Interest.cents(300_000_00, 1_500_000, 76_500, node.network().params().blockMs());
   }
 
   private static long atRisk(KeelrowClient trader) {

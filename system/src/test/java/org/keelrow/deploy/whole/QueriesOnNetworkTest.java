@@ -49,6 +49,8 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
         .containsExactly("near", "far");
     // $300,000 at 8% a year for 9,000 blocks of 100 ms is 68.49 cents for each hub.
     assertThat(quote.getInterestPerTerm()).isEqualTo(2 * 68);
+    assertThat(quote.getMandateBlocks()).isEqualTo(76_500);
+    assertThat(quote.getInterestReserve()).isEqualTo(2 * 582);
     assertThat(quote.getTerms()).isEqualTo(56);
     assertThat(quote.getInterestForLife()).isBetween(2 * 3780L, 2 * 3805L);
     assertThat(quote.getBuyerRunsOutAt()).isEqualTo(1_500_000 - 333_334);

@@ -137,10 +137,10 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     String topUp =
         "update { contract: '%s' operation { collateral { buyer: 10000001 seller: 20000000 } } }";
     assertThat(run(request("alice", topUp.formatted(id))).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
-    limit(10_00);
+    limit(20_00);
     assertThat(run(request("alice", REROUTE.formatted(id))).getOutcome()).isEqualTo(Outcome.DONE);
-    // $300,000 at 16% a year for 24 minutes.
-    assertThat(atRisk()).isEqualTo(2_19);
+    // $300,000 at 16% a year for a mandate, which is 76,500 blocks of 100 ms.
+    assertThat(atRisk()).isEqualTo(11_64);
   }
 
   @Test

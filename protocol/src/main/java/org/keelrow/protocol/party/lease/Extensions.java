@@ -83,6 +83,7 @@ final class Extensions {
     return term.mandated()
         && c.height() >= LeaseDrafts.renewAt(c, lease, term)
         && extension.deadline() >= c.margins.leastExtension(term.deadline())
+        && extension.deadline() <= term.from() + c.margins.mandate()
         && !LeaseInterest.undercuts(c, lease, extension);
   }
 

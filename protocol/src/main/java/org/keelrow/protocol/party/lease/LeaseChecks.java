@@ -94,7 +94,10 @@ final class LeaseChecks {
     return (!lease.isHub() || lease.round.hasRoomForARenewal())
         && (draft.isSameRound(term)
             ? Extensions.isSound(c, lease, term, draft)
-            : draft.number() > term.number() && LeaseInterest.isRight(c, lease, term, draft));
+            : draft.number() > term.number()
+                && lease.round.unfinished().stream()
+                    .allMatch(other -> other.number() <= draft.number())
+                && LeaseInterest.isRight(c, lease, term, draft));
   }
 
   static boolean isNumberInBounds(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {

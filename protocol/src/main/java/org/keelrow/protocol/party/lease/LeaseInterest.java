@@ -70,7 +70,7 @@ final class LeaseInterest {
         && lease.round.unfinished().stream()
             .anyMatch(
                 renewal ->
-                    renewal.number() > extension.number()
+                    renewal.number() >= extension.number()
                         && (renewal.loans().get(hub).ratePpm()
                                 > extension.loans().get(hub).ratePpm()
                             || renewal.loans().get(hub).accrued() / Interest.FINE_PER_CENT
