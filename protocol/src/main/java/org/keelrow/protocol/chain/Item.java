@@ -236,6 +236,7 @@ public sealed interface Item extends Writable {
               || (proxy == null
                   && version != null
                   && version.signatures().isEmpty()
+                  && version.mandates().isEmpty()
                   && merged.size() == mergedBytes(terms)),
           "merged signatures stand for all but the sender's");
     }
@@ -283,6 +284,7 @@ public sealed interface Item extends Writable {
       LeaseTerms terms = LeaseTerms.read(in);
       int hop = in.id();
       LeaseVersion version = LeaseVersion.read(in);
+      Malformed.unless(!version.mandated(), "a brief hand-off has no room for mandates");
       List<Signature> others = new ArrayList<>();
       while (others.size() < terms.parties().size() - 1) {
         others.add(new Signature(in.raw(Signature.BYTES - 1)));
@@ -293,7 +295,9 @@ public sealed interface Item extends Writable {
     public boolean isBrief() {
       return proxy == null
           && version != null
-          && (merged != null || version.signatures().size() == terms.parties().size() - 1);
+          && (merged != null
+              || (!version.version().mandated()
+                  && version.signatures().size() == terms.parties().size() - 1));
     }
 
     /** What it shows for a position of the path, in a transaction of this sender. */
