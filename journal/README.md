@@ -120,6 +120,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [install-cost](install-cost.md): What an install costs on a full channel.
 - [lease-costs](lease-costs.md): What an open, a re-route and a close cost.
 - [lease-rounds](lease-rounds.md): Fewer writes in a lease's rounds, and one signature for many renewals.
+- [party-costs](party-costs.md): What a mark and an open cost in the party alone, which was mostly misses of the cache.
 - [update-costs](update-costs.md): An update against its roofline, and writing a contract's terms only once.
 - [update-latency](update-latency.md): Trading wake-ups for latency.
 - [short-waits](short-waits.md): What shorter waits cost in CPU.

@@ -8,7 +8,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [catching-up](catching-up.md): A burst of writes or one liar kept a keeper from ever catching up.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
-- [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2). quote-1 is open.
+- [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2, quote-1).
 - [check-8](check-8.md): The promise check took the interest of an unfinished renewal for too much.
 - [proof-1](proof-1.md): One trader's declined opens stopped a channel between hubs.
 - [names-and-dials](names-and-dials.md): Recovery needed the name service, and a failed dial was never reported (field-1, field-4, field-9).

@@ -1,6 +1,6 @@
-# Paths were chosen by what the ledger shows alone (runner-1, runner-2)
+# Paths were chosen by what the ledger shows alone (runner-1, runner-2, quote-1)
 
-A model that operated 0.6.0 on real processes found both.
+A model that operated 0.6.0 on real processes found the first two.
 
 ## runner-1: every quoted open went to a dead hub
 
@@ -35,8 +35,9 @@ lost, or that shared its token, paid a price that it never read. `contract open`
 could cause all this by not answering. The node cannot tell a reply that was read from one that was not, so we took the replacement out. The dearer
 quote's warning says to name its price.
 
-An open that is held to the dead hub's price still waits a window for it and fails. Failing at once would also fail those that a
-quick restart lets through.
+An open that was held to the dead hub's price at first still waited a window, so that a quick restart would let it through. But each such open cost its
+owner a minute, for up to an hour. It now fails with `RATE_TOO_LOW` as soon as the hub is found silent, and says what the way round costs. So a restart of
+over 3 s fails those opens too. With no way round at any price, or with `via`, an open still waits. So does a move, whose contract has more to lose.
 
 **Tests.** `DeadHubTest`, `QuotesTest` and `HubLivenessTest`. A hub that answers pings and carries nothing is still `BlackHoleTest`'s.
 
@@ -57,6 +58,12 @@ carries nothing costs one more window, and two counterparties together can still
 
 ## quote-1: a hub that answers and carries nothing
 
-This is open. A quote knows only of pings, so it goes on naming such a hub, and each open at its price waits a window and fails. Quotes could follow the
-doubts that opens have. But then a counterparty's restart during an open would make `contract open` take a dearer hub for an hour, with no question.
-The test is `BlackHoleTest.itFailsOnlyTheFirstOpenAtTheQuotedPrice`, which is expected to fail.
+A quote knew only of pings, so it went on naming such a hub, and each open at its price waited a window and failed. The party's summary now carries its
+doubts (`Stall`), and the quote searches with them as an open does. We had feared that a counterparty's restart would then make `contract open` take a
+dearer hub unasked. But only an outage of a whole window casts a doubt, opens with no quote already did so, and the quote's warning names the hub.
+
+A token that still holds the cheaper quote must name the new price, as the warning says. Otherwise its open tries the doubted hub again, and may wait a
+window. Failing that at once would bar a hub for an hour on a doubt, and nothing could clear it.
+
+The tests are `BlackHoleTest.itFailsOnlyTheFirstOpenAtTheQuotedPrice` and `QuotesTest`. The first had been expected to fail, and could never have passed:
+it searched the directory as it was at genesis.
