@@ -7,9 +7,11 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.contract.ContractIndex;
 import org.keelrow.protocol.party.core.Breaches;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.InvitationRoom;
+import org.keelrow.protocol.party.lease.LeaseIndex;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Store;
 
@@ -114,6 +116,14 @@ public record Setup(
         mailIsNewFrom,
         other,
         preload);
+  }
+
+  public @Nullable LeaseIndex leaseIndex() {
+    return preload == null ? null : preload.leases();
+  }
+
+  public @Nullable ContractIndex contractIndex() {
+    return preload == null ? null : preload.contracts();
   }
 
   public Setup from(Preload.@Nullable Indexes other) {

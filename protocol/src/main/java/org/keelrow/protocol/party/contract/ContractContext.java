@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -40,9 +39,9 @@ final class ContractContext extends MachineContext {
     super(shared);
     this.port = port;
 
-    Preload.Indexes preload = setup.preload();
-    totals = preload == null ? new ContractTotals(setup.invitations()) : preload.contracts().totals;
-    agenda = preload == null ? new Agenda() : preload.contracts().agenda();
+    ContractIndex preload = setup.contractIndex();
+    totals = preload == null ? new ContractTotals(setup.invitations()) : preload.totals;
+    agenda = preload == null ? new Agenda() : preload.agenda();
     overQuota = setup.overQuota();
     mailIsNewFrom = setup.mailIsNewFrom();
     rules = setup.rules();

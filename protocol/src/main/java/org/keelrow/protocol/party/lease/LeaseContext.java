@@ -8,7 +8,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.Preload;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -45,9 +44,9 @@ final class LeaseContext extends MachineContext {
     store = setup.store();
     overQuota = setup.overQuota();
     unseen = new UnseenStatuses(account, removal -> Repayments.inItsTurn(this, removal));
-    Preload.Indexes preload = setup.preload();
-    totals = preload == null ? new LeaseTotals(params, store) : preload.leases().totals;
-    agenda = preload == null ? new Agenda() : preload.leases().agenda();
+    LeaseIndex preload = setup.leaseIndex();
+    totals = preload == null ? new LeaseTotals(params, store) : preload.totals;
+    agenda = preload == null ? new Agenda() : preload.agenda();
     potClaims = new PotClaims(account);
     leases = new Table<>(batches, this::load, lease -> lease.address);
   }
