@@ -128,7 +128,7 @@ final class Loot {
         ? null
         : seen.mandatesOf(end, lease, term)
             .filter(mandate -> stretching || mandate.allows(term.deadline()))
-            .findFirst()
+            .max(Comparator.comparing(mandate -> mandate.allows(term.deadline())))
             .orElse(null);
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
@@ -18,6 +19,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.RecordCodecs;
@@ -98,6 +100,17 @@ class TornRenewalsTest {
     // Once the first was held, the hub would take this for an extension that it had replaced.
     LeaseVersion.Active dearer = following(first, withRate(first, DEAR));
     assertThat(isSignedOnOffer(dearer.endingAt(first.deadline() + 1))).isFalse();
+  }
+
+  @Test
+  void aHubSignsNoTermAfterAHandOff() {
+    world.run(10);
+    lost = letter -> letter.message() instanceof ChannelMessage;
+    assertThat(world.chain.submitNow(Scene.BOB, new Item.FastHandOff(terms, 2))).isNull();
+    assertThat(world.runUntil(5, () -> lease(HUB).status() != null)).isTrue();
+
+    LeaseVersion next = following(first, first);
+    assertThat(isSignedOnOffer(next)).isFalse();
   }
 
   @Test
