@@ -24,6 +24,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Hand-offs and exits
 
+- [mandates](mandates.md): How hubs extend a lease while its ends are off.
 - [edition-3](edition-3.md): The tail of an exit, and contracts that thaw.
 - [lone-withdrawals](lone-withdrawals.md): Collecting from a neighbour that sleeps, without closing its channel.
 - [fast-hand-offs](fast-hand-offs.md): Today's design, which funds a pot first and judges it later.
