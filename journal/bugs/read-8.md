@@ -1,19 +1,19 @@
 # read-8: `plan`'s heaps were below what the manual asks for
 
-**Found by** a model that read the manual of 0.5.0 against the code. I checked its arithmetic, and ran no mass exit on those heaps.
+**Found by** a model that read the manual of 0.5.0 against the code.
 
-**How it showed.** On the default hosts of 4 GiB, a replica with a host to itself got 2,252 MB, where 400,000 hand-offs need 3 GB. A keeper beside a node got
+**How it showed.** On the default hosts of 4 GiB, a replica with a host to itself got 2,252 MB, where 400,000 hand-offs needed 3 GB. A keeper beside a node got
 750 MB, where the full market has finished only with 768 MB.
 
 **Cause.** `Placement` gave out 55% of a host's memory by fixed weights, whatever each process needs.
 
-**Fix.** A replica that is alone gets up to 75% of its host, as far as 3 GB, since it has no RocksDB. A keeper gets 768 MB first, if the nodes beside it keep
-512 MB each and no replica shares the host. Replicas get small hosts to themselves as soon as four others remain. So seven or more default hosts get what the manual asks for. On fewer, a replica shares 4 GiB with a keeper and a
-node, and those heaps do not fit. `plan` then says which is short, and the manual no longer says that any four such hosts will do.
+**The first fix**, in 0.6.0, gave replicas small hosts to themselves as soon as four others remained, and gave a keeper its 768 MB first. That left four to six
+hosts, where some replica must share 4 GiB with a keeper and a node.
 
-**Test.** `PlacementTest.hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds`.
+**Fix.** A replica [now needs 1 GB](../ledger-memory.md). Replicas and keepers get what they need first, if the nodes beside them keep 512 MB each. One
+replica took 400,000 hand-offs through to their payouts in 1 GB, in either form, with at most 626 MB live. No whole network has run an exit on such hosts.
 
-**What is left.** Four to six hosts of 4 GiB have no such plan. A node and its keepers take four hosts, so some replica must share one, and its 3,072 MB
-and a keeper's 768 MB leave 256 MB for the JVMs, RocksDB and the system. `theFewestHostsOfTheUsualSizeGetThoseHeapsToo` is expected to fail.
+**Test.** `PlacementTest.theFewestHostsOfTheUsualSizeGetThoseHeapsToo`.
 
-**Cost.** A node beside a keeper has up to a few hundred MB less. On seven to eleven small hosts, nodes and keepers have three hosts fewer. Folders that were planned earlier keep their `jvm.toml`.
+**Cost.** A node beside both has 512 MB, where it had 750. `plan` still takes smaller or more crowded hosts, for small networks, and then says which heap is
+short. Folders that were planned earlier keep their `jvm.toml`.
