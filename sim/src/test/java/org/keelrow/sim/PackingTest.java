@@ -77,6 +77,7 @@ class PackingTest {
         .isNull();
     world.run(3);
     assertThat(live(Records.Kind.CONTRACT)).hasSize(1);
+    assertThat(live(Records.Kind.TERMS)).hasSize(1);
     alice.archive.hasArrived = false;
     scene.restart(ALICE);
     assertThat(scene.view(ALICE, contract).terms()).isEqualTo(ended.terms());
