@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import org.keelrow.protocol.codec.Blob;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,19 +31,22 @@ final class PackedRecords implements AutoCloseable {
   private static final int DELETES_A_BATCH = 10_000;
 
   /** A record, which is there until a height has passed. */
-  record Packed(Write record, long expiry) implements Writable {
+  record Packed(Blob key, Blob value, long expiry) implements Writable {
+    Packed(Write record, long expiry) {
+      this(new Blob(record.key()), new Blob(Objects.requireNonNull(record.value())), expiry);
+    }
+
     static Packed read(In in) {
-      return new Packed(
-          new Write(in.bytes(Records.MAX_KEY), in.bytes(Integer.MAX_VALUE)), in.count());
+      return new Packed(Blob.read(in, Records.MAX_KEY), Blob.read(in, Integer.MAX_VALUE), in.count());
     }
 
     @Override
     public void write(Out out) {
-      out.bytes(record.key()).raw(stored());
+      out.put(key).raw(stored());
     }
 
     private byte[] stored() {
-      return new Out().bytes(Objects.requireNonNull(record.value())).count(expiry).toBytes();
+      return new Out().put(value).count(expiry).toBytes();
     }
   }
 
@@ -75,7 +79,7 @@ final class PackedRecords implements AutoCloseable {
   /** A later segment's value of a key replaces an earlier one's, so those must be taken again. */
   void take(SegmentName name, List<Packed> records) {
     List<Write> writes = unmark(other -> other.number() >= name.number());
-    records.forEach(packed -> writes.add(new Write(packed.record.key(), packed.stored())));
+    records.forEach(packed -> writes.add(new Write(packed.key.bytes(), packed.stored())));
     writes.add(new Write(Segment.key(name.number()), name.encode()));
     opened().apply(writes, null);
     taken.add(name);
