@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.rules.ForwardOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Packable;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -44,6 +46,31 @@ class PackingTest {
     alice.archive.hasArrived = true;
     assertThat(run(payment.id, payment.command)).isInstanceOf(Reply.Done.class);
     assertThat(Math.abs(scene.gain(ALICE, contract))).isEqualTo(75);
+  }
+
+  @Test
+  void aMarkThatIsFiledMeanwhileHidesNoPackedRequestWithItsId() {
+    Hash forward = scene.openForward(2 * LEASE);
+    var mark = new Command.Update(forward, new ForwardOperation.Mark(Scene.PRICE + 1).toBlob());
+    var other = new Command.SetPolicy(alice.policy);
+    long version = ((Reply.Done) run("twice", mark)).number();
+    Reply done = run("twice", other);
+    assertThat(done).isInstanceOf(Reply.Done.class);
+    pack(packable());
+
+    world.host(BOB).kill();
+    alice.onReply = (_, _) -> {};
+    for (int i = 0; i < 12; i++) {
+      alice.command(i, "later " + i, mark);
+    }
+    world.run(1);
+    alice.archive.hasArrived = false;
+    world.host(BOB).start();
+    world.run(8);
+    assertThat(alice.keepers.disk.get(Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf(ALICE, "twice")))).isNotNull();
+    alice.archive.hasArrived = true;
+    assertThat(run("twice", other)).isEqualTo(done);
+    assertThat(run("twice", mark)).isInstanceOfSatisfying(Reply.Done.class, again -> assertThat(again.number()).isEqualTo(version));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import org.keelrow.node.store.WithArchive;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -82,7 +83,7 @@ public final class Packer {
     this.trail = trail;
     this.oldFiles = new OldFiles(host.config(), history);
     this.params = host.network().params();
-    this.finder = new Packable.Finder(history.live, params, StandardRules.BOOK);
+    this.finder = new Packable.Finder(new WithArchive(history.live, segments, false), params, StandardRules.BOOK);
   }
 
   public void start() {

@@ -92,8 +92,7 @@ public final class Views {
    */
   public @Nullable Reply outcome(String requestId, long digest, Hash contract) {
     long id = Requests.idOf(account, requestId);
-    byte[] value = store.get(Records.key(account, Records.Kind.REQUEST, id));
-    RequestState request = value == null ? null : RequestState.decode(id, value);
+    RequestState request = Requests.load(store, account, id);
     if (request == null || request.command != digest) {
       return null;
     }

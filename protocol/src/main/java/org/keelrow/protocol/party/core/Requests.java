@@ -23,6 +23,7 @@ import org.keelrow.protocol.store.Store;
 public final class Requests {
   private static final int MOST_WAITERS = 8;
 
+  private final Store store;
   private final LedgerTime time;
   private final Outbox outbox;
   public final Table<Long, RequestState> table;
@@ -43,17 +44,28 @@ public final class Requests {
   private record Awaited(long id, Hash marked) {}
 
   Requests(Store store, int account, Batches batches, LedgerTime time, Outbox outbox) {
+    this.store = store;
     this.time = time;
     this.outbox = outbox;
     uses = new TokenUses(store, account, outbox);
     table =
         new Table<>(
             batches,
-            id -> {
-              byte[] value = store.get(Records.key(account, Records.Kind.REQUEST, id));
-              return value == null ? null : RequestState.decode(id, value);
-            },
+            id -> load(store, account, id),
             request -> request.id);
+  }
+
+  /** A mark that took an id while the archive was away does not hide the request that had it. */
+  public static @Nullable RequestState load(Store store, int account, long id) {
+    byte[] key = Records.key(account, Records.Kind.REQUEST, id);
+    byte[] value = store.get(key);
+    if (value == null) {
+      return null;
+    }
+    RequestState live = RequestState.decode(id, value);
+    byte[] packed = store.archive().get(key);
+    RequestState earlier = packed == null ? live : RequestState.decode(id, packed);
+    return earlier.command == live.command ? live : earlier;
   }
 
   public static long idOf(int account, String requestId) {
@@ -111,7 +123,13 @@ public final class Requests {
 
   /** Gives a mark a record, if it has none, and saves its failure if it has one. */
   public void trackMark(long id, long digest, Reply.@Nullable Failed failed) {
-    long slot = slotOf(id, digest);
+    trackMarkIn(slotOf(id, digest), digest, failed);
+    if (!store.archive().hasAllRecords()) {
+      trackMarkIn(secondId(id, digest), digest, failed);
+    }
+  }
+
+  private void trackMarkIn(long slot, long digest, Reply.@Nullable Failed failed) {
     RequestState known = table.get(slot);
     if (known == null) {
       known = add(slot, digest);
@@ -128,6 +146,11 @@ public final class Requests {
     }
     // The mark's record is found only for as long as this one is there.
     known.keep();
+    return secondId(id, digest);
+  }
+
+  /** While the archive is away nobody knows whether a mark's id is taken, so it gets both. */
+  private static long secondId(long id, long digest) {
     return idOf("displaced mark", out -> out.i64(id).i64(digest));
   }
 
@@ -148,6 +171,14 @@ public final class Requests {
       slot = slotOf(id, digest);
       known = table.get(slot);
     }
+    fileIn(slot, known, digest, number);
+    if (!store.archive().hasAllRecords()) {
+      long second = secondId(id, digest);
+      fileIn(second, table.get(second), digest, number);
+    }
+  }
+
+  private void fileIn(long slot, @Nullable RequestState known, long digest, long number) {
     if (known == null) {
       add(slot, digest).fileAsMark(number);
       marksSinceSweep++;
