@@ -57,3 +57,6 @@ nothing. The loops around `Copies` are imitated there, and so run only in `Segme
 of the party are listed with the others. The party's random schedules do not pack.
 
 The index has RocksDB's checksums, but no digest. A lost table takes its segments' marks with it, and those segments are then read again.
+
+A second model's review found that a change of keepers waited only for the segments on the node's own disk, and only for those of the last survey. A node on an empty
+disk could so have let go of the only holders. `SegmentsTest` has both cases.

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.rules.ForwardOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -20,6 +19,7 @@ import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.ForwardOperation;
 
 /** What a party lets leave its live records, and what it does while that has not come back. */
 class PackingTest {
@@ -67,10 +67,15 @@ class PackingTest {
     alice.archive.hasArrived = false;
     world.host(BOB).start();
     world.run(8);
-    assertThat(alice.keepers.disk.get(Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf(ALICE, "twice")))).isNotNull();
+    assertThat(
+            alice.keepers.disk.get(
+                Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf(ALICE, "twice"))))
+        .isNotNull();
     alice.archive.hasArrived = true;
     assertThat(run("twice", other)).isEqualTo(done);
-    assertThat(run("twice", mark)).isInstanceOfSatisfying(Reply.Done.class, again -> assertThat(again.number()).isEqualTo(version));
+    assertThat(run("twice", mark))
+        .isInstanceOfSatisfying(
+            Reply.Done.class, again -> assertThat(again.number()).isEqualTo(version));
   }
 
   @Test

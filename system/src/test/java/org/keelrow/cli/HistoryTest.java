@@ -73,7 +73,8 @@ class HistoryTest extends OnAMachineTestBase {
     String contract = done(OPEN).getId();
     done("settle { contract: '%s' gain: 4321 }".formatted(contract));
     done("transfer { to: 'bob' amount: 7 }");
-    made.replaceAll((request, _) -> calls().execute(request)); // What a repeat says while it is live.
+    made.replaceAll(
+        (request, _) -> calls().execute(request)); // What a repeat says while it is live.
     await("all of it to leave the live records", this::isPacked);
     List<Object> books = books();
     assertThat(books.toString()).contains(contract, "CONTRACT_ENDED", "transfer");

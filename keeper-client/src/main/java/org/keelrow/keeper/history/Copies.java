@@ -98,7 +98,7 @@ public final class Copies {
     for (Fingerprint keeper : List.copyOf(keepers.keySet())) {
       if (ask(keeper, Holder::names) instanceof Set<SegmentName> held) {
         boolean all = true;
-        for (SegmentName name : here) {
+        for (SegmentName name : names) {
           all &= held.contains(name) || (keepers.containsKey(keeper) && send(keeper, name));
         }
         holdsAll.put(keeper, all && (here.isEmpty() || passesSample(keeper, here, random)));

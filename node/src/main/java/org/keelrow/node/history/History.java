@@ -76,6 +76,9 @@ public final class History implements AutoCloseable {
   /** The keepers that held all of it at the last survey. */
   private volatile Set<Fingerprint> full = Set.of();
 
+  /** How many segments there were then. */
+  private volatile int surveyedSegments;
+
   private List<Endpoint> surveyed = List.of();
   private long surveyedNanos;
 
@@ -116,7 +119,7 @@ public final class History implements AutoCloseable {
     if (now.isJoint()
         || now.keepers().stream().allMatch(keeper -> wanted.includes(keeper.fingerprint()))
         || (segments.isLeading() && segments.listed().isEmpty())
-        || wanted.isQuorum(full::contains)) {
+        || (surveyedSegments == segments.listed().size() && wanted.isQuorum(full::contains))) {
       return wanted.keepers();
     }
     needed.release();
@@ -222,9 +225,13 @@ public final class History implements AutoCloseable {
       segments.refresh();
     }
     List<Segment> listed = segments.listed();
+    // Until the log is open the records may not be saved ones, but what has expired is of no use.
     Copies.prune(
         segments.files,
-        number -> number > listed.size() || number < 1 ? null : listed.get((int) number - 1));
+        number -> {
+          Segment one = number > listed.size() || number < 1 ? null : listed.get((int) number - 1);
+          return one != null && (leading || one.isRetired()) ? one : null;
+        });
     segments.openAll();
     // Commands wait for the records, so those come first.
     fetch(
@@ -234,6 +241,7 @@ public final class History implements AutoCloseable {
     if (leading
         && !listed.isEmpty()
         && (!keepers.equals(surveyed)
+            || surveyedSegments != listed.size()
             || full.size() < keepers.size()
             || System.nanoTime() - surveyedNanos > SURVEY.toNanos())) {
       survey(copies, listed, keepers);
@@ -267,6 +275,7 @@ public final class History implements AutoCloseable {
     full = Maps.filterValues(holdsAll, all -> all).keySet();
     lacking =
         keepers.stream().filter(one -> !holdsAll.getOrDefault(one.fingerprint(), true)).toList();
+    surveyedSegments = listed.size();
     surveyed = keepers;
     surveyedNanos = System.nanoTime();
   }

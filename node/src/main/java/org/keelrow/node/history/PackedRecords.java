@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.protocol.codec.Blob;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentName;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.node.store.RocksCache;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -37,7 +37,8 @@ final class PackedRecords implements AutoCloseable {
     }
 
     static Packed read(In in) {
-      return new Packed(Blob.read(in, Records.MAX_KEY), Blob.read(in, Integer.MAX_VALUE), in.count());
+      return new Packed(
+          Blob.read(in, Records.MAX_KEY), Blob.read(in, Integer.MAX_VALUE), in.count());
     }
 
     @Override

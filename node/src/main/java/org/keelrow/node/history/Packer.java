@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.node.store.WithArchive;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.keelrow.keeper.history.Segment;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Warnings;
 import org.keelrow.node.Host;
+import org.keelrow.node.store.WithArchive;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
@@ -83,7 +83,9 @@ public final class Packer {
     this.trail = trail;
     this.oldFiles = new OldFiles(host.config(), history);
     this.params = host.network().params();
-    this.finder = new Packable.Finder(new WithArchive(history.live, segments, false), params, StandardRules.BOOK);
+    this.finder =
+        new Packable.Finder(
+            new WithArchive(history.live, segments, false), params, StandardRules.BOOK);
   }
 
   public void start() {

@@ -191,6 +191,30 @@ class SegmentsTest {
   }
 
   @Test
+  void norWhileOnlyTheOldOnesHaveIt() throws Exception {
+    away.add(3);
+    pack(1, "one", 10);
+    away.addAll(Set.of(0, 1, 2));
+    away.remove(3);
+    configured = keepers.subList(2, 6);
+    restartOn("empty");
+    await(() -> String.valueOf(history.problem()).contains("1 segments"));
+    for (int look = 0; look < 40; look++, Thread.sleep(50)) {
+      assertThat(history.keepersToUse()).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 4));
+    }
+  }
+
+  @Test
+  void norWhileTheNewOnesLackASegmentThatCameAfterTheyWereAsked() throws Exception {
+    pack(1, "one", 10);
+    configured = keepers.subList(2, 6);
+    await(() -> history.keepersToUse().equals(configured));
+    away.addAll(Set.of(4, 5));
+    pack(2, "two", 10);
+    assertThat(history.keepersToUse()).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 4));
+  }
+
+  @Test
   void theTrailReadsTheSameOnceItIsPacked() throws Exception {
     var trail = new SavedTrail(history);
     List<AuditEntry> all =

@@ -48,11 +48,7 @@ public final class Requests {
     this.time = time;
     this.outbox = outbox;
     uses = new TokenUses(store, account, outbox);
-    table =
-        new Table<>(
-            batches,
-            id -> load(store, account, id),
-            request -> request.id);
+    table = new Table<>(batches, id -> load(store, account, id), request -> request.id);
   }
 
   /** A mark that took an id while the archive was away does not hide the request that had it. */
