@@ -125,7 +125,13 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
   private @Nullable Found locate(List<Hash> segments, Hash address) {
     for (SegmentIndex.Place place : ask(index -> index.placesOf(segments, address))) {
       Hash segment = place.segment().hash();
-      Row row = read(segment, () -> files.readRows(segment, place.offset())).getFirst();
+      Row row =
+          read(
+                  segment,
+                  () ->
+                      files.readRows(
+                          segment, each -> each.address().w0() == address.w0(), place.offset()))
+              .getFirst();
       if (row.address().equals(address)) {
         return new Found(place.segment(), row);
       }
@@ -164,7 +170,8 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
     if (offsets == null || offsets.length >= MANY_ROWS) {
       Segment.visit(read(name, () -> files.readWhole(name, Reads.CACHED)), visitor);
     } else if (offsets.length > 0) {
-      List<Row> rows = read(name, () -> files.readRows(name, offsets));
+      List<Row> rows =
+          read(name, () -> files.readRows(name, row -> row.concerns(accounts), offsets));
       for (int i = 0; i < offsets.length; i++) {
         visitor.visit(rows.get(i), offsets[i]);
       }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.keelrow.ledger.raft.Reads;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.crypto.Hash;
@@ -46,13 +47,18 @@ record SegmentFiles(Path folder) {
     }
   }
 
-  List<ColdStore.Row> readRows(Hash segment, int... offsets) throws IOException {
+  /** A row's checksum would also fit in another segment, so each must be what the index says. */
+  List<ColdStore.Row> readRows(Hash segment, Predicate<ColdStore.Row> expected, int... offsets)
+      throws IOException {
     List<ColdStore.Row> rows = new ArrayList<>();
     try (var file = new FileInputStream(path(segment).toFile())) {
       for (int offset : offsets) {
         file.getChannel().position(offset);
         rows.add(Segment.readRow(new BufferedInputStream(file, 512), offset));
       }
+    }
+    if (!rows.stream().allMatch(expected)) {
+      throw new IOException("it holds other rows than it did");
     }
     return rows;
   }
