@@ -27,8 +27,7 @@ public final class Standbys {
   /** Whether these are one process, or write one log. It reads no config, and so is quick. */
   public static boolean areCopies(Home one, Home other) {
     try {
-      return one.equals(other) || Files.mismatch(one.logIdFile(), other.logIdFile()) < 0;
-    } catch (IOException notANode) {
+      return one.equals(other) || (other.isNode() && one.logId().equals(other.logId())); } catch (DeployException hasNoId) {
       return false;
     }
   }
