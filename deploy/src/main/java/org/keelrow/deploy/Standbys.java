@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,8 @@ public final class Standbys {
   /** Whether these are one process, or write one log. It reads no config, and so is quick. */
   public static boolean areCopies(Home one, Home other) {
     try {
-      return one.equals(other) || (other.isNode() && one.logId().equals(other.logId())); } catch (DeployException hasNoId) {
+      return one.equals(other) || (other.isNode() && one.logId().equals(other.logId()));
+    } catch (DeployException hasNoId) {
       return false;
     }
   }

@@ -2,7 +2,9 @@ package org.keelrow.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,9 @@ public final class NodeMain implements AutoCloseable {
     Service.run(
         args,
         ProcessConfig.Role.NODE,
-        config -> new NodeMain(Path.of(args[0]), config).serve(Tenure.first()));
+        config ->
+            new NodeMain(Path.of(args[0]), config)
+                .serve(Tenure.first(), CompletableFuture.completedFuture(null)));
   }
 
   @Override
@@ -67,7 +71,7 @@ public final class NodeMain implements AutoCloseable {
   }
 
   /** Returns once the node serves, or has been replaced. A standby has nothing to close. */
-  private NodeMain serve(Tenure tenure) throws Exception {
+  private NodeMain serve(Tenure tenure, Future<?> portIsFree) throws Exception {
     Node node = new Node(booted.withStandby(edited.standby()), tenure);
     node.useKeepers(edited.keepers());
     node.fenced().thenRun(() -> exitUnlessPaired(node));
@@ -80,6 +84,7 @@ public final class NodeMain implements AutoCloseable {
               return node;
             });
     Thread.ofPlatform().name("start").daemon().start(started);
+    portIsFree.get();
     ApiServer api = ApiServer.start(node);
     Monitor monitor = Monitor.start(node.config(), node.problems(), _ -> {});
     try {
@@ -103,18 +108,21 @@ public final class NodeMain implements AutoCloseable {
   private void standBy(Tenure next) {
     try {
       Thread.sleep(LAST_WORDS);
-      endTenure();
-      serve(next);
+      if (endTenure() instanceof Future<?> portIsFree) {
+        serve(next, portIsFree);
+      }
     } catch (Exception e) {
       throw new IllegalStateException("this node cannot become the standby", e);
     }
   }
 
-  private void endTenure() throws InterruptedException {
+  /** Null if the process is stopping. */
+  private @Nullable Future<?> endTenure() throws InterruptedException {
     if (serving.getAndSet(null) instanceof Parts parts) {
       parts.close();
-      parts.api.awaitClosed();
+      return parts.api.whenClosed();
     }
+    return null;
   }
 
   private void onEdited(Node node, ProcessConfig config) {

@@ -39,6 +39,7 @@ final class StandingBy implements FollowedLog.Copy {
   private @Nullable Preload preload;
   private volatile @Nullable Problem problem;
   private long endedNanos = System.nanoTime();
+  private long checkedNanos = endedNanos;
   private long complainAt = System.nanoTime() + LATE_NANOS;
 
   StandingBy(
@@ -107,12 +108,15 @@ final class StandingBy implements FollowedLog.Copy {
 
   @Override
   public boolean tend(LogFollower follower) {
+    checkedNanos = checkedNanos == endedNanos ? System.nanoTime() : checkedNanos;
     if (preload == null && follower.keepsUp()) {
       problem = Problem.waitingFor("standby", "its records to load, as the standby");
       long began = System.nanoTime();
       preload = loader.get();
       LOG.info(
-          "Standing by, after {} ms to load",
+          "Standing by, after {} ms to check the disk, {} ms to catch up and {} ms to load",
+          Duration.ofNanos(checkedNanos - endedNanos).toMillis(),
+          Duration.ofNanos(began - checkedNanos).toMillis(),
           Duration.ofNanos(System.nanoTime() - began).toMillis());
     }
     Standby standby = follower.standby();

@@ -92,8 +92,9 @@ public final class KeyCommands {
     screen.say("     " + KeeperCommands.serveCommand(home.asServed()));
     screen.say("2. Here, if it still runs with the old one:");
     screen.say("     keelrow restart " + node);
-if (home.config().standby() != null) {
- screen.say("3. Copy its identity.pem, party.keys and log.id to its standby, and restart that.");
-}
+    if (home.config().standby() != null) {
+      screen.say(
+          "3. Copy its identity.pem, party.keys and log.id to its standby, and restart that.");
+    }
   }
 }

@@ -84,7 +84,7 @@ public final class LogFollower {
     this.cache = cache;
     this.backoff = backoff;
     this.isPaired = isPaired;
-    this.restore = new Restore(key, cache);
+    this.restore = new Restore(key, cache, !hasJustBooted);
     this.tail = new UnsavedTail(key.proofs(), restore::watermark);
     this.note = LastSave.decode(key.id(), cache.lastSave());
     this.caughtUpAt = host.millis() - CAUGHT_UP_MILLIS;
@@ -170,16 +170,16 @@ public final class LogFollower {
 
   private void onEntries(Entries next) throws IOException {
     boolean gotFurther = tail.add(next.entries());
+    update();
+    if (gotFurther && next.head().isAfter(tail.end())) {
+      fetch(); // The keeper reads the next while these are applied.
+    } else if (gotFurther) {
+      caughtUpAt = host.millis();
+    }
     List<Entry> saved = tail.takeSaved();
     if (!saved.isEmpty()) {
       restore.follow(saved);
       offerCopies.clear();
-    }
-    update();
-    if (gotFurther && next.head().isAfter(tail.end())) {
-      fetch();
-    } else if (gotFurther) {
-      caughtUpAt = host.millis();
     }
   }
 

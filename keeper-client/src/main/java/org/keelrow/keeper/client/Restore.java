@@ -2,8 +2,11 @@ package org.keelrow.keeper.client;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
@@ -16,6 +19,7 @@ import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
@@ -27,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final int ENTRIES_A_PART = 16;
+  private static final int WRITES_A_PART = 64;
+  private static final String FORGED = "an entry is not one that this node wrote";
   private static final String CHOICE =
       "To go on from the keepers' records, move this node's data away. To go on from this disk's,"
           + " move the data of all its keepers away, and run keelrow recover. Keep what you move";
@@ -51,6 +58,14 @@ public final class Restore {
    * @throws StartRefused if the cache is of another log
    */
   public Restore(LogKey key, Cache cache) {
+    this(key, cache, false);
+  }
+
+  /**
+   * @param wasChecked whether this process has compared the records with their digest, and has run
+   *     on them since
+   */
+  Restore(LogKey key, Cache cache, boolean wasChecked) {
     this.key = key;
     this.cache = cache;
     try {
@@ -68,7 +83,7 @@ public final class Restore {
     }
     if (stored == null) {
       cache.clear(); // It may hold part of a copy that was never proven.
-    } else if (at.position().isSealed()) {
+    } else if (at.position().isSealed() && !wasChecked) {
       checkCache();
     }
   }
@@ -197,24 +212,43 @@ public final class Restore {
 
   /** Returns false if the cache is not what its watermark says, and has been set aside. */
   private boolean apply(List<Entry> entries, boolean areSaved) throws IOException {
-    LogKey under = entries.isEmpty() ? key : key.at(entries.getFirst().epoch());
-    Sealer sealer = new Sealer(under, cache);
-    StateDigest digest = at.digest().copy();
-    Watermark next = at;
-    List<Write> writes = new ArrayList<>();
-    for (Entry entry : entries) {
-      Source.requireNext(next.position(), entry);
-      Seal seal = sealOf(entry);
-      List<Write> opened = open(under, Writes.decode(entry.writes()));
-      if (!digest.add(sealer.seal(opened).change()).total().equals(seal.state())) {
-        setAsideDamaged();
-        return false;
-      }
-      writes.addAll(opened);
-      next = watermarkOf(seal, digest);
+    if (entries.isEmpty()) {
+      return true;
     }
+    var _ = Source.endOf(reached(), entries);
+    Seal seal = sealOf(entries.getLast());
+    if (inParts(entries.subList(0, entries.size() - 1), ENTRIES_A_PART)
+        .anyMatch(part -> part.stream().anyMatch(entry -> key.proofs().sealOf(entry) == null))) {
+      throw new IOException(FORGED);
+    }
+    LogKey under = key.at(entries.getFirst().epoch());
+    // Most records are written several times in a row, and only the last value matters.
+    Map<Blob, Write> latest = new LinkedHashMap<>();
+    entries.forEach(
+        entry ->
+            Writes.decode(entry.writes())
+                .forEach(write -> latest.put(new Blob(write.key()), write)));
+    List<Write> writes =
+        inParts(List.copyOf(latest.values()), WRITES_A_PART)
+            .flatMap(part -> open(under, part).stream())
+            .toList();
+    StateDigest digest =
+        inParts(writes, WRITES_A_PART)
+            .map(part -> new Sealer(under, cache).seal(part).change())
+            .collect(StateDigest::new, StateDigest::add, StateDigest::add)
+            .add(at.digest());
+    if (!digest.total().equals(seal.state())) {
+      setAsideDamaged();
+      return false;
+    }
+    Watermark next = watermarkOf(seal, digest);
     reach(areSaved ? next.asSaved() : next, writes);
     return true;
+  }
+
+  /** A standby that has fallen behind must read several times as fast as its node writes. */
+  private static <T> Stream<List<T>> inParts(List<T> all, int size) {
+    return all.stream().gather(Gatherers.windowFixed(size)).toList().parallelStream();
   }
 
   private void copy(Source keeper, Copy first) throws IOException, InterruptedException {
@@ -310,7 +344,7 @@ public final class Restore {
   private Seal sealOf(Entry entry) throws IOException {
     Seal seal = key.proofs().sealOf(entry);
     if (seal == null) {
-      throw new IOException("an entry is not one that this node wrote");
+      throw new IOException(FORGED);
     }
     return seal;
   }

@@ -18,6 +18,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.AddressFile;
 import org.keelrow.net.Address;
@@ -171,9 +172,9 @@ public final class ApiServer implements AutoCloseable {
     server.stop().whenComplete((_, _) -> loops.shutdownGracefully());
   }
 
-  /** After {@link #close}: waits until the port is free. */
-  public void awaitClosed() {
-    server.stop().join();
+  /** After {@link #close}: done once the port is free. */
+  public Future<?> whenClosed() {
+    return server.stop();
   }
 
   private static ServerBuilder listener(

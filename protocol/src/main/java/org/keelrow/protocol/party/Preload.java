@@ -50,7 +50,7 @@ public final class Preload {
     for (int account : Records.accounts(store)) {
       for (Records.Kind kind : List.of(Records.Kind.LEASE, Records.Kind.CONTRACT)) {
         RecordIndex<?> index = of(account).of(kind);
-        Router.scan(store, account, kind, (key, _) -> index.add(Views.address(key)));
+        Router.scan(store, account, kind, (key, value) -> index.add(Views.address(key), value));
       }
       of(account).slots.rehash();
     }
@@ -63,7 +63,11 @@ public final class Preload {
     List<Indexed> changed = writes.stream().flatMap(Preload::indexed).distinct().toList();
     changed.forEach(each -> of(each.account).of(each.kind).remove(each.address));
     apply.run();
-    changed.forEach(each -> of(each.account).of(each.kind).add(each.address));
+    changed.forEach(
+        each ->
+            of(each.account)
+                .of(each.kind)
+                .add(each.address, store.get(Records.key(each.account, each.kind, each.address))));
     changed.forEach(each -> of(each.account).slots.rehash());
   }
 

@@ -6,18 +6,16 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.InvitationRoom;
 import org.keelrow.protocol.party.core.RecordIndex;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** Does ahead of time what {@link ContractMachine#restore} does for a contract. */
 public final class ContractIndex extends RecordIndex<ContractState> {
   final ContractTotals totals;
 
-  private final int account;
-  private final Store store;
-
   public ContractIndex(int account, Store store, InvitationRoom room) {
-    this.account = account;
-    this.store = store;
+    super(store, account, Records.Kind.CONTRACT);
+
     this.totals = new ContractTotals(room);
   }
 
@@ -34,8 +32,8 @@ public final class ContractIndex extends RecordIndex<ContractState> {
   }
 
   @Override
-  protected @Nullable ContractState read(Hash address) {
-    return ContractRecord.load(store, account, address);
+  protected @Nullable ContractState decode(Hash address, byte[] value) {
+    return ContractRecord.join(store, account, address, value);
   }
 
   /** Invitations take room that is the whole node's, and an index may be thrown away. */

@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 /**
  * What a start would make of a party's stored leases or contracts, kept up as they are rewritten. A
@@ -16,11 +18,21 @@ import org.keelrow.protocol.crypto.Hash;
  * @param <R> a record
  */
 public abstract class RecordIndex<R extends Stored> {
+  protected final Store store;
+  protected final int account;
+
+  private final Records.Kind kind;
   private final SortedSet<Hash> toRead = new TreeSet<>();
   private final NavigableMap<Long, Set<Hash>> visits = new TreeMap<>();
 
-  /** From the store, or null if it is not there. */
-  protected abstract @Nullable R read(Hash address);
+  protected RecordIndex(Store store, int account, Records.Kind kind) {
+    this.store = store;
+    this.account = account;
+    this.kind = kind;
+  }
+
+  /** Null if it cannot be read without another record, which the store lacks so far. */
+  protected abstract @Nullable R decode(Hash address, byte[] value);
 
   protected abstract boolean standsAlone(R record);
 
@@ -29,9 +41,9 @@ public abstract class RecordIndex<R extends Stored> {
   /** Adds it to the totals with a sign of 1, and takes it out again with -1. */
   protected abstract void count(R record, int sign);
 
-  /** The store has just been given this record. */
-  public final void add(Hash address) {
-    R record = read(address);
+  /** The store has just been given this value, or null for a deletion. */
+  public final void add(Hash address, byte @Nullable [] value) {
+    R record = value == null ? null : decode(address, value);
     if (record == null) {
       return;
     }
@@ -48,7 +60,8 @@ public abstract class RecordIndex<R extends Stored> {
 
   /** The store still has this record as it was added, if it has it at all. */
   public final void remove(Hash address) {
-    R record = toRead.remove(address) ? null : read(address);
+    byte[] value = toRead.remove(address) ? null : store.get(Records.key(account, kind, address));
+    R record = value == null ? null : decode(address, value);
     if (record != null) {
       count(record, -1);
       removeVisit(record.firstVisit(), address);

@@ -1,27 +1,26 @@
 package org.keelrow.protocol.party.lease;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.core.RecordIndex;
 import org.keelrow.protocol.party.seam.StoredProxies;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** Does ahead of time what {@link LeaseMachine#restore} does for a lease that is in no dispute. */
 public final class LeaseIndex extends RecordIndex<LeaseState> {
   final LeaseTotals totals;
 
-  private final int account;
   private final Params params;
-  private final Store store;
+
   private final StoredProxies proxies;
 
   public LeaseIndex(int account, Params params, Store store, Store later, StoredProxies proxies) {
-    this.account = account;
+    super(store, account, Records.Kind.LEASE);
     this.params = params;
-    this.store = store;
+
     this.proxies = proxies;
     this.totals = new LeaseTotals(params, later);
   }
@@ -34,8 +33,8 @@ public final class LeaseIndex extends RecordIndex<LeaseState> {
   }
 
   @Override
-  protected @Nullable LeaseState read(Hash address) {
-    return LeaseRecord.load(store, account, address, params);
+  protected LeaseState decode(Hash address, byte[] value) {
+    return LeaseRecord.decode(account, address, value, params);
   }
 
   /** Its slot may still be shown by a lease whose removal only the channel has saved. */
