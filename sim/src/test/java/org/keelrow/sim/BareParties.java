@@ -53,6 +53,9 @@ final class BareParties {
   /** Sees the effects of every flush. */
   Consumer<Effects> watcher = _ -> {};
 
+  /** Whether blocks seem full of hand-offs. */
+  boolean rush;
+
   private final List<Member> members = new ArrayList<>();
   private final Set<Integer> stopped = new HashSet<>();
   private final List<Submission> submitted = new ArrayList<>();
@@ -143,6 +146,9 @@ final class BareParties {
     submitted.clear();
     Block block = ledger.nextBlock();
     postings.add(block, ledger::inClosedChannels);
+    if (rush) {
+      block = PartyProcess.busy(block, network.params());
+    }
     for (int account : running().toArray()) {
       get(account).directory.apply(block);
       show(get(account).party, account, block, null);

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Summary;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -251,6 +254,23 @@ class ExitWorkTest {
 
     assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * LEASES);
     assertThat(work.get("versions")).isEqualTo(TRADERS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterAFullBlockHalfOfTheChannelsWaitForTheNextAndNoLonger(boolean nextIsFull) {
+    closeChannelsOfTheDeadHub();
+    parties.watcher = this::count;
+    parties.rush = true;
+    run(1);
+    assertThat(work.get("versions")).isEqualTo(TRADERS / 2);
+    parties.get(LEFT_HUB).party().onCommand(0, "", new Command.Summarise(false));
+    Summary summary = (Summary) parties.flush(LEFT_HUB).confirmations().getFirst().reply();
+    assertThat(summary.height()).as("the totals lack some pots").isLessThan(parties.height());
+
+    parties.rush = nextIsFull;
+    run(1);
+    assertRepaidWithOneEventEach();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.chain.Params;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -173,14 +174,14 @@ final class PartyProcess {
       // A follower that is far behind is sent a snapshot in place of the blocks that it missed.
       boolean farBehind = world.clock.now() - made > 2 * Clock.BLOCK && dice.percent(20);
       Block next = farBehind && !host.getsEveryBlock ? snapshot() : host.blinkers.apply(block);
-      directory.apply(world.plan.isInARush() ? busy(next) : next);
+      directory.apply(world.plan.isInARush() ? busy(next, world.plan.params()) : next);
       show(next, height);
     }
   }
 
-  private Block busy(Block block) {
+  static Block busy(Block block, Params params) {
     List<Integer> byLane = new ArrayList<>(block.byLane());
-    byLane.set(Lane.HAND_OFFS.ordinal(), world.plan.params().blockCap());
+    byLane.set(Lane.HAND_OFFS.ordinal(), params.blockCap());
     return new Block(block.height(), block.snapshot(), byLane, block.statuses());
   }
 

@@ -51,7 +51,7 @@ public final class Directory implements Keyring {
   private volatile Status.Rules rules = new Status.Rules(Edition.FIRST, 0);
   private volatile int channelsMade;
   private volatile long newestChannelAt;
-  private volatile int handOffPlaces;
+  private volatile List<Integer> byLane = List.of();
 
   /** By channel, for those that have any. */
   private final Map<Integer, Integer> unjudged = new ConcurrentHashMap<>();
@@ -83,7 +83,7 @@ public final class Directory implements Keyring {
   }
 
   public void apply(Block block) {
-    handOffPlaces = block.byLane().isEmpty() ? 0 : block.byLane().get(Lane.HAND_OFFS.ordinal());
+    byLane = block.byLane();
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
         list(listing, block.height());
@@ -290,6 +290,20 @@ public final class Directory implements Keyring {
 
   /** How many transactions of hand-offs the latest block had. */
   public int handOffPlaces() {
-    return handOffPlaces;
+    return placesOf(Lane.HAND_OFFS);
+  }
+
+  /** Whether hand-offs took all the room that they could in the latest block. */
+  public boolean leavesHandOffsWaiting(Params params) {
+    int floor = Lane.floor(params);
+    return handOffPlaces() > floor
+        && placesOf(Lane.CLAIMS) <= floor
+        && placesOf(Lane.REST) <= floor
+        && byLane.stream().mapToInt(Integer::intValue).sum() >= params.blockCap();
+  }
+
+  private int placesOf(Lane lane) {
+    List<Integer> latest = byLane;
+    return latest.isEmpty() ? 0 : latest.get(lane.ordinal());
   }
 }

@@ -11,6 +11,14 @@ public enum Lane {
   CLAIMS,
   REST;
 
+  /** A lane's floor is this fraction of the block's places, and of its budget for windows. */
+  private static final int FLOORS_IN_A_BLOCK = 30;
+
+  /** The places that each lane gets, however much waits in those before it. */
+  public static int floor(Params params) {
+    return Math.max(1, params.blockCap() / FLOORS_IN_A_BLOCK);
+  }
+
   public static Lane of(Item item) {
     return switch (item) {
       case Item.HandOff _, Item.FastHandOff _, Item.ShortHandOff _ -> HAND_OFFS;

@@ -14,9 +14,6 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Fills one block: the answers that cannot wait, then each lane's floor, then by priority. */
 final class BlockMaker {
-  /** A lane's floor is this fraction of the block's places, and of its budget for windows. */
-  private static final int FLOORS_IN_A_BLOCK = 30;
-
   /** Something that can fill places, and the lane that they count towards. */
   private record Source(Lane lane, BooleanSupplier fillPlace) {}
 
@@ -60,7 +57,7 @@ final class BlockMaker {
             transactionsOf(Lane.CLAIMS),
             transactionsOf(Lane.REST),
             answersOf(Lane.ANSWERS, Dispute.Line.FURTHER));
-    int floor = Math.max(1, params.blockCap() / FLOORS_IN_A_BLOCK);
+    int floor = Lane.floor(params);
     // The first floor rotates, for blocks that have too little left for them all.
     for (int i = 0; i < sources.size(); i++) {
       fillFrom(sources.get(Math.floorMod(height + i, sources.size())), floor);

@@ -120,6 +120,8 @@ public final class Party {
         default -> {}
       }
     }
+    machines.leases.endBlock();
+    mayHaveStatuses |= machines.leases.statusesWaiting() > 0;
     if (missed != null) {
       MissedBlocks.book(machines, c.journal, inStep ? missed : List.of(Posting.gap(0)), statuses);
     }

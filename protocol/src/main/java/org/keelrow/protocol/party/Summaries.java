@@ -63,6 +63,7 @@ final class Summaries {
   private void noteIfComplete() {
     if (counted.orElse(-1) != c.height()
         && !machines.hasStatusesWaiting()
+        && !machines.leases.hasUnseenStatuses()
         && !machines.leases.hasChanges()) {
       counted = OptionalLong.of(c.height());
     }

@@ -90,11 +90,21 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   /** Keeps a status for later, but no later than the next use of its lease. */
   public void onStatus(Status.Lease status) {
-    c.unseen.add(status);
+    c.unseen.add(status, c.height());
     if (Posting.Payout.reaches(c.account, status)
         || (status.verdict() != null && c.stale.has(status.address()))) {
       unbooked.add(Posting.Payout.in(status));
     }
+  }
+
+  /** The block has no more statuses. */
+  public void endBlock() {
+    c.unseen.endBlock(c.height(), c.directory.leavesHandOffsWaiting(c.params));
+  }
+
+  /** Whether the totals lack any status, even one that is not due yet. */
+  public boolean hasUnseenStatuses() {
+    return !c.unseen.isEmpty();
   }
 
   /**
@@ -124,7 +134,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   @Override
   public int statusesWaiting() {
-    return Math.max(c.unseen.size(), unbooked.size());
+    return Math.max(c.unseen.due(), unbooked.size());
   }
 
   /** It goes on to the end of a channel's statuses, so that they share a version. */
@@ -136,7 +146,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
       book(payout);
     }
     int taken = 0;
-    while (!c.unseen.isEmpty() && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
+    while (c.unseen.due() > 0 && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
       LeaseClaims.takeStatus(c, c.unseen.next());
     }
   }

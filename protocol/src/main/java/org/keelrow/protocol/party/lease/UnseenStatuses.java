@@ -18,65 +18,88 @@ import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
  * The statuses that leases have not taken in yet, by the neighbour to which this party proposes the
  * removal, so that one version carries all that waits for a channel. A party that is several blocks
  * behind therefore needs fewer versions, which helps it to catch up.
+ *
+ * <p>While the ledger has more hand-offs than a block holds, each neighbour has its turn only in
+ * every second block. That spares a third of the versions, and the last block waits for nothing.
  */
 final class UnseenStatuses {
+  /** What waits for one neighbour's turn. */
+  private static final class Turn {
+    /** Some of them may have been seen. */
+    final Queue<Hash> leases = new ArrayDeque<>(2);
+
+    /** The removals of those. Each would otherwise get a version to itself. */
+    final List<ProxyWanted> held = new ArrayList<>(0);
+
+    Turn plus(Turn later) {
+      leases.addAll(later.leases);
+      held.addAll(later.held);
+      return this;
+    }
+  }
+
   private final int account;
+  private final Consumer<ProxyWanted> inItsTurn;
   private Map<Hash, Status.Lease> byAddress = new HashMap<>();
 
-  /**
-   * Neighbours in the order in which they came to wait. Some of their leases may have been seen.
-   */
-  private final SequencedMap<Integer, Queue<Hash>> byNeighbour = new LinkedHashMap<>();
+  /** By neighbour, in the order in which they came to wait. */
+  private final SequencedMap<Integer, Turn> due = new LinkedHashMap<>();
+
+  private final Map<Integer, Turn> putOff = new LinkedHashMap<>();
 
   /** What is left of the neighbour whose turn it is. Nothing joins it, so every turn ends. */
   private Queue<Hash> inTurn = new ArrayDeque<>(0);
 
-  /**
-   * By neighbour, the removals of leases that were seen out of their turn. Each would otherwise get
-   * a version to itself.
-   */
-  private final Map<Integer, List<ProxyWanted>> held = new HashMap<>();
-
-  private final Consumer<ProxyWanted> inItsTurn;
+  private int dueLeases;
 
   UnseenStatuses(int account, Consumer<ProxyWanted> inItsTurn) {
     this.account = account;
     this.inItsTurn = inItsTurn;
   }
 
-  /** It replaces any earlier status of its lease. */
-  void add(Status.Lease status) {
-    if (byAddress.put(status.address(), status) == null) {
-      byNeighbour
-          .computeIfAbsent(neighbourOf(status), _ -> new ArrayDeque<>(2))
-          .add(status.address());
+  /** It replaces any earlier status of its lease. {@link #endBlock} must follow. */
+  void add(Status.Lease status, long height) {
+    Status.Lease earlier = byAddress.put(status.address(), status);
+    if (earlier != null && !isOnlyAPot(earlier)) {
+      return;
     }
+    boolean canWait = isOnlyAPot(status);
+    (canWait ? putOff : due)
+        .computeIfAbsent(neighbourOf(status, height), _ -> new Turn())
+        .leases
+        .add(status.address());
+    dueLeases += canWait ? 0 : 1;
   }
 
-  /** The party's own account stands for none. */
-  private int neighbourOf(Status.Lease status) {
-    List<Integer> path = status.accounts();
-    int position = path.indexOf(account);
-    Status.Pot pot = status.pot();
-    if (pot == null || status.unjudged() == null) {
-      return path.get(position > 0 ? position - 1 : 1);
+  /**
+   * @param moreIsComing whether the block has left hand-offs in the ledger's queue
+   */
+  void endBlock(long height, boolean moreIsComing) {
+    if (putOff.isEmpty()) {
+      return;
     }
-    for (int hop = Math.max(0, position - 1); hop <= Math.min(position, path.size() - 2); hop++) {
-      if (hop != pot.hop() && Repayments.proposerOn(path, hop) == position) {
-        return path.get(hop == position ? hop + 1 : hop);
-      }
-    }
-    return account;
+    putOff
+        .entrySet()
+        .removeIf(
+            turn -> {
+              boolean now = !moreIsComing || hasItsTurn(turn.getKey(), height);
+              if (now) {
+                dueLeases += turn.getValue().leases.size();
+                due.merge(turn.getKey(), turn.getValue(), Turn::plus);
+              }
+              return now;
+            });
   }
 
   /** Keeps a removal for its neighbour's turn, and says whether that has one to come. */
   boolean holdsForItsTurn(int neighbour, ProxyWanted removal) {
-    return byNeighbour.containsKey(neighbour)
-        && held.computeIfAbsent(neighbour, _ -> new ArrayList<>(2)).add(removal);
+    Turn turn = due.getOrDefault(neighbour, putOff.get(neighbour));
+    return turn != null && turn.held.add(removal);
   }
 
-  int size() {
-    return byAddress.size() + held.size();
+  /** How often {@link #next} may be called. */
+  int due() {
+    return dueLeases;
   }
 
   boolean has(Hash lease) {
@@ -84,7 +107,7 @@ final class UnseenStatuses {
   }
 
   boolean isEmpty() {
-    return byAddress.isEmpty() && held.isEmpty();
+    return byAddress.isEmpty();
   }
 
   /** Whether some of a neighbour's leases have been taken, and not yet all. */
@@ -92,26 +115,59 @@ final class UnseenStatuses {
     return !inTurn.isEmpty();
   }
 
-  /** The lease whose status is to be taken next, unless it has been already. There must be one. */
+  /** The lease whose status is to be taken next, unless it has been already. */
   Hash next() {
     if (inTurn.isEmpty()) {
-      Map.Entry<Integer, Queue<Hash>> next = byNeighbour.pollFirstEntry();
-      inTurn = next.getValue();
-      List<ProxyWanted> removals = held.remove(next.getKey());
-      if (removals != null) {
-        removals.forEach(inItsTurn);
-      }
+      Turn turn = due.pollFirstEntry().getValue();
+      inTurn = turn.leases;
+      turn.held.forEach(inItsTurn);
     }
+    dueLeases--;
     return inTurn.remove();
   }
 
   Status.@Nullable Lease take(Hash lease) {
     Status.Lease status = byAddress.isEmpty() ? null : byAddress.remove(lease);
-    if (isEmpty() && (status != null || isMidTurn() || !byNeighbour.isEmpty())) {
+    if (status != null && byAddress.isEmpty()) {
       byAddress = new HashMap<>();
-      byNeighbour.clear();
-      inTurn = new ArrayDeque<>(0);
     }
     return status;
+  }
+
+  /** No window is running, so nothing is lost if it waits for a block or two. */
+  private static boolean isOnlyAPot(Status.Lease status) {
+    return status.unjudged() != null && status.window() == null && status.shown() == null;
+  }
+
+  /**
+   * A lease for which this party proposes nothing waits for its neighbour's proposal, which comes
+   * within two blocks. Those of each block share a turn under a negative number.
+   */
+  private static int nobodyIn(long height) {
+    return -1 - Math.floorMod(height, 3);
+  }
+
+  private boolean hasItsTurn(int neighbour, long height) {
+    return neighbour < 0
+        ? neighbour == nobodyIn(height - 2)
+        : (height + neighbour / 2 + account / 2) % 2 == 0;
+  }
+
+  private int neighbourOf(Status.Lease status, long height) {
+    List<Integer> path = status.accounts();
+    int position = path.indexOf(account);
+    Status.Pot pot = status.pot();
+    Status.Unjudged fast = status.unjudged();
+    if (pot == null || fast == null || position == 0 || position == path.size() - 1) {
+      return path.get(position > 0 ? position - 1 : 1);
+    }
+    int gone = path.get(pot.hop()) == fast.sender() ? pot.hop() + 1 : pot.hop();
+    for (int hop = position - 1; hop <= position; hop++) {
+      int next = hop == position ? hop + 1 : hop;
+      if (next != gone && Repayments.proposerOn(path, hop) == position) {
+        return path.get(next);
+      }
+    }
+    return nobodyIn(height);
   }
 }
