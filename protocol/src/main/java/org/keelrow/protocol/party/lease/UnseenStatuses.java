@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.codec.In;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +41,9 @@ final class UnseenStatuses {
 
   private final int account;
   private final Consumer<ProxyWanted> inItsTurn;
-  private Map<Hash, Status.Lease> byAddress = new HashMap<>();
+
+  /** Encoded, since a status is a dozen objects, and most outlive a young collection. */
+  private Map<Hash, byte[]> byAddress = new HashMap<>();
 
   /** By neighbour, in the order in which they came to wait. */
   private final SequencedMap<Integer, Turn> due = new LinkedHashMap<>();
@@ -59,8 +62,8 @@ final class UnseenStatuses {
 
   /** It replaces any earlier status of its lease. {@link #endBlock} must follow. */
   void add(Status.Lease status, long height) {
-    Status.Lease earlier = byAddress.put(status.address(), status);
-    if (earlier != null && !isOnlyAPot(earlier)) {
+    byte[] earlier = byAddress.put(status.address(), status.encode());
+    if (earlier != null && !isOnlyAPot(decode(earlier))) {
       return;
     }
     boolean canWait = isOnlyAPot(status);
@@ -127,11 +130,18 @@ final class UnseenStatuses {
   }
 
   Status.@Nullable Lease take(Hash lease) {
-    Status.Lease status = byAddress.isEmpty() ? null : byAddress.remove(lease);
-    if (status != null && byAddress.isEmpty()) {
+    byte[] status = byAddress.isEmpty() ? null : byAddress.remove(lease);
+    if (status == null) {
+      return null;
+    }
+    if (byAddress.isEmpty()) {
       byAddress = new HashMap<>();
     }
-    return status;
+    return decode(status);
+  }
+
+  private static Status.Lease decode(byte[] status) {
+    return Status.read(new In(status), Status.Lease.class);
   }
 
   /** No window is running, so nothing is lost if it waits for a block or two. */
