@@ -56,6 +56,9 @@ final class BareParties {
   /** Whether blocks seem full of hand-offs. */
   boolean rush;
 
+  /** Whether blocks leave out what has been submitted. */
+  boolean ledgerIsFull;
+
   private final List<Member> members = new ArrayList<>();
   private final Set<Integer> stopped = new HashSet<>();
   private final List<Submission> submitted = new ArrayList<>();
@@ -142,8 +145,10 @@ final class BareParties {
 
   /** Makes a block of what has been submitted, and gives it to the parties. */
   void nextBlock() {
-    submitted.forEach(ledger::submit);
-    submitted.clear();
+    if (!ledgerIsFull) {
+      submitted.forEach(ledger::submit);
+      submitted.clear();
+    }
     Block block = ledger.nextBlock();
     postings.add(block, ledger::inClosedChannels);
     if (rush) {

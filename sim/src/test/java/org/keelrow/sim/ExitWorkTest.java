@@ -308,6 +308,20 @@ class ExitWorkTest {
   }
 
   @Test
+  void aPotThatComesAsItsHandOffIsDueAgainCostsNoWrite() {
+    closeChannelsOfTheDeadHub();
+    parties.rush = true;
+    parties.ledgerIsFull = true;
+    run(parties.network.params().window() / 3 - 1);
+    parties.ledgerIsFull = false;
+    parties.watcher = this::count;
+    run(2);
+
+    assertThat(work).doesNotContainKey("LEASE writes");
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
   void leasesThatAProposalBringsUpEarlyShareTheirOtherChannelsVersion() {
     openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, RIGHT_HUB, DEAD_HUB);
     run(2 * parties.network.params().window());

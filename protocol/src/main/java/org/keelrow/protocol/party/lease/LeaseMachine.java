@@ -357,7 +357,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   @Override
   protected void advance(LeaseState lease, boolean repeat) {
-    Leases.advance(c, lease, repeat);
+    Leases.advance(c, lease, repeat && !Repayments.isTooSoonToRepeat(c, lease));
   }
 
   private void on(LeaseState lease, ContractToLease.ForLease event) {

@@ -15,7 +15,7 @@ import org.keelrow.protocol.party.seam.Removals;
 import org.keelrow.protocol.party.seam.Removals.Removal;
 
 /**
- * Keeps a handed-off lease in memory from its status until its proxies are removed, so that it is
+ * Keeps a handed-off lease in memory ({@link ShelvedLeases}) from its status until its proxies are removed, so that it is
  * read once. After a fast hand-off it is not written at all, since its channel's record notes the
  * removal and the pot ({@link Removals}). After a complete one it is written once.
  *
@@ -159,6 +159,17 @@ final class Repayments {
             new LeaseToChannel.RemovalWritten(lease.terms.channels().get(hop), slot.getAsInt()));
       }
     }
+  }
+
+  /**
+   * Whether a visit comes from a height that was set before the pot, such as that for repeating the
+   * hand-off. The agenda cancels none.
+   */
+  static boolean isTooSoonToRepeat(LeaseContext c, LeaseState lease) {
+    return lease.inFlight.repaying
+        && lease.unjudged() != null
+        && lease.window() == null
+        && c.height() < lease.since() + c.shelved.leastWait(c);
   }
 
   /** Once a wait has run out, the lease is saved as it is and may leave memory. */

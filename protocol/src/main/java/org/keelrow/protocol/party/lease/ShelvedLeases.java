@@ -83,13 +83,18 @@ final class ShelvedLeases {
   }
 
   /**
-   * Puts those whose wait has run out on the agenda. Each is then written, and proposed from both
+   * How long a lease waits for its removal at least, before it is written and proposed from both
    * sides. In the thick of an exit its neighbour is most likely only behind, and that work would
    * put both further behind, so the wait then lasts a third of a window.
    */
-  void atBlock(LeaseContext c) {
+  long leastWait(LeaseContext c) {
     boolean busy = c.isRush() || lastRemovalAt >= c.height() - QUIET_BLOCKS;
-    long wait = busy ? c.margins.window() / 3 : 0;
+    return busy ? c.margins.window() / 3 : 0;
+  }
+
+  /** Puts those whose wait has run out on the agenda. */
+  void atBlock(LeaseContext c) {
+    long wait = leastWait(c);
     entries.forEach(
         (address, entry) -> {
           if (c.height() >= Math.max(entry.wake, entry.pot.since() + wait)) {
