@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.command.Summary;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -288,6 +289,19 @@ class ExitWorkTest {
       assertThat(parties.flush(RIGHT_HUB).writes()).as(step).isNotEmpty();
     }
     assertThat(channel(RIGHT_HUB, 1).proxies()).isZero();
+  }
+
+  @Test
+  void aProposalWithMoreRemovalsThanItsChannelHasProxiesIsNotKept() {
+    closeChannelsOfTheDeadHub();
+    parties.nextBlock();
+    Message proposal = parties.flush(1).sends().getFirst().message();
+    parties.settle();
+
+    Party hub = parties.get(RIGHT_HUB).party();
+    hub.onMessage(1, proposal);
+    parties.flush(RIGHT_HUB, 0);
+    assertThat(hub.hasWork()).isFalse();
   }
 
   @Test
