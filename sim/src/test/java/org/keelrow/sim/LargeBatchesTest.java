@@ -98,7 +98,8 @@ class LargeBatchesTest {
             () -> false);
     Journal journal = new MachineContext(setup, new LedgerTime()).journal;
     for (int i = 0; i < events; i++) {
-      journal.note(Event.Kind.POT_PAID, Hash.ZERO, i, Integer.toString(i % 10).repeat(Event.MAX_TEXT));
+      journal.note(
+          Event.Kind.POT_PAID, Hash.ZERO, i, Integer.toString(i % 10).repeat(Event.MAX_TEXT));
     }
     List<Write> batch = new ArrayList<>();
     journal.flush(0, batch);

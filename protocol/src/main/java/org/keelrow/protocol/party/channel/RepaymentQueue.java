@@ -97,8 +97,10 @@ final class RepaymentQueue {
   private static List<Change> changesIn(ChannelState channel, ChannelMessage message) {
     var proposal =
         switch (message) {
-          case ChannelMessage.Propose m when m.proposal().changes().size() <= channel.proxies() -> m.proposal();
-          case ChannelMessage.Accept m when m.removals().isEmpty() -> channel.versions.awaited(m.version().number());
+          case ChannelMessage.Propose m when m.proposal().changes().size() <= channel.proxies() ->
+              m.proposal();
+          case ChannelMessage.Accept m when m.removals().isEmpty() ->
+              channel.versions.awaited(m.version().number());
           default -> null;
         };
     return proposal == null ? List.of() : proposal.changes();

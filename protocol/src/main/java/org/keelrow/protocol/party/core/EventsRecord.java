@@ -15,7 +15,9 @@ import org.keelrow.protocol.store.Records;
  * its number and height, the subject of the last event, and the text of the last of its kind.
  */
 public final class EventsRecord {
-  /** It stands where the earlier form has its count of events, so an empty list reads alike in both. */
+  /**
+   * It stands where the earlier form has its count of events, so an empty list reads alike in both.
+   */
   private static final int BRIEF = 0;
 
   private static final int SAME_SUBJECT = 1;

@@ -15,9 +15,10 @@ import org.keelrow.protocol.party.seam.Removals;
 import org.keelrow.protocol.party.seam.Removals.Removal;
 
 /**
- * Keeps a handed-off lease in memory ({@link ShelvedLeases}) from its status until its proxies are removed, so that it is
- * read once. After a fast hand-off it is not written at all, since its channel's record notes the
- * removal and the pot ({@link Removals}). After a complete one it is written once.
+ * Keeps a handed-off lease in memory ({@link ShelvedLeases}) from its status until its proxies are
+ * removed, so that it is read once. After a fast hand-off it is not written at all, since its
+ * channel's record notes the removal and the pot ({@link Removals}). After a complete one it is
+ * written once.
  *
  * <p>The status needs no save of its own. It is put off only if nothing can overturn the hand-off
  * (rule 4), so the snapshot after a restart shows the same pot, and that is taken in before the

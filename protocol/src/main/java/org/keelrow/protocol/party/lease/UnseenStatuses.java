@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.codec.In;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
 
