@@ -203,9 +203,10 @@ final class LeaseRounds {
       }
     } else if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
       long renewAt = !lease.isArmed() ? Heights.stored(lease.round.renewAt()) : 0;
-      // A hub that forgets a new lease is offered it again. A later draft must not overtake its
-      // base.
-      boolean early = lease.isHub() && !lease.isArmed();
+      // A new lease that a crash undoes is offered again, or never arms. A later draft must not
+      // overtake its base.
+
+      boolean early = !lease.isArmed();
       c.outbox.send(
           lease.partyAt(lease.position + 1),
           new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt),
