@@ -119,6 +119,13 @@ final class ContractAsks {
     }
   }
 
+  /** The other end does not know an open that it has granted. */
+  static void askAgain(ContractContext c, ContractState contract, Ask open) {
+    contract.asks.put(open.at(Ask.Stage.SENT));
+    contract.waits.progressed(c.height());
+    send(c, contract, open.at(Ask.Stage.SENT));
+  }
+
   static void onDeny(ContractContext c, ContractState contract, ContractMessage.Deny deny) {
     Ask ask = contract.asks.get(new StepId(deny.by(), deny.id()));
     if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
@@ -449,7 +456,12 @@ final class ContractAsks {
       AskBases.shown(c, contract, step.id());
       c.journal.note(Event.Kind.APPROVAL_NEEDED, contract.address, step.id(), contract.reference);
     }
-    reply(c, contract, ask);
+    if (granted && !contract.isOpened()) {
+      // If a crash undoes this, the lease is declined and the first end asks again.
+      c.outbox.send(contract.peer(), new ContractMessage.Grant(contract.address, step.id()), true);
+    } else {
+      reply(c, contract, ask);
+    }
   }
 
   private static void grant(ContractContext c, ContractState contract, Ask ask) {

@@ -98,6 +98,10 @@ final class ContractMoves {
         if (candidate != null) {
           watchQueued(c, contract, move.step(), candidate);
         }
+      } else if (candidate != null && wasForgotten(contract, candidate)) {
+        contract.routing.dropCandidate();
+        contract.inFlight.leasesBehind = true;
+        ContractAsks.askAgain(c, contract, move);
       } else if (candidate == null || candidate.isSpent()) {
         attemptOrWait(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
@@ -360,6 +364,15 @@ final class ContractMoves {
       c.requests.uses.sink(
           move.step().id(), StepCost.interestOfSpareLease(stakes.total(), price, c.params));
     }
+  }
+
+  /** Whether the second end, by its own account, has lost its grant of this open. */
+  private static boolean wasForgotten(ContractState contract, LeaseFacts lease) {
+    return !contract.isOpened()
+        && lease.isSpent()
+        && contract.routing.attempts() < MOST_ATTEMPTS
+        && new LeaseFacts.Decline(lease.terms().hubs() + 1, Refusal.NOT_FOUND)
+            .equals(lease.decline());
   }
 
   private static boolean hasSilent(ContractContext c, List<Integer> hubs) {

@@ -68,6 +68,12 @@ final class Routing extends Stored.Part {
     changed();
   }
 
+  /** The try still counts. */
+  void dropCandidate() {
+    candidate = null;
+    save();
+  }
+
   void avoid(int hub) {
     declinedBy = Stream.concat(declinedBy.stream(), Stream.of(hub)).toList();
     save();
