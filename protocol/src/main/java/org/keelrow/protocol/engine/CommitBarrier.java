@@ -20,7 +20,7 @@ final class CommitBarrier {
 
   private record Held(Hosted hosted, Effects effects) {}
 
-  private record Batch<V>(long ticket, V content) {}
+  private record Batch<V>(long ticket, V content, long writtenNanos) {}
 
   private final Ports ports;
   private final BiConsumer<Hosted, Effects> whenSaved;
@@ -108,6 +108,10 @@ final class CommitBarrier {
     return any;
   }
 
+  boolean hasUnsavedFrom(long nanos) {
+    return !batches.isEmpty() && nanos - batches.element().writtenNanos > 0;
+  }
+
   boolean hasSaved() {
     return !batches.isEmpty() && batches.element().ticket <= saved;
   }
@@ -150,10 +154,11 @@ final class CommitBarrier {
       writes = new ArrayList<>();
       bytes = 0;
     }
-    batches.add(new Batch<>(lastTicket, held));
+    long now = ports.nanos();
+    batches.add(new Batch<>(lastTicket, held, now));
     held = new ArrayList<>();
     synchronized (this) {
-      parcels.add(new Batch<>(lastTicket, heldMail));
+      parcels.add(new Batch<>(lastTicket, heldMail, now));
     }
     heldMail = ports.parcel();
   }

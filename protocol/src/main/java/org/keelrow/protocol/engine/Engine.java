@@ -40,10 +40,14 @@ public final class Engine {
   /** The first of them may come at once, so this leaves a whole block's time to read old mail. */
   private static final int BLOCKS_FOR_OLD_MAIL = 2;
 
+  /** Longer than a save takes at keepers across the world. */
+  private static final long SLOWEST_SAVE_MS = 500;
+
   private final Params params;
   private final Credits credits;
   private final Ports ports;
   private final long staleAfterNanos;
+  private final long stalledAfterNanos;
   private final long startedNanos;
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final RunQueue<Hosted> queue;
@@ -70,6 +74,8 @@ public final class Engine {
     this.credits = credits;
     this.ports = ports;
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
+    this.stalledAfterNanos =
+        Duration.ofMillis(Math.max(SLOWEST_SAVE_MS, params.blockMs() / 4)).toNanos();
     this.startedNanos = ports.nanos();
     this.currentAsOfNanos = startedNanos - staleAfterNanos;
     this.queue = new RunQueue<>(this::flush, ports::nanos);
@@ -231,7 +237,10 @@ public final class Engine {
     long began = ports.nanos();
     int due = withBacklog ? hosted.backlogStride.steps() : 0;
     hosted.bulk.seekCredit(due, height + params.window() / 3);
-    barrier.add(hosted, party.flush(fresh, hosted.inputStride.steps(), due), canSave);
+    barrier.add(
+        hosted,
+        party.flush(fresh, hosted.inputStride.steps(), due),
+        canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
     (withBacklog ? hosted.backlogStride : hosted.inputStride)
         .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();
