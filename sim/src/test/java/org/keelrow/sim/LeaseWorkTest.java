@@ -78,6 +78,15 @@ class LeaseWorkTest {
     assertThat(work).containsEntry("writes", 3);
   }
 
+  @Test
+  void aMarkWithNoAgeDoesNotWaitForItsFirstTryToBeSaved() {
+    parties.get(0).party().onCommand(0, "first try", new Command.FirstTry(0));
+    network.run();
+
+    assertThat(work).containsEntry("REQUEST", 1);
+    assertThat(network.confirmedAfter()).isZero();
+  }
+
   private Hash openForward() {
     ForwardTerms terms =
         new ForwardTerms(

@@ -54,7 +54,9 @@ final class Commands {
     if (reply == null) {
       c.requests.await(id, machines.contracts.markedBy(command.asGiven()), ticket);
     } else {
-      c.outbox.reply(ticket, reply, false);
+      // The mark that follows its first try is saved after it, so it need not wait to begin.
+      c.outbox.reply(
+          ticket, reply, command instanceof Command.FirstTry && reply instanceof Reply.Done);
     }
   }
 
