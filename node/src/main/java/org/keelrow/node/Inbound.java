@@ -36,6 +36,7 @@ final class Inbound implements FrameHandler {
   private final Directory directory;
   private final Map<Integer, Shard> hosted;
   private final Credits credits;
+  private final SignaturesAhead ahead;
   private final Tally tally;
   private final Runnable whenDelivered;
 
@@ -44,6 +45,7 @@ final class Inbound implements FrameHandler {
       Directory directory,
       Map<Integer, Shard> hosted,
       Credits credits,
+      SignaturesAhead ahead,
       Tally tally,
       Runnable whenDelivered) {
     this.whenDelivered = whenDelivered;
@@ -51,6 +53,7 @@ final class Inbound implements FrameHandler {
     this.directory = directory;
     this.hosted = hosted;
     this.credits = credits;
+    this.ahead = ahead;
     this.tally = tally;
   }
 
@@ -109,6 +112,10 @@ final class Inbound implements FrameHandler {
 
   private void precheck(Mail mail) {
     mail.message().precheck(network, directory, mail.from(), mail.to());
+    Hash digest = mail.message().toCountersign(network, mail.to());
+    if (digest != null) {
+      ahead.prepare(mail.to(), digest);
+    }
   }
 
   @Override

@@ -161,8 +161,9 @@ public final class Node implements Host, AutoCloseable {
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
     credits = new Credits(network.params(), directory, System::nanoTime);
+    SignaturesAhead ahead = new SignaturesAhead();
     Inbound inbound =
-        new Inbound(network.id(), directory, hosted, credits, tally, saver::expectWrites);
+        new Inbound(network.id(), directory, hosted, credits, ahead, tally, saver::expectWrites);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
@@ -191,7 +192,7 @@ public final class Node implements Host, AutoCloseable {
             (account, signer) ->
                 new Setup(
                         account,
-                        signer,
+                        ahead.signerOf(account, signer),
                         network,
                         directory,
                         StandardRules.BOOK,

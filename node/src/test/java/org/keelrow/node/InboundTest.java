@@ -66,7 +66,9 @@ class InboundTest {
             _ -> {
               throw new AssertionError("delivered");
             });
-    Inbound inbound = new Inbound(Hash.ZERO, directory, hosted, credits, new Tally(), () -> {});
+    Inbound inbound =
+        new Inbound(
+            Hash.ZERO, directory, hosted, credits, new SignaturesAhead(), new Tally(), () -> {});
     CountDownLatch read = new CountDownLatch(1);
     FrameHandler reader =
         (connection, frame) -> {

@@ -43,6 +43,11 @@ public sealed interface ChannelMessage extends Message {
     }
 
     @Override
+    public Hash toCountersign(Hash network, int to) {
+      return proposal.version().digest(network);
+    }
+
+    @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
       proposal.signature().isBy(keys.keyOf(from), proposal.version().digest(network));
       for (Change change : proposal.changes()) {

@@ -55,6 +55,11 @@ public sealed interface ContractMessage extends Message {
     }
 
     @Override
+    public Hash toCountersign(Hash network, int to) {
+      return proposal.version().digest(network);
+    }
+
+    @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
       proposal.signature().isBy(keys.keyOf(from), proposal.version().digest(network));
     }

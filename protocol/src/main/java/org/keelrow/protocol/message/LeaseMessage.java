@@ -1,5 +1,6 @@
 package org.keelrow.protocol.message;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -56,6 +57,12 @@ public sealed interface LeaseMessage extends Message {
 
   /** The signatures of the sender and everyone to its right, right to left. */
   record Signatures(LeaseTerms terms, SignedLease signed) implements LeaseMessage {
+    @Override
+    public @Nullable Hash toCountersign(Hash network, int to) {
+      boolean signsAMandate = signed.version().mandated() && to == terms.parties().getFirst();
+      return signsAMandate ? null : signed.version().digest(network, terms.address());
+    }
+
     @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
       signed.isSigned(network, keys, terms, signed.signatures().size());

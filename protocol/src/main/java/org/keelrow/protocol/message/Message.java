@@ -1,5 +1,6 @@
 package org.keelrow.protocol.message;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Writable;
@@ -27,6 +28,11 @@ public sealed interface Message extends Writable
    * any thread before the message is delivered.
    */
   default void precheck(Hash network, Keyring keys, int from, int to) {}
+
+  /** The digest that its receiver will probably sign in answer, which a host may work out ahead. */
+  default @Nullable Hash toCountersign(Hash network, int to) {
+    return null;
+  }
 
   static Message read(In in) {
     int tag = in.u8();
