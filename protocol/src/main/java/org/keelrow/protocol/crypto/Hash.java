@@ -7,6 +7,7 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -94,6 +95,22 @@ public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comp
     WORD.set(bytes, at + 16, w2);
     WORD.set(bytes, at + 24, w3);
     return bytes;
+  }
+
+  // A record's own two go through method handles, which are slow until they are fully compiled.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash hash
+        && w0 == hash.w0
+        && w1 == hash.w1
+        && w2 == hash.w2
+        && w3 == hash.w3;
+  }
+
+  @Override
+  public int hashCode() {
+    return ((Long.hashCode(w0) * 31 + Long.hashCode(w1)) * 31 + Long.hashCode(w2)) * 31
+        + Long.hashCode(w3);
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.party.core.Heights;
+import org.keelrow.protocol.party.core.ShortLived;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.Removals;
@@ -325,10 +326,14 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   @Override
   public boolean mayChange(Hash lease) {
-    return counted.unapplied().stream().anyMatch(change -> change.lease().equals(lease))
-        || proposalsThatCouldStand().stream()
-            .flatMap(proposal -> proposal.changes().stream())
-            .anyMatch(change -> change.lease().equals(lease));
+    for (Change change : counted.unapplied()) {
+      if (change.lease().equals(lease)) {
+        return true;
+      }
+    }
+    return proposalsThatCouldStand().stream()
+        .flatMap(proposal -> proposal.changes().stream())
+        .anyMatch(change -> change.lease().equals(lease));
   }
 
   @Override
@@ -355,10 +360,13 @@ final class ChannelState extends Defended implements ChannelFacts {
       Signature others,
       List<Change> changes,
       List<Signature> given) {
-    counted.await(
-        changes,
-        versions.pending().stream().filter(mine -> !mine.version().equals(version)).toList(),
-        given);
+    List<Proposal<ChannelVersion, Change>> overtaken = List.of();
+    for (Proposal<ChannelVersion, Change> mine : versions.pending()) {
+      if (!mine.version().equals(version)) {
+        overtaken = ShortLived.add(overtaken, mine);
+      }
+    }
+    counted.await(changes, overtaken, given);
     completing(false);
     versions.complete(version, own, others);
   }

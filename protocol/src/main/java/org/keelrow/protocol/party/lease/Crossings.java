@@ -1,17 +1,17 @@
 package org.keelrow.protocol.party.lease;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import org.keelrow.protocol.party.core.Counts;
 
 /** What a hub's leases take across its channels, from their admission until each hop is repaid. */
 final class Crossings {
-  private final Map<Integer, Long> totalByNeighbour = new HashMap<>();
+  private final Int2LongMap totalByNeighbour = new Int2LongOpenHashMap(0);
 
   /** By channel, the leases in which the neighbour is a hub too. */
-  private final Map<Integer, Integer> betweenHubs = new HashMap<>();
+  private final Int2LongMap betweenHubs = new Int2LongOpenHashMap(0);
 
   /** Only for a hub's lease. */
   void add(LeaseState lease, int sign) {
@@ -20,7 +20,7 @@ final class Crossings {
         int place = hop < lease.position ? hop : hop + 1;
         Counts.sum(totalByNeighbour, lease.partyAt(place), sign * lease.terms.total());
         if (place >= 1 && place <= lease.terms.hubs()) {
-          Counts.add(betweenHubs, lease.terms.channels().get(hop), sign);
+          Counts.sum(betweenHubs, lease.terms.channels().get(hop), sign);
         }
       }
     }

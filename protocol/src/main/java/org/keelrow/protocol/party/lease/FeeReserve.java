@@ -1,7 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
@@ -20,7 +20,7 @@ final class FeeReserve {
   private static final int STEPS_PER_LEASE = 6;
 
   private final Params params;
-  private final Map<Integer, Integer> leasesByChannel = new HashMap<>();
+  private final Int2LongMap leasesByChannel = new Int2LongOpenHashMap(0);
   private long forLeases;
   private long potBonds;
 
@@ -33,7 +33,7 @@ final class FeeReserve {
     potBonds += sign * params.bond() * lease.inFlight.counted.potBonds();
     if (lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
-        Counts.add(leasesByChannel, lease.terms.channels().get(hop), sign);
+        Counts.sum(leasesByChannel, lease.terms.channels().get(hop), sign);
       }
     }
   }

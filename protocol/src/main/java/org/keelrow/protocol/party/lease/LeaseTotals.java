@@ -1,7 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.keelrow.protocol.chain.Params;
@@ -16,7 +16,7 @@ final class LeaseTotals {
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
 
   /** By channel, the totals of the running leases on which this party pays the interest. */
-  private final Map<Integer, Long> borrowed = new HashMap<>();
+  private final Int2LongMap borrowed = new Int2LongOpenHashMap(0);
 
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
@@ -95,7 +95,7 @@ final class LeaseTotals {
 
   /** What this party borrows, as a first end, through a lease's first channel. */
   long borrowedThrough(LeaseState lease) {
-    return borrowed.getOrDefault(lease.terms.channels().getFirst(), 0L);
+    return borrowed.get(lease.terms.channels().getFirst().intValue());
   }
 
   int openLeases() {

@@ -110,8 +110,10 @@ final class Leases {
   }
 
   private static void watchArming(LeaseContext c, LeaseState lease) {
-    boolean usable =
-        Arrays.stream(lease.hops()).allMatch(hop -> c.channelOf(lease, hop).isUsable());
+    boolean usable = true;
+    for (int hop : lease.hops()) {
+      usable &= c.channelOf(lease, hop).isUsable();
+    }
     if (!usable || lease.status() != null || c.height() > lease.terms.armBy()) {
       LeaseRounds.decline(c, lease, 1, lease.position, usable ? Refusal.EXPIRED : Refusal.DISPUTED);
       lease.abandonIfUnsigned("not armed in time", c.height());

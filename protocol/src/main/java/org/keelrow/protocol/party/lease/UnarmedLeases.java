@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,9 +34,9 @@ final class UnarmedLeases {
   /** The leases through a channel from failing neighbours, or from all others. */
   private record Group(int channel, boolean failing) {}
 
-  private final Map<Integer, Integer> countFrom = new HashMap<>();
-  private final Map<Integer, Long> totalFrom = new HashMap<>();
-  private final Map<Integer, Long> credit = new HashMap<>();
+  private final Int2LongMap countFrom = new Int2LongOpenHashMap(0);
+  private final Int2LongMap totalFrom = new Int2LongOpenHashMap(0);
+  private final Int2LongMap credit = new Int2LongOpenHashMap(0);
   private final Map<Flow, Amounts> stakesByFlow = new HashMap<>();
   private final Map<Integer, Amounts> stakesByChannel = new HashMap<>();
 
@@ -57,7 +59,7 @@ final class UnarmedLeases {
     Flow flow = Flow.of(lease);
     LeaseView.Stage stage = lease.inFlight.counted.stage();
     if (stage == LeaseView.Stage.INSTALLING) {
-      Counts.add(countFrom, flow.from, sign);
+      Counts.sum(countFrom, flow.from, sign);
       Counts.sum(totalFrom, flow.from, sign * lease.terms.total());
       sum(stakesByFlow, flow, lease.terms.stakes(), sign);
       sum(stakesByChannel, flow.channel, lease.terms.stakes(), sign);
@@ -78,7 +80,7 @@ final class UnarmedLeases {
   /** The last of a hub's checks on a new lease, since it takes note of one that passes. */
   void admit(LeaseContext c, LeaseState lease) {
     Flow flow = Flow.of(lease);
-    int others = countFrom.getOrDefault(flow.from, 0);
+    long others = countFrom.getOrDefault(flow.from, 0);
     Refusal.OVERLOADED.unless(
         others < c.policy().lending().unarmedCap(), "too many unarmed leases");
     boolean onCredit = askedBy(flow.from) + lease.terms.total() <= creditOf(flow.from);
