@@ -22,16 +22,21 @@ public final class Out {
    * The buffer that this thread last finished with. Most values are written, copied or hashed, and
    * dropped, and a fresh buffer for each would push the parties out of the processor's caches.
    */
-  private static final ThreadLocal<byte[][]> SPARE =
-      ThreadLocal.withInitial(() -> new byte[][] {NONE});
+  private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
+
+  /** Lending it stores no reference, which would mark a card that other threads mark too. */
+  private static final class Spare {
+    byte[] buffer = NONE;
+    boolean free;
+  }
 
   private byte[] bytes;
   private int size;
 
   public Out() {
-    byte[][] spare = SPARE.get();
-    bytes = spare[0].length == 0 ? new byte[FIRST_BYTES] : spare[0];
-    spare[0] = NONE;
+    Spare spare = SPARE.get();
+    bytes = spare.free ? spare.buffer : new byte[FIRST_BYTES];
+    spare.free = false;
   }
 
   /** For a value whose size is roughly known. */
@@ -137,8 +142,11 @@ public final class Out {
 
   private void giveUpBufferFor(byte[] content) {
     if (size < bytes.length && bytes.length <= LARGEST_SPARE) {
-      byte[][] spare = SPARE.get();
-      spare[0] = bytes.length > spare[0].length ? bytes : spare[0];
+      Spare spare = SPARE.get();
+      if (spare.buffer != bytes) {
+        spare.buffer = bytes;
+      }
+      spare.free = true;
     }
     bytes = content;
     size = content.length;
