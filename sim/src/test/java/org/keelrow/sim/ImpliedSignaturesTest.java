@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 
@@ -60,6 +61,33 @@ class ImpliedSignaturesTest {
 
     assertThat(proposals).isEmpty();
     assertThat(view(lease).term()).isNotNull();
+    scene.audit();
+  }
+
+  @Test
+  void aHubThatCannotSignAShortenedTermHasTheOpenTriedAgain() {
+    world.wires.gates.add(
+        letter -> {
+          if (letter.to() == HUB
+              && letter.message() instanceof LeaseMessage.Offer offer
+              && offer.draft() instanceof LeaseVersion.Active draft) {
+            var shorter =
+                new LeaseMessage.Offer(
+                    offer.height(), offer.terms(), draft.endingAt(draft.deadline() - 1), 0);
+            world.wires.deliver(new Wires.Letter(letter.from(), HUB, shorter));
+            return false;
+          }
+          return !(letter.from() == HUB && letter.message() instanceof LeaseMessage.Signatures);
+        });
+    long asked = world.height();
+    Clients.Request open = scene.askToOpen(LEASE);
+    world.run(1);
+    scene.restart(PATH.getFirst());
+    world.wires.gates.clear();
+
+    scene.done(open);
+    assertThat(world.height() - asked).isLessThan(WINDOW);
+    assertThat(world.host(HUB).leases()).hasSize(2);
     scene.audit();
   }
 

@@ -51,6 +51,12 @@ final class ImpliedSignatures {
     return true;
   }
 
+  /** Whether the party may have signed its draft, and a later hub has since shortened that. */
+  static boolean rulesOut(LeaseState lease, LeaseVersion version) {
+    LeaseVersion draft = lease.round.draft();
+    return draft != null && lease.round.isPresumed(draft) && !draft.equals(version);
+  }
+
   static void onLoad(LeaseState lease) {
     if (isImplied(lease) && lease.round.draft() instanceof LeaseVersion.Active draft) {
       lease.round.presumeSigned(draft);

@@ -63,6 +63,9 @@ final class LeaseRounds {
     SignedLease best = lease.best();
     if (best != null && best.version().rank() >= signed.version().rank()) {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
+    } else if (inTurn && ImpliedSignatures.rulesOut(lease, signed.version())) {
+      // This code has the first end try again on the same path.
+      declineDraft(c, lease, lease.position, Refusal.OVERLOADED);
     } else if (inTurn
         && LeaseChecks.isOpenToSigning(c, lease)
         && (signed.version().rank() > lease.round.signedRank()
