@@ -51,6 +51,7 @@ public final class Packer {
   private static final int REST_PER_READING = 50;
 
   private static final int RECORDS_A_PAGE = 512;
+  private static final int RECORDS_A_RUN = 64;
   private static final int DROPS_UNDER_WAY = 1024;
 
   /** What a record takes at a keeper beside its value. */
@@ -193,28 +194,31 @@ public final class Packer {
     private void walk(int account, Records.Kind kind) throws IOException, InterruptedException {
       boolean inOrderOfAge = kind == Records.Kind.EVENTS;
       byte[] prefix = Records.prefix(account, kind);
+      int most = inOrderOfAge ? RECORDS_A_PAGE / 8 : RECORDS_A_PAGE; // Each may have 1,024 events.
       byte[] from = inOrderOfAge ? eventsFrom.getOrDefault(account, prefix) : prefix;
       for (boolean more = true; more; ) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
         long began = System.nanoTime();
-        int before = gathered.size();
-        List<Write> page = Records.page(history.live, prefix, from, RECORDS_A_PAGE);
+        List<Write> page = Records.page(history.live, prefix, from, most);
+        int stayed = 0;
         for (Write record : page) {
           Packable one = finder.find(record, host.lastEvent(account));
           if (one != null && one.since() < height && height < one.expiry()) {
             gathered.add(one);
             bytes += one.records().stream().mapToLong(Packer::sizeOf).sum();
+          } else {
+            stayed++;
+          }
+          if (bytes >= SegmentDraft.FULL_BYTES) {
+            move();
+            began = System.nanoTime();
           }
         }
-        int stayed = page.size() - (gathered.size() - before);
         readingNanos += (System.nanoTime() - began) * (stayed + 1) / (page.size() + 1);
-        more = page.size() == RECORDS_A_PAGE && !(inOrderOfAge && stayed > 0);
+        more = page.size() == most && !(inOrderOfAge && stayed > 0);
         from = more ? Records.justAfter(page.getLast().key()) : from;
-        if (bytes >= SegmentDraft.FULL_BYTES) {
-          move();
-        }
       }
     }
 
@@ -226,15 +230,12 @@ public final class Packer {
       var draft = new SegmentDraft(ofEvents ? Segment.Kind.EVENTS : Segment.Kind.RECORDS);
       for (List<Packable> all : byAccount.values()) {
         List<Packable> fresh = all.stream().filter(one -> !isPacked(one)).toList();
-        for (List<Packable> some : Lists.partition(fresh, ofEvents ? 8192 : 64)) {
-          if (ofEvents) {
-            List<Event> events = some.stream().flatMap(one -> one.events().stream()).toList();
-            for (List<Event> run : Lists.partition(events, EventColumns.MOST)) {
-              makeRoom(draft).addEvents(some.getFirst().account(), run);
-            }
-          } else {
-            addRecords(makeRoom(draft), some);
-          }
+        if (ofEvents) {
+          draft.addEvents(
+              all.getFirst().account(),
+              fresh.stream().flatMap(one -> one.events().stream()).toList());
+        } else {
+          Lists.partition(fresh, RECORDS_A_RUN).forEach(some -> addRecords(draft, some));
         }
       }
       history.add(draft);
@@ -244,14 +245,6 @@ public final class Packer {
       }
       gathered.clear();
       bytes = 0;
-    }
-
-    /** One page of large records can be far more than a segment may hold. */
-    private SegmentDraft makeRoom(SegmentDraft draft) throws IOException, InterruptedException {
-      if (draft.isFull() && bytes > 2L * SegmentDraft.FULL_BYTES) {
-        history.add(draft);
-      }
-      return draft;
     }
   }
 
