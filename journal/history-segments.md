@@ -50,6 +50,24 @@ tried. A table of hashes shared between segments would save most of the 32, but 
 With about 57 bytes of key and tag for each record, 0.6.0 kept about 850 bytes for a renewal in four copies. Five copies now take 260. In that ratio the
 market's terabyte a year becomes about 300 GB. That is arithmetic: the ends' events also have their contracts' hashes, and deflate less.
 
+## Starts
+
+`HistoryBench` ran `scenarios/old-hub.toml` at a scale of 0.05, which is 19,500 leases, and added 9 million renewals. Those are 464 MB of segments, and would have
+been 12.6 million records. All eight processes shared three cores of a busy machine, with no AOT cache. Times are seconds from the launch, in three runs.
+
+| | with that history | until it has all of it | 0.6.0, with 12 million records, in another run |
+|---|---|---|---|
+| The hub serves after a kill | 4.8, 5.0, 6.0 | | 30 |
+| On an empty disk | 5.8, 9.1, 6.1 | 11.9, 14.7, 11.3 | 86 |
+| Its keeper votes after a kill | 4.1, 3.5, 3.6 | | 34 |
+| On an empty disk | 7.8, 9.5, 10.8 | 22.2, 26.6, 14.9 | 67 |
+
+A build ran beside that run's starts with no history, which spoilt the comparison. One run with 1,170 leases took 4.5, 3.8, 2.8 and 3.0 s with no history, and
+3.9, 4.4, 2.6 and 3.4 s with a million renewals. The full size, of 390,000 leases and 36 million renewals, has not been run.
+
+The benchmark writes segments directly, at 130,000 renewals a second. So it does not time the deletes that follow packing, or a start among their tombstones.
+Its history has no requests, whose index an empty disk must rebuild before it takes commands.
+
 ## What checks it
 
 `SegmentSimulationTest` runs the shipped `Copies` inside the log's simulation, with rival nodes, a kill at any call, lost and damaged files, and a liar that stores
