@@ -234,8 +234,7 @@ public final class Node implements Host, AutoCloseable {
   public void start() throws InterruptedException, ExecutionException {
     data.forgetFenced();
     history.follow();
-    if (standingBy.isPaired()) {
-      standbyView.start(ledger);
+    Set<Integer> accounts = feed.followFounders(genesis); if (standingBy.isPaired()) { standbyView.start(ledger, accounts);
       listen();
     }
     try (standbyView;
@@ -253,7 +252,7 @@ public final class Node implements Host, AutoCloseable {
         transport
             .scheduler()
             .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
-    CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
+    CompletableFuture.anyOf(feed.start(ledger, standbyView.snapshot()), fenced).get();
     if (fenced.isDone()) {
       return;
     }

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -63,8 +64,7 @@ public final class Following implements AutoCloseable {
       Replicas replicas,
       Network network,
       @Nullable Collection<Integer> accounts,
-      Follower follower) {
-    this.transport = transport;
+      OptionalLong after, Follower follower) { this.transport = transport;
     this.replicas = replicas;
     this.network = network;
     this.follower = follower;
@@ -73,7 +73,8 @@ public final class Following implements AutoCloseable {
     if (accounts != null) {
       this.accounts.addAll(accounts);
     }
-    thread.start();
+    if (after.isPresent()) { height = after.getAsLong(); covered.complete(null); }
+thread.start();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -54,7 +55,10 @@ public final class LedgerClient implements AutoCloseable {
     return start(accounts, follower);
   }
 
-  /** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
+  /** The same, for a follower that has all of their statuses up to a height, and needs no snapshot. */
+public Following followAfter(long height, Collection<Integer> accounts, Follower follower) { return start(accounts, OptionalLong.of(height), follower); }
+
+/** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
   public Following followWithoutDirectory(Follower follower) {
     return start(List.of(Request.Follow.WITHOUT_DIRECTORY), follower);
   }
@@ -65,7 +69,10 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private Following start(@Nullable Collection<Integer> accounts, Follower follower) {
-    var following = new Following(transport, replicas, network, accounts, follower);
+    return start(accounts, OptionalLong.empty(), follower); }
+
+private Following start(@Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
+var following = new Following(transport, replicas, network, accounts, after, follower);
     followings.add(following);
     return following;
   }
