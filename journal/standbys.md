@@ -15,7 +15,7 @@ is 5 s and 7 s with 390,000 leases, and 1 s for a planned move. Three of those 5
 | Reading what the disk lacks | the absence | The last few entries |
 | Reading every lease for the totals, Merkle trees and agenda | the book | Kept up by `Preload` |
 | Reading the channels | the neighbours | Still done |
-| A snapshot from the ledger | the market | Still done |
+| A snapshot from the ledger | the market | Made from the standby's own view |
 | Publishing a new address | a block | Both addresses are listed |
 | Peers' dials | the neighbours | Done before, since the standby listens |
 | Peers' repeats | waits of 3, 6 and 12 blocks | Recent mail is sent again at once |
@@ -93,3 +93,29 @@ cache for the JVM. One run.
 
 No open failed. An earlier run had 30 opens and 500 updates a second, which those cores could not carry: opens took 3 s before any fault. Its takeovers
 took 7.4, 13.2 and 1.1 s, and its opens never caught up. The second began while the other copy was still booting. No takeover came without a fault.
+
+The whole of `scenarios/failover.toml`, with 390,000 leases on the hub, on 32 cores. One run, before the changes that follow. Its audit was clean.
+
+| fault | `takeover_s` | of which the keepers | and loading | slowest open |
+|---|---|---|---|---|
+| kill | 4.17 | 0.06 | 0.84 | 4.8 s |
+| pause | 4.37 | 0.06 | 0.96 | 4.8 s |
+| switchover | 23.3 | 0.04 | 0.77 | 0.15 s, since the move came after the last open |
+
+It missed two goals. The p99 of updates while the hub died was 57 ms for 50, and had been 49 ms before the fault. And the switchover was refused for
+22 s, because the copy that had been paused took 59 s to be ready again, of which 8.5 s were for its index. The design had looked only at the takeover,
+and not at how soon a standby comes back. These changes followed. **None has been timed at full size**, and the run's logs do not show where the
+other 47 s went, so the log now gives each stage.
+
+| change | gain alone |
+|---|---|
+| Sealing only each record's last value in a run of entries, on all cores | 204 to 172 µs an entry of 4 kB on two shared cores, for 277 to 341 µs of CPU |
+| Fetching the next entries while these are applied | not measured |
+| No second check of a disk that the process has just served from, and no wait for the API's port | That wait was about 3 s. |
+| Building the index from the scan's values, with no second read | not measured |
+| Resuming the standby's own stream of blocks, in place of a snapshot | not measured |
+
+## What a standby costs
+
+It is a second process with the node's memory and disk, and reads the log once more from the keepers. It asks each keeper ten times a second, and an
+idle node saves two to three empty entries a second for it. Each peer keeps a second connection. Its CPU has not been measured alone.

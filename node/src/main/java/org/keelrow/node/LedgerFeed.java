@@ -69,8 +69,11 @@ final class LedgerFeed implements Follower {
   private final StartingSnapshot first;
   private final Placement placement;
 
-/** The first snapshot, if the node made it as a standby. It waits for a replica to accept the bookmark. */
-private @Nullable Block inherited;
+  /**
+   * The first snapshot, if the node made it as a standby. It waits for a replica to accept the
+   * bookmark.
+   */
+  private @Nullable Block inherited;
 
   /**
    * @param hosted gets the shard of each party once it is loaded
@@ -106,19 +109,27 @@ private @Nullable Block inherited;
 
   /** Returns a future that is done once the parties are loaded and their view is current. */
   CompletableFuture<Void> start(LedgerClient ledger, @Nullable Block snapshot) {
- currentAsOfNanos = ViewClock.now();
- inherited = snapshot;
- List<Integer> accounts = List.copyOf(followed);
- following.complete(snapshot == null ? ledger.follow(accounts, this) : ledger.followAfter(snapshot.height(), accounts, this));
- return loaded; }
+    currentAsOfNanos = ViewClock.now();
+    inherited = snapshot;
+    List<Integer> accounts = List.copyOf(followed);
+    following.complete(
+        snapshot == null
+            ? ledger.follow(accounts, this)
+            : ledger.followAfter(snapshot.height(), accounts, this));
+    return loaded;
+  }
 
-/** Before it starts. Notes the founders whose keys the node has, and returns all that it follows. */
-Set<Integer> followFounders(Genesis genesis) {
- for (int account = 0; account < genesis.accounts().size(); account++) {
-  if (unhosted.containsKey(genesis.accounts().get(account).key())) { followed.add(account); }
- }
- return followed;
-}
+  /**
+   * Before it starts. Notes the founders whose keys the node has, and returns all that it follows.
+   */
+  Set<Integer> followFounders(Genesis genesis) {
+    for (int account = 0; account < genesis.accounts().size(); account++) {
+      if (unhosted.containsKey(genesis.accounts().get(account).key())) {
+        followed.add(account);
+      }
+    }
+    return followed;
+  }
 
   /** Whether any account's listing names this node. */
   boolean isListed(Fingerprint node) {
@@ -127,9 +138,11 @@ Set<Integer> followFounders(Genesis genesis) {
 
   /** For a block that the node gets as a standby, before the feed starts. */
   void onDirectory(Block block) {
-for (Status status : block.statuses()) {
- if (status instanceof Status.Listing listing && unhosted.containsKey(listing.key())) { followed.add(listing.account()); }
-}
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Listing listing && unhosted.containsKey(listing.key())) {
+        followed.add(listing.account());
+      }
+    }
     noteNodes(block);
     directory.apply(block);
   }
@@ -163,14 +176,17 @@ for (Status status : block.statuses()) {
   }
 
   @Override
-  public boolean takeEarly(long at, List<Status> statuses) { takeInherited(); if (!loaded.isDone()) {
+  public boolean takeEarly(long at, List<Status> statuses) {
+    takeInherited();
+    if (!loaded.isDone()) {
       first.add(at, statuses);
     }
     return !loaded.isDone();
   }
 
   @Override
-  public void onBlock(Block arrived) { takeInherited();
+  public void onBlock(Block arrived) {
+    takeInherited();
     Block block = loaded.isDone() ? arrived : first.endingWith(arrived);
     noteNodes(block);
     sentry.onBlock(block, followed::contains);
@@ -202,7 +218,8 @@ for (Status status : block.statuses()) {
   }
 
   @Override
-  public void onCurrent(long asOfNanos) { takeInherited();
+  public void onCurrent(long asOfNanos) {
+    takeInherited();
     // The start must not end here, or those parts would be lost. This is said again soon.
     if (first.isMidBlock()) {
       return;
@@ -214,9 +231,14 @@ for (Status status : block.statuses()) {
     }
   }
 
-  private void takeInherited() { if (inherited instanceof Block snapshot) { inherited = null; onBlock(snapshot); } }
+  private void takeInherited() {
+    if (inherited instanceof Block snapshot) {
+      inherited = null;
+      onBlock(snapshot);
+    }
+  }
 
-private Map<Shard, List<Setup>> place(Map<Integer, Setup> parties) {
+  private Map<Shard, List<Setup>> place(Map<Integer, Setup> parties) {
     Map<Shard, List<Setup>> byShard = new HashMap<>();
     placement
         .place(Maps.toMap(parties.keySet(), this::centsInChannels))

@@ -234,7 +234,9 @@ public final class Node implements Host, AutoCloseable {
   public void start() throws InterruptedException, ExecutionException {
     data.forgetFenced();
     history.follow();
-    Set<Integer> accounts = feed.followFounders(genesis); if (standingBy.isPaired()) { standbyView.start(ledger, accounts);
+    Set<Integer> accounts = feed.followFounders(genesis);
+    if (standingBy.isPaired()) {
+      standbyView.start(ledger, accounts);
       listen();
     }
     try (standbyView;

@@ -1,12 +1,11 @@
 package org.keelrow.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import org.keelrow.protocol.chain.Status;
-import java.util.Map;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Follower;
@@ -14,27 +13,30 @@ import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
 
-/** A standby's view of the ledger. It keeps the directory up, and the latest statuses of the node's own accounts, so that a takeover need not fetch a snapshot of the whole market. */
+/**
+ * A standby's view of the ledger. It keeps the directory up, and the latest statuses of the node's
+ * own accounts, so that a takeover need not fetch a snapshot of the whole market.
+ */
 final class StandbyView implements Follower, AutoCloseable {
   /** Anyone can add disputes, so beyond this many it keeps none. */
-private static final int MOST_STATUSES = 100_000;
+  private static final int MOST_STATUSES = 100_000;
 
-/** The replica is asked every second. No ledger can lose blocks and come back in this time. */
-private static final long JUST_NOW_NANOS = Duration.ofSeconds(2).toNanos();
+  /** The replica is asked every second. No ledger can lose blocks and come back in this time. */
+  private static final long JUST_NOW_NANOS = Duration.ofSeconds(2).toNanos();
 
-private final Consumer<Block> directory;
+  private final Consumer<Block> directory;
   private final Duration staleAfter;
   private volatile long currentAsOfNanos;
-  
 
-// Guarded by this.
-private @Nullable Following following;
-private final Map<Object, Status> own = new LinkedHashMap<>();
-private Set<Integer> accounts = Set.of();
-private int accountsAsked;
-private CompletableFuture<Void> covered = new CompletableFuture<>();
-private @Nullable Block last;
+  // Guarded by this.
+  private @Nullable Following following;
+  private final Map<Object, Status> own = new LinkedHashMap<>();
+  private Set<Integer> accounts = Set.of();
+  private int accountsAsked;
+  private CompletableFuture<Void> covered = new CompletableFuture<>();
+  private @Nullable Block last;
 
   StandbyView(Consumer<Block> directory, Duration staleAfter) {
     this.directory = directory;
@@ -42,19 +44,26 @@ private @Nullable Block last;
     this.currentAsOfNanos = ViewClock.now() - staleAfter.toNanos();
   }
 
-  /** @param followed grows when the directory is given a listing of one of the node's keys */
-synchronized void start(LedgerClient ledger, Set<Integer> followed) {
- accounts = followed;
- following = ledger.follow(List.copyOf(followed), this);
- askForAll(following);
-}
+  /**
+   * @param followed grows when the directory is given a listing of one of the node's keys
+   */
+  synchronized void start(LedgerClient ledger, Set<Integer> followed) {
+    accounts = followed;
+    following = ledger.follow(List.copyOf(followed), this);
+    askForAll(following);
+  }
 
-/** The statuses of the node's accounts as of the last block. Null unless that is whole and current. */
-synchronized @Nullable Block snapshot() {
- List<Status> statuses = List.copyOf(own.values());
- own.clear();
- return last != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS ? new Block(last.height(), true, last.byLane(), statuses) : null;
-}
+  /**
+   * The statuses of the node's accounts as of the last block. Null unless that is whole and
+   * current.
+   */
+  synchronized @Nullable Block snapshot() {
+    List<Status> statuses = List.copyOf(own.values());
+    own.clear();
+    return last != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS
+        ? new Block(last.height(), true, last.byLane(), statuses)
+        : null;
+  }
 
   boolean isFresh() {
     return ViewClock.now() - currentAsOfNanos < staleAfter.toNanos();
@@ -62,15 +71,29 @@ synchronized @Nullable Block snapshot() {
 
   @Override
   public synchronized void onBlock(Block block) {
-    if (following == null) { return; }
-directory.accept(block);
-if (accounts.size() > accountsAsked) { askForAll(following); }
-if (block.snapshot()) { own.clear(); } else if (last == null) { return; }
-for (Status status : block.statuses()) {
- if (!(status instanceof Status.Fixing) && status.accounts().stream().anyMatch(accounts::contains)) { own.put(subjectOf(status), status); }
-}
-last = block;
-if (own.size() > MOST_STATUSES) { own.clear(); last = null; }
+    if (following == null) {
+      return;
+    }
+    directory.accept(block);
+    if (accounts.size() > accountsAsked) {
+      askForAll(following);
+    }
+    if (block.snapshot()) {
+      own.clear();
+    } else if (last == null) {
+      return;
+    }
+    for (Status status : block.statuses()) {
+      if (!(status instanceof Status.Fixing)
+          && status.accounts().stream().anyMatch(accounts::contains)) {
+        own.put(subjectOf(status), status);
+      }
+    }
+    last = block;
+    if (own.size() > MOST_STATUSES) {
+      own.clear();
+      last = null;
+    }
   }
 
   @Override
@@ -82,20 +105,25 @@ if (own.size() > MOST_STATUSES) { own.clear(); last = null; }
   @Override
   public synchronized void close() {
     if (following != null) {
-      last = covered.isDone() ? last : null; following.close();
+      last = covered.isDone() ? last : null;
+      following.close();
       following = null;
     }
   }
 
-private void askForAll(Following stream) { accountsAsked = accounts.size(); covered = stream.add(List.copyOf(accounts)); }
+  private void askForAll(Following stream) {
+    accountsAsked = accounts.size();
+    covered = stream.add(List.copyOf(accounts));
+  }
 
-private static Object subjectOf(Status status) {
- Object id = switch (status) {
-  case Status.Channel channel -> channel.id();
-  case Status.Lease lease -> lease.address();
-  case Status.Contract contract -> contract.address();
-  default -> status.accounts();
- };
- return List.of(status.getClass(), id);
-}
+  private static Object subjectOf(Status status) {
+    Object id =
+        switch (status) {
+          case Status.Channel channel -> channel.id();
+          case Status.Lease lease -> lease.address();
+          case Status.Contract contract -> contract.address();
+          default -> status.accounts();
+        };
+    return List.of(status.getClass(), id);
+  }
 }

@@ -38,7 +38,9 @@ class ReleaseArchiveTest {
 
     String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
 
-    assertThat(story).contains("The standby took over by itself").containsSubsequence(
+    assertThat(story)
+        .contains("The standby took over by itself")
+        .containsSubsequence(
             "index values are made up",
             "charterer > london > dubai > singapore > shipowner",
             "Renewal 1",

@@ -27,11 +27,17 @@ record Actor(String name, KeelrowClient node) {
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
   static Actor of(Site site, String name) {
-    return at(homeOf(site, name), name); }
+    return at(homeOf(site, name), name);
+  }
 
-static Home homeOf(Site site, String name) { return site.homes().stream().filter(node -> node.parties().contains(name)).findAny().orElseThrow(); }
+  static Home homeOf(Site site, String name) {
+    return site.homes().stream()
+        .filter(node -> node.parties().contains(name))
+        .findAny()
+        .orElseThrow();
+  }
 
-static Actor at(Home home, String name) {
+  static Actor at(Home home, String name) {
     return new Actor(name, new KeelrowClient(home.api().uri(), home.operatorToken()));
   }
 

@@ -54,7 +54,9 @@ public final class DemoCommand implements Callable<Integer> {
       prepare(site, ports);
       try (Fleet fleet = Fleet.start(site)) {
         fleet.awaitReady(Background.START_PATIENCE);
-        tell(site, narrator); new Failover(site, fleet, narrator).tell(ports); } catch (RuntimeException e) {
+        tell(site, narrator);
+        new Failover(site, fleet, narrator).tell(ports);
+      } catch (RuntimeException e) {
         screen.note("The demo stopped. Its logs are in " + site.folder());
         throw e;
       }

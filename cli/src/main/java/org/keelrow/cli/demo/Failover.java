@@ -1,23 +1,25 @@
 package org.keelrow.cli.demo;
 
-import org.keelrow.deploy.Fleet;
-import org.keelrow.deploy.Blueprint;
-import org.keelrow.deploy.Standbys;
-import org.keelrow.cli.text.Dollars;
-import org.keelrow.deploy.Ports;
-import org.keelrow.deploy.Home;
-import org.keelrow.api.v1.NodeQuery;
-import org.keelrow.deploy.Child;
-import org.keelrow.deploy.Site;
 import java.util.Locale;
+import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.cli.network.Background;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Child;
+import org.keelrow.deploy.Fleet;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.Site;
+import org.keelrow.deploy.Standbys;
+
 /** The demo's last scene: the hubs' node gets a standby, and is killed. */
 record Failover(Site site, Fleet fleet, Narrator narrator) {
   private static final String HUB = "london";
 
   void tell(Ports ports) {
     Home node = Actor.homeOf(site, HUB);
-    var server = new Blueprint.Server(Standbys.nameFor(node.name()), ports.next(), null, node.resources());
+    var server =
+        new Blueprint.Server(Standbys.nameFor(node.name()), ports.next(), null, node.resources());
     Child standby = new Child(Standbys.add(node, site, server, ports.next()));
     standby.start();
     try {
@@ -32,7 +34,10 @@ record Failover(Site site, Fleet fleet, Narrator narrator) {
           Actor.PATIENCE,
           "The standby did not take over.");
       narrator.scene(
-          String.format(Locale.US, "The standby took over by itself, after %.1f s.", (System.nanoTime() - killed) / 1e9));
+          String.format(
+              Locale.US,
+              "The standby took over by itself, after %.1f s.",
+              (System.nanoTime() - killed) / 1e9));
       narrator.say(
           "%s had %s free in its channels, and has %s."
               .formatted(HUB, Dollars.of(before), Dollars.of(hub.summary().getFree())));

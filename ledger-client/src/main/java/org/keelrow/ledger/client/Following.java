@@ -1,6 +1,5 @@
 package org.keelrow.ledger.client;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,9 @@ public final class Following implements AutoCloseable {
       Replicas replicas,
       Network network,
       @Nullable Collection<Integer> accounts,
-      OptionalLong after, Follower follower) { this.transport = transport;
+      OptionalLong after,
+      Follower follower) {
+    this.transport = transport;
     this.replicas = replicas;
     this.network = network;
     this.follower = follower;
@@ -73,8 +75,11 @@ public final class Following implements AutoCloseable {
     if (accounts != null) {
       this.accounts.addAll(accounts);
     }
-    if (after.isPresent()) { height = after.getAsLong(); covered.complete(null); }
-thread.start();
+    if (after.isPresent()) {
+      height = after.getAsLong();
+      covered.complete(null);
+    }
+    thread.start();
   }
 
   /**

@@ -1,10 +1,10 @@
 package org.keelrow.ledger.client;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -55,10 +55,14 @@ public final class LedgerClient implements AutoCloseable {
     return start(accounts, follower);
   }
 
-  /** The same, for a follower that has all of their statuses up to a height, and needs no snapshot. */
-public Following followAfter(long height, Collection<Integer> accounts, Follower follower) { return start(accounts, OptionalLong.of(height), follower); }
+  /**
+   * The same, for a follower that has all of their statuses up to a height, and needs no snapshot.
+   */
+  public Following followAfter(long height, Collection<Integer> accounts, Follower follower) {
+    return start(accounts, OptionalLong.of(height), follower);
+  }
 
-/** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
+  /** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
   public Following followWithoutDirectory(Follower follower) {
     return start(List.of(Request.Follow.WITHOUT_DIRECTORY), follower);
   }
@@ -69,10 +73,12 @@ public Following followAfter(long height, Collection<Integer> accounts, Follower
   }
 
   private Following start(@Nullable Collection<Integer> accounts, Follower follower) {
-    return start(accounts, OptionalLong.empty(), follower); }
+    return start(accounts, OptionalLong.empty(), follower);
+  }
 
-private Following start(@Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
-var following = new Following(transport, replicas, network, accounts, after, follower);
+  private Following start(
+      @Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
+    var following = new Following(transport, replicas, network, accounts, after, follower);
     followings.add(following);
     return following;
   }
