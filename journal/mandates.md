@@ -52,6 +52,9 @@ Now a waking end spreads its questions over half a window, and its renewals over
 has just heard from, until that renewal would count as failed. The same run then woke with no hand-off. It still collapsed once 200 updates and 20 opens
 and closes a second were added to its 65 renewals, since the cores were full. On such a short clock a renewal has no time to wait for credit, so its repeats are not paced.
 
+On nine cores the whole drill passes. All traders are off for 14 days, 17,120 terms complete in that phase, and no lease is handed off or channel
+closed. Afterwards all 3,980 updates, 199 opens and 177 closes are confirmed, on 5.4 cores. That is one run.
+
 ## Mutations
 
 | mutation | check that fails | test or first seed found |
