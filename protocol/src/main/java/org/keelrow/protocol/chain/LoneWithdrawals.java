@@ -2,6 +2,7 @@ package org.keelrow.protocol.chain;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Amounts;
@@ -20,6 +21,17 @@ public record LoneWithdrawals(
     implements Writable {
   public static final LoneWithdrawals NONE =
       new LoneWithdrawals(0, null, 0, Amounts.NONE, Amounts.NONE);
+
+  /** A channel that has had none is stored without these fields. */
+  public LoneWithdrawals {
+    Malformed.unless(
+        count > 0
+            || (window == null
+                && total == 0
+                && proved.equals(Amounts.NONE)
+                && debts.equals(Amounts.NONE)),
+        "figures of a lone withdrawal that was never asked for");
+  }
 
   static LoneWithdrawals read(In in) {
     return new LoneWithdrawals(
