@@ -104,6 +104,19 @@ class LoneRulesTest {
   }
 
   @Test
+  void itCannotShowAVersionThatASignedWithdrawalHasRetired() {
+    run(HUB, new Item.Withdraw(cosigned(new Withdrawal(id, side, 100, 6, 999))), 0);
+
+    assertThat(world.chain.submitNow(HUB, new Item.WithdrawAlone(id, 0, 900, null)))
+        .isEqualTo(Refusal.EXPIRED);
+    Item retired = new Item.WithdrawAlone(id, 0, 900, version(5, 900, proxy));
+    assertThat(world.chain.submitNow(HUB, retired)).isEqualTo(Refusal.EXPIRED);
+    ask(version(6, 300, proxy));
+    world.run(WINDOW);
+    assertThat(withdrawn()).isEqualTo(300);
+  }
+
+  @Test
   void aClaimCancelsItAndCannotShowLess() {
     ask(version(5, 900, proxy));
     run(ALICE, new Item.ClaimChannel(id, null), 0);
