@@ -26,6 +26,9 @@ Each further hub now adds one round trip, where it added three. The counts of wr
 On real processes, `far-apart.toml` was cut to 1,500 contracts and 200 updates a second, and run on five cores of a busy machine. The median open took 6.2 s
 before, and 3.9 s after the first three changes. Those are single runs, and the first had other work beside it: its updates took 1.05 s, and the second's 0.84.
 
+With all five, the whole of `far-apart.toml` had a median of 3.49 s and a p99 of 4.6 s, over the 523 of its 600 opens that ended within their phase. That was one run, stopped
+before its audit. **The goal of 3.3 s is not met.** A round trip took 212 ms there, so fifteen are 3.2 s, and we take the rest to be waits for busy channels.
+
 ## Implied signatures
 
 A hub's save of its signature tells its later self only that it may have signed. A saved lease with its draft and both proxies can say the same. So the hubs save
