@@ -62,7 +62,8 @@ been 12.6 million records. All eight processes shared three cores of a busy mach
 | Its keeper votes after a kill | 4.1, 3.5, 3.6 | | 34 |
 | On an empty disk | 7.8, 9.5, 10.8 | 22.2, 26.6, 14.9 | 67 |
 
-A build ran beside that run's starts with no history, which spoilt the comparison. One run with 1,170 leases took 4.5, 3.8, 2.8 and 3.0 s with no history, and
+A build ran beside that run's starts with no history, which spoilt the comparison. A second such book, with no history, served 6.3 and 5.7 s after a kill.
+One run with 1,170 leases took 4.5, 3.8, 2.8 and 3.0 s with no history, and
 3.9, 4.4, 2.6 and 3.4 s with a million renewals. The full size, of 390,000 leases and 36 million renewals, has not been run.
 
 The benchmark writes segments directly, at 130,000 renewals a second. So it does not time the deletes that follow packing, or a start among their tombstones.
@@ -73,6 +74,8 @@ Its history has no requests, whose index an empty disk must rebuild before it ta
 `SegmentSimulationTest` runs the shipped `Copies` inside the log's simulation, with rival nodes, a kill at any call, lost and damaged files, and a liar that stores
 nothing. The loops around `Copies` are imitated there, and so run only in `SegmentsTest` and, on real processes, in `HistoryTest`. Five mutations of `Copies` and four
 of the party are listed with the others. The party's random schedules do not pack.
+
+A drill of `life.toml` with leases of 16 s packed 40 segments under load, while a hub and a keeper lost their disks. Its audit of 15,011 operations was clean.
 
 The index has RocksDB's checksums, but no digest. A lost table takes its segments' marks with it, and those segments are then read again.
 
