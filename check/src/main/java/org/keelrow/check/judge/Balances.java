@@ -31,7 +31,8 @@ final class Balances {
     Set<String> hubs = new HashSet<>();
     for (History.Seen<PartySummary> seen :
         history.opening(history.summaries, History.Seen::party)) {
-      due.merge(seen.party(), seen.value().getLedger().getFree(), Long::sum);
+      LedgerAccount account = seen.value().getLedger();
+      due.merge(seen.party(), account.getFree() + account.getFeesPaid(), Long::sum);
       if (seen.value().hasOffer()) {
         hubs.add(seen.party());
       }
