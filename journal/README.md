@@ -142,6 +142,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Measurements
 
 - [cost-of-the-new-quorum](cost-of-the-new-quorum.md): Four keepers, sealed signatures and the archive, timed against 0.6.0.
+- [speed-of-0.7.0](speed-of-0.7.0.md): The changes for speed, timed in groups at full size.
 - [cost-of-0.6.0](cost-of-0.6.0.md): What the fixes of that release cost, measured three times as they grew.
 - [baseline](baseline.md): The build that later ones are timed against.
 - [full-size-runs](full-size-runs.md): Runs of the full market on one machine, with their builds.

@@ -1,0 +1,44 @@
+# The speed work of 0.7.0, timed at full size
+
+The pages on [the exit](exit-as-backlog.md) and [the party](party-costs.md) give each change's gain, mostly on a few shared cores. This page has the
+runs on a whole machine. Each compares two commits, so it times groups of changes.
+
+`drill/timeline scenarios/short-exit.toml` ran on each pair alternately, three times each, after `keelrow train`. The machine had 32 AMD EPYC vCPUs and
+ran nothing else, but its host had other tenants, and each pair had a machine of its own. Cells have the runs in order. Every audit was clean.
+
+## Shorter hand-offs, and the ledger's records off its heap
+
+| | 9eae2f4a | 0d54e2db |
+|---|---|---|
+| **Neighbours repaid, s** | 34.9, 39.7, 27.1 | 25.9, 30.6, 26.2 |
+| Updates' p99 meanwhile, ms | 16,515, 20,054, 3,801 | 3,588, 5,407, 2,769 |
+| Extra CPU for a lease, ms | 1.17, 1.36, 1.02 | 1.00, 1.11, 0.98 |
+| Extra disk for a lease, KB | 39, 37, 30 | 30, 30, 30 |
+| Cores for 20,000 even updates a second | 11.5, 10.5, 11.3 | 11.2, 11.8, 11.2 |
+| Their p99, ms | 82, 449, 32 | 39, 33, 30 |
+
+The medians suggest a gain of a quarter, and I do not believe it. The first two runs of 9eae2f4a were already slow before the exit, which points to the
+host. A full block funded 87,000 pots for 76,000, but the nodes were the limit, so the true gain is about a second.
+
+## Repayments as a backlog, and then the ledger's intake and the party
+
+882a29ea adds the exit's first six changes, and a node's cache of records on its heap. 0d7567f8 adds one proposer for each channel, cheaper intake and
+applying at replicas, and cheaper flushes. It also has mandates, lone withdrawals, standbys and history in segments.
+
+| | 882a29ea | 0d7567f8 |
+|---|---|---|
+| **Neighbours repaid, s** | 18.7, 20.1, 17.3 | 16.9, 13.9, 16.5 |
+| The last pot funded, s | 12.3, 11.3, 10.2 | 11.3, 10.5, 11.1 |
+| Updates' p99 meanwhile, ms | 1,180, 1,163, 1,303 | 791, 520, 774 |
+| Extra CPU for a lease, ms | 0.64, 0.68, 0.63 | 0.56, 0.50, 0.56 |
+| Extra disk for a lease, KB | 17, 18, 18 | 15, 17, 16 |
+| Cores for 20,000 even updates a second | 10.6, 11.3, 11.0 | 10.2, 9.7, 10.8 |
+| Their p50; p99, ms | 13, 14, 13; 48, 35, 30 | 16, 11, 14; 58, 22, 29 |
+| Opening 420,000 contracts, s | 108, 105, 95 | 109, 92, 97 |
+
+## Wrong guesses
+
+- I took a high priority to be as good as an idle machine, and got exits of 46 and 27 s from code that takes about 27 and 16. With the kernel's automatic
+  groups, niceness ranks threads only within one terminal's group. Those runs were good for profiles, and for nothing else.
+- In the second of them, every node of the drill stopped for a full collection of 0.6 to 0.9 s during the exit. Each had about 0.7 GB live in a heap of 1.3 to
+  1.5 GB. That alone would break the goal for other updates, and no change has addressed it.
