@@ -129,6 +129,10 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null || open.isFull() || store.isFull();
   }
 
+  boolean isCongested() {
+    return Objects.requireNonNull(log).isCongested();
+  }
+
   boolean isLatestCopy() throws InterruptedException {
     KeeperLog open = log;
     return open != null && open.isLatestCopy();

@@ -233,6 +233,11 @@ final class Shard {
     }
 
     @Override
+    public boolean isCongested() {
+      return outlets.saver.isCongested();
+    }
+
+    @Override
     public void wake() {
       seat.ready();
       outlets.saver.expectWrites();

@@ -105,6 +105,9 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether so much waits to be saved that the node must refuse new work for now. */
   boolean isFull();
 
+  /** Whether more waits to be saved than keepers are sent at once. */
+  boolean isCongested();
+
   /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
   boolean isOverQuota();
 

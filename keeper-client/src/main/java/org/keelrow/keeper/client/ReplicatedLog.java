@@ -182,6 +182,11 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public boolean isCongested() {
+    return unsavedBytes.get() + commits.waitingBytes() > WINDOW_BYTES;
+  }
+
+  @Override
   public boolean isOverQuota() {
     return glance().isOverQuota();
   }

@@ -52,6 +52,7 @@ public final class Engine {
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final RunQueue<Hosted> queue;
   private final CommitBarrier barrier;
+  private final UnsavedWrites unsaved = new UnsavedWrites();
 
   /** What the node's credits want of this engine. They are moved by other engines too. */
   private final Queue<Runnable> fromCredits = new ConcurrentLinkedQueue<>();
@@ -78,7 +79,7 @@ public final class Engine {
         Duration.ofMillis(Math.max(SLOWEST_SAVE_MS, params.blockMs() / 4)).toNanos();
     this.startedNanos = ports.nanos();
     this.currentAsOfNanos = startedNanos - staleAfterNanos;
-    this.queue = new RunQueue<>(this::flush, ports::nanos);
+    this.queue = new RunQueue<>(this::flush, ports::nanos, this::mustBacklogWait);
     this.barrier = new CommitBarrier(ports, this::afterSave);
   }
 
@@ -237,10 +238,9 @@ public final class Engine {
     long began = ports.nanos();
     int due = withBacklog ? hosted.backlogStride.steps() : 0;
     hosted.bulk.seekCredit(due, height + params.window() / 3);
-    barrier.add(
-        hosted,
-        party.flush(fresh, hosted.inputStride.steps(), due),
-        canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
+    Effects effects = party.flush(fresh, hosted.inputStride.steps(), due);
+    unsaved.onFlush(effects.writes().size(), withBacklog);
+    barrier.add(hosted, effects, canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
     (withBacklog ? hosted.backlogStride : hosted.inputStride)
         .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();
@@ -254,7 +254,13 @@ public final class Engine {
     }
   }
 
+  /** Everyone's saves would wait behind more of it. Its own next save lets it go on. With no quorum none may come, and some of its work needs none. */
+  private boolean mustBacklogWait() {
+    return canSave && unsaved.backlogHasItsThird() && ports.isCongested();
+  }
+
   private void afterSave(Hosted hosted, Effects effects) {
+    unsaved.onSaved();
     hosted.party.onSaved(effects.batch());
     queueIfWork(hosted);
   }

@@ -17,6 +17,11 @@ public interface Ports {
    */
   long save(List<Write> batch);
 
+  /** Whether the log holds more than it can send, so that a new batch would wait behind others. */
+  default boolean isCongested() {
+    return false;
+  }
+
   /** Asks for a turn soon. Unlike the other calls, it may come from another engine's thread. */
   void wake();
 

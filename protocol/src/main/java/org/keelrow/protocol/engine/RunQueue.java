@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,15 @@ final class RunQueue<M extends RunQueue.Member> {
 
   private final Work<M> work;
   private final LongSupplier clock;
+  private final BooleanSupplier mustBacklogWait;
   private final long origin;
   private final Queue<Entry<M>> input = byDeadline();
   private final Queue<Entry<M>> backlog = byDeadline();
   private long entries;
   private long backlogDue;
 
-  RunQueue(Work<M> work, LongSupplier clock) {
+  RunQueue(Work<M> work, LongSupplier clock, BooleanSupplier mustBacklogWait) {
+    this.mustBacklogWait = mustBacklogWait;
     this.work = work;
     this.clock = clock;
     this.origin = clock.getAsLong();
@@ -98,7 +101,7 @@ final class RunQueue<M extends RunQueue.Member> {
     long newer = entries;
     for (long end = now + TURN_NANOS; now < end; ) {
       Entry<M> first = input.peek();
-      if (!backlog.isEmpty() && isBacklogNext(first, now, atLeisure)) {
+      if (hasBacklog() && isBacklogNext(first, now, atLeisure)) {
         now = runBacklog(now);
       } else if (first != null && first.order < newer) {
         ((Member) first.member).inputQueued = false;
@@ -114,8 +117,9 @@ final class RunQueue<M extends RunQueue.Member> {
     return !input.isEmpty();
   }
 
+  /** Whether it has any that may run now. */
   boolean hasBacklog() {
-    return !backlog.isEmpty();
+    return !backlog.isEmpty() && !mustBacklogWait.getAsBoolean();
   }
 
   private boolean isBacklogNext(@Nullable Entry<M> first, long now, boolean atLeisure) {

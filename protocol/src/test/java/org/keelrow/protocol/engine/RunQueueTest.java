@@ -39,8 +39,9 @@ class RunQueueTest {
   }
 
   private long now;
+  private boolean congested;
   private final List<Fake> ran = new ArrayList<>();
-  private final RunQueue<Fake> queue = new RunQueue<>(this::run, () -> now);
+  private final RunQueue<Fake> queue = new RunQueue<>(this::run, () -> now, () -> congested);
 
   @Test
   void aBacklogGetsAllTheTimeThatIsToSpare() {
@@ -114,6 +115,23 @@ class RunQueueTest {
       queue.turn(true);
     }
     assertThat(now).isLessThanOrEqualTo(100 * RUN_NANOS + RunQueue.TURN_NANOS);
+  }
+
+  @Test
+  void aCongestedLogHoldsBackTheBacklogAndNoRequest() {
+    Fake hub = withBacklog(10, true);
+    Fake trader = withInput(1);
+    congested = true;
+
+    queue.turn(true);
+
+    assertThat(ran).containsExactly(trader);
+    assertThat(queue.hasBacklog()).isFalse();
+
+    congested = false;
+    queue.turn(true);
+
+    assertThat(hub.backlog).isZero();
   }
 
   @Test
