@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * is spread over time and does not take every core at once.
  */
 final class Crew {
-  private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 5;
+  private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos();
 
   /** How long a thread that has other duties may spend on turns. */
   private static final long HELP_NANOS = Duration.ofMillis(1).toNanos();
@@ -189,6 +189,16 @@ final class Crew {
     call();
     synchronized (this) {
       return isAtWork() || !turns.isEmpty();
+    }
+  }
+
+  /**
+   * Input has come. Several threads begin it at once, so that one or two stay warm and no crowd
+   * wakes before a commit. For a single one it waits for {@link #help}.
+   */
+  void onInput() {
+    if (hands.size() > 1) {
+      call();
     }
   }
 

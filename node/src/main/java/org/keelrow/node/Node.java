@@ -163,7 +163,7 @@ public final class Node implements Host, AutoCloseable {
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();
     Inbound inbound =
-        new Inbound(network.id(), directory, hosted, credits, ahead, tally, saver::expectWrites);
+        new Inbound(network.id(), directory, hosted, credits, ahead, tally, this::onInput);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
@@ -401,7 +401,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     shard.submit(account, requestId, command, bulk, callback);
-    saver.expectWrites();
+    onInput();
   }
 
   @Override
@@ -492,7 +492,7 @@ public final class Node implements Host, AutoCloseable {
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
     Objects.requireNonNull(hosted.get(account))
         .submit(account, requestId, command, false, callback);
-    saver.expectWrites();
+    onInput();
   }
 
   private void stopShards() throws InterruptedException {
@@ -512,7 +512,11 @@ public final class Node implements Host, AutoCloseable {
     }
   }
 
-  /** Waking a thread can cost as much as an update, so input waits for a commit or a save. */
+  private void onInput() {
+    saver.expectWrites();
+    crew.onInput();
+  }
+
   private void startTurns() {
     if (!crew.help()) {
       saver.onTurnsEnded();
