@@ -58,3 +58,29 @@ The thread that writes the disk also fills the filter, a little after each write
 **The gain is not shown.** Three alternating runs on a book of 400,000 gave 8.0 cores at 20,000 a second, against 8.4 for 0.3.0, which is within that build's spread of 1.0.
 The quietest pair differed by 0.04. At 60,000 a second p99 was 42 to 46 ms, against 51, 69 and 1,510. The first 20 s were worse in all three pairs, 37 ms against 30, perhaps
 while the filter fills. Other changes lay between the two builds, and the full book, which has more files, was not compared.
+
+## Leases, channels and their hashes stay too
+
+In a full-size exit, reads from RocksDB were 7% of a traders' process and 10% of a hubs'. Leases had a 32nd of the heap, though a hub holds no contracts
+and left their quarter unused. Sealing read many of them a second time, only to seal the old value again for the digest. The filter of keys was another
+3% at traders, two thirds of it in refilling.
+
+- Leases get the room that contracts leave, up to a sixth of the heap. Channels and parties' own records have a small pool of their own.
+- A full pool forgets one chunk of 64 KB, where it forgot everything.
+- The store keeps each record's hash for the digest beside it, for 32 bytes. That replaces the sealer's 32,768 remembered objects, which the collector copied.
+- The filter has all of a key's bits in one word, and starts at a size that follows the heap.
+- Recent writes are in one map with chains by account. There was a map for each account, and nearly every write made a new one.
+
+`StoreBench` gives one node 210,000 contracts, with the servers' flags and a heap of 1,540 MB. These are µs of process CPU, from one run each on a busy
+machine. The five changes were timed together.
+
+| | before | after |
+|---|---|---|
+| One end of an open, which is ten writes | 123 | 106 |
+| A contract, read and rewritten, in four rounds | 18.5 to 25.5 | 16.3 to 21.2 |
+| A lease, read | 13.2 | 2.5 |
+| A lease, read and rewritten | 34.9 | 18.0 |
+
+The price is about 150 MB more of old generation in such a node. On the full book contracts take most of a traders' pool, so its leases gain less.
+We first tried RocksDB's own options. Without LZ4, or with blocks of 2 KB, a read was within the noise. Mapped files saved a quarter, and would count as the
+process's memory. Of what is left, the JDK's AES key schedule for the digest is 7%, and avoiding it would change every stored seal.

@@ -254,7 +254,10 @@ public final class Engine {
     }
   }
 
-  /** Everyone's saves would wait behind more of it. Its own next save lets it go on. With no quorum none may come, and some of its work needs none. */
+  /**
+   * Everyone's saves would wait behind more of it. Its own next save lets it go on. With no quorum
+   * none may come, and some of its work needs none.
+   */
   private boolean mustBacklogWait() {
     return canSave && unsaved.backlogHasItsThird() && ports.isCongested();
   }
