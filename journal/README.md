@@ -118,6 +118,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [node-threads](node-threads.md): The first design of a node's threads, since replaced.
 - [crew](crew.md): A pool of threads in place of one for each shard.
 - [engine](engine.md): One engine, one group commit and one queue, and which pacers stayed.
+- [commit-costs](commit-costs.md): The roofline of a save, and why neither the pace nor the transport is the lever.
 - [commit-pace](commit-pace.md): The waits that doubled an update's median, and what an overload costs on eight cores.
 - [credits](credits.md): Credits between peers, in place of three pacers.
 - [collectors](collectors.md): Choosing a garbage collector.
