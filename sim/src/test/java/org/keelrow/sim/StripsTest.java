@@ -153,6 +153,29 @@ class StripsTest {
   }
 
   @Test
+  void anAskOfTheNodesOwnThatItsOwnerWithdrewIsNotMadeAgain() {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    post(JANUARY, PRICE, 31);
+    List<Long> asked = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          if (!(letter.message() instanceof ContractMessage.Request request)) {
+            return true;
+          }
+          asked.add(request.ask().step().id());
+          if (asked.size() == 1) {
+            scene.clients.ask(ALICE, new Command.WithdrawAsk(strip, asked.getFirst()));
+            var mark = new Command.Update(strip, new ForwardOperation.Mark(PRICE).toBlob());
+            world.clock.after(Clock.BLOCK / 4, () -> scene.clients.ask(ALICE, mark));
+          }
+          return asked.size() > 1;
+        });
+
+    assertThat(world.runUntil(2 * MONTH, () -> lots(strip).getFirst() == 0)).isTrue();
+    assertThat(asked).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
   void twoMonthsThatAreAskedForInOneBlockAreBothFreed() {
     Hash strip = scene.done(offerAndApprove(MONTH + 1)).contract();
     post(JANUARY.plusMonths(1), PRICE, 31);

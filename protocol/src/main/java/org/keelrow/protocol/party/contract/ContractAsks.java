@@ -216,7 +216,15 @@ final class ContractAsks {
       // The ask can outlast its approval, and trust would approve a repeat of it.
       AskBases.shown(c, contract, ask.step().id());
     }
-    ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, reason));
+    Reply.Failed withdrawn = new Reply.Failed(Refusal.REJECTED, reason);
+    if (ask.step().by() == contract.side
+        && !c.lacksRules(contract)
+        && DueOperations.isDue(c, contract, ask.step())) {
+      // The node would otherwise ask again in this block, under the same id.
+      AskBases.spend(c, contract, ask.step().id());
+      AskBases.ended(c, contract, ask.step().id(), withdrawn);
+    }
+    ContractOutcomes.drop(c, contract, ask.step(), withdrawn);
   }
 
   /** The last height at which this end holds to an ask. */

@@ -40,7 +40,8 @@ final class DueOperations {
     if (c.backing(contract) != null
         && !ContractSteps.isMature(c, contract)
         && ContractAsks.hasRoom(contract, Side.FIRST)
-        && contract.asks.all().stream().noneMatch(ask -> isDue(c, contract, ask.step()))) {
+        && contract.asks.all().stream().noneMatch(ask -> isDue(c, contract, ask.step()))
+        && !AskBases.wasRejected(c, contract, id)) {
       ContractAsks.ask(c, contract, step, Route.ANY);
     }
   }
