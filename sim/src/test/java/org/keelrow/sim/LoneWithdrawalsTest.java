@@ -24,6 +24,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -113,6 +114,53 @@ class LoneWithdrawalsTest {
 
     assertThat(channel().withdrawn().total()).isEqualTo(777);
     scene.audit();
+  }
+
+  /** The hub hands off a lease that has closed, so the channel is short as the window ends. Alice closes it if she sees that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnersWithdrawalThatIsPaidInPartIsPendingUntilTheRestIs(boolean away) {
+    LeaseTerms closed = world.archive.terms(lend());
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(closed.contract(), 0L)));
+    world.run(2);
+    emptyTheHubsSide();
+    world.host(HUB).kill();
+    long all = view(ALICE).free();
+    long before = world.chain.balance(ALICE).free();
+    Clients.Request withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(id, all));
+    assertThat(world.runUntil(WINDOW, () -> channel().lone().window() != null)).isTrue();
+    world.run(requireNonNull(channel().lone().window()).end() - 1 - world.height());
+    assertThat(world.chain.submitNow(HUB, new Item.FastHandOff(closed, 0))).isNull();
+    if (away) {
+      world.host(ALICE).kill();
+      world.run(2);
+      assertThat(world.chain.submitNow(HUB, new Item.ClaimPot(closed.address(), null))).isNull();
+      world.run(3 * WINDOW);
+      world.host(ALICE).start();
+    }
+    hubOnlyPings(WINDOW - 2);
+    assertThat(withdrawnBy(ALICE)).isEqualTo(all - 2 * STAKE);
+    assertThat(withdrawal.hasEnded()).as("%s", withdrawal).isFalse();
+
+    scene.restart(ALICE);
+    scene.done(withdrawal);
+    Status.Balance after = world.chain.balance(ALICE);
+    assertThat(after.free() + after.bonded() + after.feesPaid() - before).isEqualTo(all);
+    assertThat(channel().isUsable()).isEqualTo(away);
+  }
+
+  @Test
+  void anOwnersWithdrawalDoesNotFailBeforeItsOwnClaimHasCancelledIt() {
+    world.host(HUB).kill();
+    Clients.Request withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(id, 777));
+    hubOnlyPings(WINDOW);
+    assertThat(world.runUntil(WINDOW, () -> channel().lone().window() != null)).isTrue();
+    world.chain.heldUp = sender -> sender == ALICE;
+    scene.clients.ask(ALICE, new Command.CloseChannel(id, ""));
+    world.run(WINDOW + 2);
+
+    assertThat(channel().withdrawn().total()).isEqualTo(777);
+    scene.done(withdrawal);
   }
 
   @Test
@@ -329,6 +377,17 @@ class LoneWithdrawalsTest {
     Hash contract = scene.done(askToOpen()).contract();
     world.run(WINDOW);
     return scene.view(ALICE, contract).version().lease();
+  }
+
+  private void hubOnlyPings(int blocks) {
+    for (int block = 0; block < blocks; block++) {
+      world.host(ALICE).receive(HUB, new ChannelMessage.Ping(id, false));
+      world.run(1);
+    }
+  }
+
+  private long withdrawnBy(int party) {
+    return channel().withdrawn().of(channel().sideOf(party));
   }
 
   private void emptyTheHubsSide() {

@@ -81,6 +81,8 @@ final class ChannelFunds {
     Withdrawal own = channel.withdrawals.own();
     if (own == null) {
       rebalance(c, channel);
+    } else if (channel.withdrawals.isPaidInPart()) {
+      collectTheRest(c, channel, own);
     } else if (isOver(c, channel, own) && !isGoingAlone(channel, own)) {
       if (hasLanded(channel, own)) {
         c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(channel.id()));
@@ -107,6 +109,8 @@ final class ChannelFunds {
       boolean alone = channel.advances.request() != null && channel.withdrawals.own() == null;
       if (alone) {
         channel.advances.onWithdrawn(withdrawn);
+      } else if (channel.advances.request() != null) {
+        channel.withdrawals.paidInPart();
       }
       c.journal.money(
           Event.Kind.WITHDRAWN,
@@ -117,6 +121,21 @@ final class ChannelFunds {
           withdrawn,
           alone ? Event.ALONE : "");
     }
+  }
+
+  /** The channel held too little, because a pot had been drawn from it. A close pays it too. */
+  private static void collectTheRest(ChannelContext c, ChannelState channel, Withdrawal own) {
+    Status.Channel status = channel.status();
+    if (hasLanded(channel, own) || (status.closed() && status.owed().of(channel.side) == 0)) {
+      c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(channel.id()));
+      channel.withdrawals.ownEnded();
+    } else if (status.holds() > 0 && canGoAlone(c, channel)) {
+      ChannelAdvances.askForTheOwner(c, channel, own.total());
+    }
+  }
+
+  private static boolean canGoAlone(ChannelContext c, ChannelState channel) {
+    return channel.mayWithdrawAlone() && canPay(c, c.params.fee() + c.params.bond());
   }
 
   /** Its bonds are about to come back. */
@@ -168,14 +187,14 @@ final class ChannelFunds {
             own.expiry() - 2L * window,
             Math.max(c.resumedAt(), c.lastHeard.getOrDefault(channel.peer(), 0L)));
     return c.directory.edition().hasLoneWithdrawals()
-        && channel.mayWithdrawAlone()
         && c.height() >= silentSince + window * 2L / 3
         && channel.withdrawals.request() != rebalancingId(channel)
-        && canPay(c, c.params.fee() + c.params.bond());
+        && canGoAlone(c, channel);
   }
 
+  /** A claim cancels it only once that is in a block. */
   private static boolean isGoingAlone(ChannelState channel, Withdrawal own) {
-    return channel.isUsable() && channel.advances.request() != null && !hasLanded(channel, own);
+    return channel.status().isUsable() && channel.advances.request() != null && !hasLanded(channel, own);
   }
 
   private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {

@@ -45,7 +45,7 @@ public final class ChannelRecord {
     ChannelVersion counted =
         applied.isPresent() ? channel.versions.held() : channel.counted.version();
     Amounts free = channel.status().closed() ? Amounts.NONE : channel.free(counted);
-    Withdrawal own = channel.withdrawals.own();
+    Withdrawal own = channel.withdrawals.isPaidInPart() ? null : channel.withdrawals.own();
     Advances.Request alone = channel.advances.request();
     return new ChannelView(
         channel.status(),

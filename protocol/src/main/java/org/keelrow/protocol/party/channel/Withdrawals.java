@@ -6,6 +6,9 @@ import org.keelrow.protocol.party.core.Stored;
 
 /** The withdrawals from a channel that this party has signed, and that may still land. */
 final class Withdrawals extends Stored.Part {
+  /** The expiry of one that has been paid in part, which is never signed. */
+  private static final long NEVER = 1L << 62;
+
   private @Nullable Withdrawal own;
   private @Nullable Withdrawal neighbours;
   private long request;
@@ -37,6 +40,18 @@ final class Withdrawals extends Stored.Part {
     own = withdrawal;
     request = id;
     changed();
+  }
+
+  boolean isPaidInPart() {
+    return own != null && own.expiry() == NEVER;
+  }
+
+  /** A lone withdrawal has paid some of this party's own, which can therefore no longer fail. */
+  void paidInPart() {
+    if (own != null) {
+      own = new Withdrawal(own.channel(), own.side(), own.total(), own.floor(), NEVER);
+      changed();
+    }
   }
 
   void cosign(Withdrawal withdrawal) {
