@@ -5,9 +5,11 @@ import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.crypto.Hash;
 
 /** An open's ask, grant and offers leave before they are saved. */
 class EarlyMailTest {
@@ -30,6 +32,38 @@ class EarlyMailTest {
     scene.done(open);
     scene.assertEveryChannelIsOpen();
     scene.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB, 2, 3})
+  void anOpenOutlivesACrashOrATakeoverAtEachOfItsLetters(int party) {
+    int letter = 0;
+    while (interrupt(party, letter, false) && interrupt(party, letter, true)) {
+      letter++;
+    }
+    assertThat(letter).isGreaterThan(15);
+  }
+
+  /** Says whether the open had that many letters. After a takeover the fenced copy runs on. */
+  private static boolean interrupt(int party, int letter, boolean takeover) {
+    Scene scene = new Scene(letter);
+    Host host = scene.world.host(party);
+    AtomicInteger toGo = new AtomicInteger(letter);
+    scene.world.wires.gates.add(
+        _ -> {
+          if (toGo.getAndDecrement() == 0) {
+            scene.world.clock.after(0, takeover ? host::startTwin : () -> scene.restart(party));
+          }
+          return true;
+        });
+    Hash contract = scene.open(LEASE);
+    boolean interrupted = toGo.getAndSet(-1) < 0;
+    scene.done(scene.pay(ALICE, contract, 5));
+
+    assertThat(scene.world.host(BOB).contracts()).hasSize(1);
+    scene.assertEveryChannelIsOpen();
+    scene.audit();
+    return interrupted;
   }
 
   @Test
