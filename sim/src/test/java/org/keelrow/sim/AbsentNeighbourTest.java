@@ -156,6 +156,24 @@ class AbsentNeighbourTest {
   }
 
   @Test
+  void aHubWithdrawsItsInterestAloneNoLaterThanItWasPromised() {
+    world.run(LEASE / 4);
+    long whileLive = lease().backBy();
+    world.host(ALICE).kill();
+    world.host(BOB).kill();
+    scene.clients.ask(HUB, new Command.HandOff(lease().address()));
+    assertThat(world.runUntil(LEASE, () -> lease().verdict() != null)).isTrue();
+    long promised = Math.min(whileLive, lease().backBy());
+    world.host(BOB).start();
+    world.run(promised - world.height());
+
+    assertThat(world.host(HUB).withdrawnAlone(scene.channel(HUB, ALICE).id()))
+        .isPositive()
+        .isEqualTo(scene.summary(HUB).reserved() + scene.summary(HUB).recovering());
+    scene.assertEveryChannelIsOpen();
+  }
+
+  @Test
   @Tag(EDITION_2)
   void aHubIsNotPromisedItsInterestSoonerThanItMayWaitForIt() {
     world.run(LEASE / 4);

@@ -116,7 +116,10 @@ class LoneWithdrawalsTest {
     scene.audit();
   }
 
-  /** The hub hands off a lease that has closed, so the channel is short as the window ends. Alice closes it if she sees that. */
+  /**
+   * The hub hands off a lease that has closed, so the channel is short as the window ends. Alice
+   * closes it if she sees that.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOwnersWithdrawalThatIsPaidInPartIsPendingUntilTheRestIs(boolean away) {

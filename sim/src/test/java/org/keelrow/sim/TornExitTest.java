@@ -10,6 +10,8 @@ import static org.keelrow.sim.Scene.STAKE;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -19,19 +21,24 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.LeaseMessage;
 
 /** How long the next hub waits when a path's first hub dies after an open, or during one. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class TornExitTest {
   private static final int WINDOW = 30;
   private static final int DEAD = PATH.getFirst();
   private static final int NEXT = PATH.getLast();
 
-  /** {@link TailTest} has the shorter waits of edition 3. */
-  private final Scene scene =
-      new Scene(
-          1,
-          false,
-          new Params(Plan.BLOCK_MS, 40, WINDOW, 600, Params.AS_MANY_AS_FIT, 1, 500),
-          List.of(),
-          Chain.BOOK.latest().numbered(2));
+  private final Scene scene;
+
+  TornExitTest(int edition) {
+    scene =
+        new Scene(
+            1,
+            false,
+            new Params(Plan.BLOCK_MS, 40, WINDOW, 600, Params.AS_MANY_AS_FIT, 1, 500),
+            List.of(),
+            Chain.BOOK.latest().numbered(edition));
+  }
 
   @Test
   void aLeaseThatEveryoneHoldsIsHandedOffAtOnce() {
@@ -53,12 +60,12 @@ class TornExitTest {
 
   /** The dead hub is owed more of the proxy, by its interest reserve. */
   @Test
-  void anOpenThatTheNextHubSignedComesBackAWindowAfterItsArmBy() {
+  void anOpenThatTheNextHubSignedComesBackAWindowAfterItCanBeClaimed() {
     lose(LeaseMessage.Signatures.class, DEAD);
-    openAndLeave();
+    long left = openAndLeave();
 
     assertThat(lease().halfSigned()).isNotNull();
-    assertRefundedAWindowAfterArmBy();
+    assertRefundedInAWindow(left);
   }
 
   /** Its proxy with the dead hub needs a verdict, and the claim does not wait for the close. */
@@ -68,14 +75,16 @@ class TornExitTest {
     open();
     scene.world.host(DEAD).kill();
     scene.world.run(WINDOW - 4);
-    leave();
+    long left = leave();
 
     assertThat(lease().halfSigned()).isNull();
-    assertRefundedAWindowAfterArmBy();
+    assertRefundedInAWindow(left);
   }
 
-  private void assertRefundedAWindowAfterArmBy() {
-    long voided = lease().terms().armBy() + WINDOW;
+  /** Before edition 3, that window cannot open until arm-by. */
+  private void assertRefundedInAWindow(long left) {
+    boolean atOnce = scene.world.chain.ledger.rules().edition().hasTail();
+    long voided = (atOnce ? left : lease().terms().armBy()) + WINDOW;
     assertThat(lease().locked()).isPositive();
     assertThat(scene.world.runUntil(3 * WINDOW, this::hasNothingLocked)).isTrue();
     assertThat(scene.world.height()).isBetween(voided, voided + 6);

@@ -194,7 +194,9 @@ final class ChannelFunds {
 
   /** A claim cancels it only once that is in a block. */
   private static boolean isGoingAlone(ChannelState channel, Withdrawal own) {
-    return channel.status().isUsable() && channel.advances.request() != null && !hasLanded(channel, own);
+    return channel.status().isUsable()
+        && channel.advances.request() != null
+        && !hasLanded(channel, own);
   }
 
   private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {
