@@ -40,7 +40,7 @@ final class EarlySignatures {
     Hash digest = digestOf(answer);
     if (!world.archive.hasSigned(account, digest)
         && !isIn(saved.peek(write.key()), digest)
-        && !isImplied(answer, saved)) {
+        && !isImplied(answer, saved, write.key())) {
       unsaved.computeIfAbsent(new Blob(write.key()), _ -> new HashSet<>()).add(digest);
       first = first == null ? answer : first;
     }
@@ -67,11 +67,12 @@ final class EarlySignatures {
         String.valueOf(first));
   }
 
-  /** A first end's saved proxy stands for its signature on the first term. */
-  private boolean isImplied(Answer answer, Disk saved) {
+  /** A first end's saved proxy stands for its signature on the first term that it saved. */
+  private boolean isImplied(Answer answer, Disk saved, byte[] key) {
     return answer instanceof Answer.OnLease(var address, var signed, _)
         && signed.version() instanceof LeaseVersion.Active term
         && term.number() == 1
+        && contains(saved.peek(key), term.encode())
         && new Views(account, world.network, saved.uncounted()).lease(address)
             instanceof LeaseView lease
         && lease.position() == 0
@@ -80,9 +81,11 @@ final class EarlySignatures {
   }
 
   private boolean isIn(byte @Nullable [] record, Hash digest) {
-    return record != null
-        && new String(record, ISO_8859_1)
-            .contains(new String(Stamps.keyOf(account).sign(digest).bytes(), ISO_8859_1));
+    return contains(record, Stamps.keyOf(account).sign(digest).bytes());
+  }
+
+  private static boolean contains(byte @Nullable [] record, byte[] part) {
+    return record != null && new String(record, ISO_8859_1).contains(new String(part, ISO_8859_1));
   }
 
   private Hash digestOf(Answer answer) {

@@ -66,6 +66,30 @@ class ImpliedSignaturesTest {
 
   @Test
   void aHubThatCannotSignAShortenedTermHasTheOpenTriedAgain() {
+    shortenTheTerm();
+    world.wires.gates.add(
+        letter -> !(letter.from() == HUB && letter.message() instanceof LeaseMessage.Signatures));
+    long asked = world.height();
+    Clients.Request open = scene.askToOpen(LEASE);
+    world.run(1);
+    scene.restart(PATH.getFirst());
+    world.wires.gates.clear();
+
+    scene.done(open);
+    assertThat(world.height() - asked).isLessThan(WINDOW);
+    assertThat(world.host(HUB).leases()).hasSize(2);
+    scene.audit();
+  }
+
+  @Test
+  void aShortenedTermIsSavedBeforeKeepersSeeIt() {
+    shortenTheTerm();
+    scene.open(LEASE);
+
+    world.host(ALICE).keepers.early.check();
+  }
+
+  private void shortenTheTerm() {
     world.wires.gates.add(
         letter -> {
           if (letter.to() == HUB
@@ -77,18 +101,8 @@ class ImpliedSignaturesTest {
             world.wires.deliver(new Wires.Letter(letter.from(), HUB, shorter));
             return false;
           }
-          return !(letter.from() == HUB && letter.message() instanceof LeaseMessage.Signatures);
+          return true;
         });
-    long asked = world.height();
-    Clients.Request open = scene.askToOpen(LEASE);
-    world.run(1);
-    scene.restart(PATH.getFirst());
-    world.wires.gates.clear();
-
-    scene.done(open);
-    assertThat(world.height() - asked).isLessThan(WINDOW);
-    assertThat(world.host(HUB).leases()).hasSize(2);
-    scene.audit();
   }
 
   private LeaseView view(Hash lease) {
