@@ -54,3 +54,5 @@ $64 million out of sleepers' channels in 267 withdrawals. No channel but the dea
 
 A copy of `naps.toml` that fits three cores, with 800 contracts, 30 resizes a second before the nap, and 400 updates and 12 resizes a second after it, met all
 of its lines. Sixteen contracts thawed, hubs withdrew alone 125 times, and no channel closed.
+The whole file overloaded six cores before the nap, and did not pass. Five channels closed, at least one because a trader found that its hub would not pay out a
+lease, and 33 later resizes found no path. No money was lost. We have not found the cause.
