@@ -70,10 +70,10 @@ final class LedgerFeed implements Follower {
   private final Placement placement;
 
   /**
-   * The first snapshot, if the node made it as a standby. It waits for a replica to accept the
-   * bookmark.
+   * The first snapshot, if the node made it as a standby. Parties get it only once it is current,
+   * since the other copy may have saved what it did about later blocks.
    */
-  private @Nullable Block inherited;
+  private @Nullable LatestStatuses inherited;
 
   /**
    * @param hosted gets the shard of each party once it is loaded
@@ -110,7 +110,7 @@ final class LedgerFeed implements Follower {
   /** Returns a future that is done once the parties are loaded and their view is current. */
   CompletableFuture<Void> start(LedgerClient ledger, @Nullable Block snapshot) {
     currentAsOfNanos = ViewClock.now();
-    inherited = snapshot;
+    inherited = snapshot == null ? null : new LatestStatuses(snapshot, _ -> true);
     List<Integer> accounts = List.copyOf(followed);
     following.complete(
         snapshot == null
@@ -177,16 +177,20 @@ final class LedgerFeed implements Follower {
 
   @Override
   public boolean takeEarly(long at, List<Status> statuses) {
-    takeInherited();
-    if (!loaded.isDone()) {
+    boolean takes = inherited == null && !loaded.isDone();
+    if (takes) {
       first.add(at, statuses);
     }
-    return !loaded.isDone();
+    return takes;
   }
 
   @Override
   public void onBlock(Block arrived) {
-    takeInherited();
+    if (inherited != null && !arrived.snapshot()) {
+      inherited.add(arrived);
+      return;
+    }
+    inherited = null;
     Block block = loaded.isDone() ? arrived : first.endingWith(arrived);
     noteNodes(block);
     sentry.onBlock(block, followed::contains);
@@ -219,7 +223,9 @@ final class LedgerFeed implements Follower {
 
   @Override
   public void onCurrent(long asOfNanos) {
-    takeInherited();
+    if (inherited != null) {
+      onBlock(inherited.snapshot());
+    }
     // The start must not end here, or those parts would be lost. This is said again soon.
     if (first.isMidBlock()) {
       return;
@@ -228,13 +234,6 @@ final class LedgerFeed implements Follower {
     shards.forEach(shard -> shard.onCurrent(asOfNanos));
     if (loaded.complete(null) && !unhosted.isEmpty()) {
       LOG.info("{} of the node's keys wait for the ledger to list them here", unhosted.size());
-    }
-  }
-
-  private void takeInherited() {
-    if (inherited instanceof Block snapshot) {
-      inherited = null;
-      onBlock(snapshot);
     }
   }
 

@@ -1,9 +1,7 @@
 package org.keelrow.node;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,11 +30,10 @@ final class StandbyView implements Follower, AutoCloseable {
 
   // Guarded by this.
   private @Nullable Following following;
-  private final Map<Object, Status> own = new LinkedHashMap<>();
   private Set<Integer> accounts = Set.of();
   private int accountsAsked;
   private CompletableFuture<Void> covered = new CompletableFuture<>();
-  private @Nullable Block last;
+  private @Nullable LatestStatuses own;
 
   StandbyView(Consumer<Block> directory, Duration staleAfter) {
     this.directory = directory;
@@ -58,11 +55,9 @@ final class StandbyView implements Follower, AutoCloseable {
    * current.
    */
   synchronized @Nullable Block snapshot() {
-    List<Status> statuses = List.copyOf(own.values());
-    own.clear();
-    return last != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS
-        ? new Block(last.height(), true, last.byLane(), statuses)
-        : null;
+    LatestStatuses kept = own;
+    own = null;
+    return kept != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS ? kept.snapshot() : null;
   }
 
   boolean isFresh() {
@@ -79,20 +74,12 @@ final class StandbyView implements Follower, AutoCloseable {
       askForAll(following);
     }
     if (block.snapshot()) {
-      own.clear();
-    } else if (last == null) {
-      return;
+      own = new LatestStatuses(block, this::isOwn);
+    } else if (own != null) {
+      own.add(block);
     }
-    for (Status status : block.statuses()) {
-      if (!(status instanceof Status.Fixing)
-          && status.accounts().stream().anyMatch(accounts::contains)) {
-        own.put(subjectOf(status), status);
-      }
-    }
-    last = block;
-    if (own.size() > MOST_STATUSES) {
-      own.clear();
-      last = null;
+    if (own != null && own.size() > MOST_STATUSES) {
+      own = null;
     }
   }
 
@@ -105,7 +92,7 @@ final class StandbyView implements Follower, AutoCloseable {
   @Override
   public synchronized void close() {
     if (following != null) {
-      last = covered.isDone() ? last : null;
+      own = covered.isDone() ? own : null;
       following.close();
       following = null;
     }
@@ -116,14 +103,7 @@ final class StandbyView implements Follower, AutoCloseable {
     covered = stream.add(List.copyOf(accounts));
   }
 
-  private static Object subjectOf(Status status) {
-    Object id =
-        switch (status) {
-          case Status.Channel channel -> channel.id();
-          case Status.Lease lease -> lease.address();
-          case Status.Contract contract -> contract.address();
-          default -> status.accounts();
-        };
-    return List.of(status.getClass(), id);
+  private boolean isOwn(Status status) {
+    return !(status instanceof Status.Fixing) && status.accounts().stream().anyMatch(accounts::contains);
   }
 }

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,14 +52,7 @@ class LedgerFeedTest {
   @Test
   void aLargeBlockIsWholeThoughTheNodeFirstHearsThatItIsCurrentBetweenItsParts(@TempDir Path data)
       throws Exception {
-    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        var transport = new Transport(identity, null, 1);
-        var ledger =
-            new LedgerClient(
-                transport,
-                List.of(
-                    new Endpoint(Address.loopback(silent.getLocalPort()), identity.fingerprint())),
-                new Network(Hash.ZERO, Params.DEFAULT))) {
+    withSilentLedger(ledger -> {
       LedgerFeed feed = feed(data, ledger);
       feed.onBlock(new Block(7, true, List.of(), List.of()));
 
@@ -74,6 +69,37 @@ class LedgerFeedTest {
       assertThat(List.of(0, 1, 2)).allMatch(id -> directory.channel(id) != null);
       feed.onCurrent(ViewClock.now());
       assertThat(feed.takeEarly(9, List.of())).as("that it is still starting").isFalse();
+    });
+  }
+
+  /** The other copy may have saved what it did about a block that the standby had yet to see. */
+  @Test
+  void aTakeoverStartsNoPartyFromAViewThatMayBeOlderThanItsRecords(@TempDir Path data)
+      throws Exception {
+    withSilentLedger(ledger -> {
+      LedgerFeed feed = feed(data, ledger);
+      var loaded = feed.start(ledger, new Block(7, true, List.of(), List.of(channel(0), channel(1))));
+      Status claimed = channel(1, new Status.Window(2, 8, 20));
+      feed.onBlock(new Block(8, false, List.of(), List.of(claimed, channel(2))));
+      assertThat(feed.height()).as("the last block that parties were given").isZero();
+
+      feed.onCurrent(ViewClock.now());
+      assertThat(loaded).isDone();
+      assertThat(feed.height()).isEqualTo(8);
+      assertThat(Stream.of(0, 1, 2).<Status>map(directory::channel)).containsExactly(channel(0), claimed, channel(2));
+    });
+  }
+
+  private void withSilentLedger(Consumer<LedgerClient> test) throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var transport = new Transport(identity, null, 1);
+        var ledger =
+            new LedgerClient(
+                transport,
+                List.of(
+                    new Endpoint(Address.loopback(silent.getLocalPort()), identity.fingerprint())),
+                new Network(Hash.ZERO, Params.DEFAULT))) {
+      test.accept(ledger);
     }
   }
 
@@ -96,7 +122,11 @@ class LedgerFeedTest {
   }
 
   private static Status channel(int id) {
+    return channel(id, null);
+  }
+
+  private static Status channel(int id, Status.@Nullable Window claim) {
     Amounts none = Amounts.NONE;
-    return new Status.Channel(id, 0, 1 + id, 0, none, none, 0, 0, null, false, 0, none);
+    return new Status.Channel(id, 0, 1 + id, 0, none, none, 0, 0, claim, false, 0, none);
   }
 }
