@@ -173,6 +173,13 @@ class AuthorisationTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aCopyThatDoesNotServeListsNoTokensFromItsFile() {
+    token("alice", Role.ADMIN);
+    host.state = Host.State.RESTORING;
+    assertRefused(ErrorCode.NOT_READY, () -> operator.calls().listTokens(TokenQuery.getDefaultInstance()));
+  }
+
+  @Test
   void theFileIsPrivateAndHoldsNoSecret() throws Exception {
     AccessToken token = token("alice", Role.ADMIN);
     Path file = folder.resolve("tokens");

@@ -67,6 +67,7 @@ public final class ScriptedHost implements Host {
   public volatile boolean viewsClosed;
   public volatile State state = State.SERVING;
   public volatile boolean latest = true;
+  public volatile ProcessConfig.@Nullable OtherCopy otherCopy;
   volatile Duration lag = Duration.ZERO;
   public volatile long height = 1;
   public volatile List<Event> events = List.of();
@@ -188,6 +189,11 @@ public final class ScriptedHost implements Host {
   @Override
   public ProcessConfig config() {
     return config;
+  }
+
+  @Override
+  public ProcessConfig.@Nullable OtherCopy otherCopy() {
+    return otherCopy;
   }
 
   @Override

@@ -36,6 +36,22 @@ class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(self(trader.getSecret()).getDailyLimit()).isEqualTo(5);
   }
 
+  /** A new standby's file is such a backup, taken before the node knows of it. */
+  @Test
+  void aTokenThatIsNewerThanTheFileOutlastsARestore() throws Exception {
+    AccessToken older = create(Role.READ_ONLY);
+    byte[] backup = Files.readAllBytes(tokensFile());
+    AccessToken newer = create(Role.ADMIN);
+    AccessToken revoked = create(Role.ADMIN);
+    calls("alice").revokeToken(TokenId.newBuilder().setId(revoked.getId()).build());
+
+    Files.write(tokensFile(), backup);
+    restart("alice", true);
+    assertThat(self(older.getSecret()).getId()).isEqualTo(older.getId());
+    assertThat(self(newer.getSecret()).getId()).isEqualTo(newer.getId());
+    assertRefused(revoked.getSecret());
+  }
+
   @Test
   void anOperatorsTokenThatWasReplacedStaysSo() throws Exception {
     Path file = tokensFile().resolveSibling("operator.token");

@@ -40,6 +40,7 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
 
   public TokenList list(Caller operator, TokenQuery query) {
     operator.require(Role.OPERATOR);
+    access.requireServing();
     Integer only = access.names().optional("party", query.getParty());
     return TokenList.newBuilder()
         .addAllTokens(

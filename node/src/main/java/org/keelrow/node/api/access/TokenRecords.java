@@ -41,7 +41,7 @@ public final class TokenRecords implements AutoCloseable {
       AccessToken.newBuilder().setRole(Role.OPERATOR).build();
 
   /**
-   * A token as it is after so many changes, with the hash of its secret if a standby needs that.
+   * A token as it is after so many changes, with the hash of its secret for a file that lacks it.
    */
   private record Change(long number, AccessToken token, @Nullable Hash hash) {
     static Change read(In in) {
@@ -101,21 +101,19 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
-  /** Gives the token with its secret. With a standby, it blocks until that will know it too. */
+  /** Blocks. Gives the token with its secret. */
   AccessToken create(AccessToken wanted) {
-    AccessToken made = tokens.create(wanted);
-    if (host.otherCopy() != null) {
-      synchronized (changing) {
-        try {
-          requireCaughtUp();
-          save(made.getId(), made.toBuilder().clearSecret().build());
-        } catch (RuntimeException unsaved) {
-          tokens.remove(made.getId());
-          throw unsaved;
-        }
+    synchronized (changing) {
+      requireCaughtUp();
+      AccessToken made = tokens.create(wanted);
+      try {
+        save(made.getId(), made.toBuilder().clearSecret().build());
+      } catch (RuntimeException unsaved) {
+        tokens.remove(made.getId());
+        throw unsaved;
       }
+      return made;
     }
-    return made;
   }
 
   /** A standby cannot tell a wrong token from one that the other copy has made. */
@@ -223,7 +221,7 @@ public final class TokenRecords implements AutoCloseable {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
       Hash hash =
-          host.otherCopy() == null || token.equals(REVOKED)
+          token.equals(REVOKED)
               ? null
               : tokens.hashOfId(id).orElse(null);
       Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
@@ -234,6 +232,8 @@ public final class TokenRecords implements AutoCloseable {
     } else if (!Records.accounts(host.store()).isEmpty()) {
       throw new ApiError(
           ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
+    } else if (host.otherCopy() != null) {
+      throw new ApiError(ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
     }
   }
 

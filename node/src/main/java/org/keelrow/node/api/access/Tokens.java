@@ -134,7 +134,6 @@ public final class Tokens {
     Caller caller = hash.equals(present.hash) ? present.caller : issued.get(hash);
     if (caller == null) {
       onUnknown.run();
-      onUnknown.run();
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
     caller.requireValid();

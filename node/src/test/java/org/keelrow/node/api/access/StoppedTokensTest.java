@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.net.Address;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.protocol.command.Reply;
@@ -71,6 +73,22 @@ class StoppedTokensTest {
           .hasMessageContaining("no key");
       assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
       assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("no key");
+      assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
+    }
+  }
+
+  @Test
+  void aNodeWithNoPartyConfirmsNoChangeThatItsStandbyWouldMiss(@TempDir Path folder) {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.hosted = Set.of();
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      String id = records.create(wanted).getId();
+
+      host.otherCopy = new ProcessConfig.OtherCopy(Address.loopback(1), null);
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("standby");
+      assertThatThrownBy(() -> records.create(wanted)).hasMessageContaining("standby");
       assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
     }
   }
