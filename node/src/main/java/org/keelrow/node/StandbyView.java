@@ -57,7 +57,9 @@ final class StandbyView implements Follower, AutoCloseable {
   synchronized @Nullable Block snapshot() {
     LatestStatuses kept = own;
     own = null;
-    return kept != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS ? kept.snapshot() : null;
+    return kept != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS
+        ? kept.snapshot()
+        : null;
   }
 
   boolean isFresh() {
@@ -104,6 +106,7 @@ final class StandbyView implements Follower, AutoCloseable {
   }
 
   private boolean isOwn(Status status) {
-    return !(status instanceof Status.Fixing) && status.accounts().stream().anyMatch(accounts::contains);
+    return !(status instanceof Status.Fixing)
+        && status.accounts().stream().anyMatch(accounts::contains);
   }
 }

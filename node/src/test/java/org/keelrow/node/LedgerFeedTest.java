@@ -52,42 +52,46 @@ class LedgerFeedTest {
   @Test
   void aLargeBlockIsWholeThoughTheNodeFirstHearsThatItIsCurrentBetweenItsParts(@TempDir Path data)
       throws Exception {
-    withSilentLedger(ledger -> {
-      LedgerFeed feed = feed(data, ledger);
-      feed.onBlock(new Block(7, true, List.of(), List.of()));
+    withSilentLedger(
+        ledger -> {
+          LedgerFeed feed = feed(data, ledger);
+          feed.onBlock(new Block(7, true, List.of(), List.of()));
 
-      List<Status> left = new ArrayList<>();
-      for (int part = 0; part < 2; part++) {
-        if (!feed.takeEarly(8, List.of(channel(part)))) {
-          left.add(channel(part));
-        }
-        feed.onCurrent(ViewClock.now());
-      }
-      left.add(channel(2));
-      feed.onBlock(new Block(8, false, List.of(), left));
+          List<Status> left = new ArrayList<>();
+          for (int part = 0; part < 2; part++) {
+            if (!feed.takeEarly(8, List.of(channel(part)))) {
+              left.add(channel(part));
+            }
+            feed.onCurrent(ViewClock.now());
+          }
+          left.add(channel(2));
+          feed.onBlock(new Block(8, false, List.of(), left));
 
-      assertThat(List.of(0, 1, 2)).allMatch(id -> directory.channel(id) != null);
-      feed.onCurrent(ViewClock.now());
-      assertThat(feed.takeEarly(9, List.of())).as("that it is still starting").isFalse();
-    });
+          assertThat(List.of(0, 1, 2)).allMatch(id -> directory.channel(id) != null);
+          feed.onCurrent(ViewClock.now());
+          assertThat(feed.takeEarly(9, List.of())).as("that it is still starting").isFalse();
+        });
   }
 
   /** The other copy may have saved what it did about a block that the standby had yet to see. */
   @Test
   void aTakeoverStartsNoPartyFromAViewThatMayBeOlderThanItsRecords(@TempDir Path data)
       throws Exception {
-    withSilentLedger(ledger -> {
-      LedgerFeed feed = feed(data, ledger);
-      var loaded = feed.start(ledger, new Block(7, true, List.of(), List.of(channel(0), channel(1))));
-      Status claimed = channel(1, new Status.Window(2, 8, 20));
-      feed.onBlock(new Block(8, false, List.of(), List.of(claimed, channel(2))));
-      assertThat(feed.height()).as("the last block that parties were given").isZero();
+    withSilentLedger(
+        ledger -> {
+          LedgerFeed feed = feed(data, ledger);
+          var loaded =
+              feed.start(ledger, new Block(7, true, List.of(), List.of(channel(0), channel(1))));
+          Status claimed = channel(1, new Status.Window(2, 8, 20));
+          feed.onBlock(new Block(8, false, List.of(), List.of(claimed, channel(2))));
+          assertThat(feed.height()).as("the last block that parties were given").isZero();
 
-      feed.onCurrent(ViewClock.now());
-      assertThat(loaded).isDone();
-      assertThat(feed.height()).isEqualTo(8);
-      assertThat(Stream.of(0, 1, 2).<Status>map(directory::channel)).containsExactly(channel(0), claimed, channel(2));
-    });
+          feed.onCurrent(ViewClock.now());
+          assertThat(loaded).isDone();
+          assertThat(feed.height()).isEqualTo(8);
+          assertThat(Stream.of(0, 1, 2).<Status>map(directory::channel))
+              .containsExactly(channel(0), claimed, channel(2));
+        });
   }
 
   private void withSilentLedger(Consumer<LedgerClient> test) throws Exception {

@@ -176,7 +176,8 @@ class AuthorisationTest extends ScriptedApiTestBase {
   void aCopyThatDoesNotServeListsNoTokensFromItsFile() {
     token("alice", Role.ADMIN);
     host.state = Host.State.RESTORING;
-    assertRefused(ErrorCode.NOT_READY, () -> operator.calls().listTokens(TokenQuery.getDefaultInstance()));
+    assertRefused(
+        ErrorCode.NOT_READY, () -> operator.calls().listTokens(TokenQuery.getDefaultInstance()));
   }
 
   @Test

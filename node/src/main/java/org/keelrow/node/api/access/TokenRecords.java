@@ -220,10 +220,7 @@ public final class TokenRecords implements AutoCloseable {
   private void save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
-      Hash hash =
-          token.equals(REVOKED)
-              ? null
-              : tokens.hashOfId(id).orElse(null);
+      Hash hash = token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
       Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
       sent.put(id, next);
       new Notes(host, Collections.min(host.accounts()))
@@ -233,7 +230,8 @@ public final class TokenRecords implements AutoCloseable {
       throw new ApiError(
           ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
     } else if (host.otherCopy() != null) {
-      throw new ApiError(ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
     }
   }
 
