@@ -20,3 +20,4 @@ node's says too little, since a bookmark names the replica's latest entry, and n
 is answered, which was not timed.
 
 **Left.** A node with no party can still confirm a change in the second before it reads of its standby.
+`StoppedTokensTest.aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded` is expected to fail.

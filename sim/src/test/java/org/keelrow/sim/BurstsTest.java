@@ -77,6 +77,11 @@ class BurstsTest {
     assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 5 / 4);
     assertThat(scene.summary(PATH.getFirst()).renewals()).isEqualTo(CONTRACTS);
     assertThat(scene.transactions()).isEqualTo(before);
+
+    scene.world.host(ALICE).start();
+    scene.world.run(Scene.WINDOW);
+    assertThat(scene.transactions()).isEqualTo(before);
+    scene.audit();
   }
 
   @Test

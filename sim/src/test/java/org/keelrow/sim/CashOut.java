@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -81,9 +82,16 @@ final class CashOut {
 
   /** Every contract matures and every lease ends, whether or not the cheats take part. */
   void awaitTheEnd() {
+    awaitTheEnd(this::isOnForgedMandates);
     world.runUntil(9L * world.plan.params().lease(), () -> !lendsOnForgedMandates());
-    world.runUntil(patience(), () -> world.height() % 3 == 0 && unfinished().isEmpty());
-    Optional<String> stuck = unfinished();
+    if (unfinished(_ -> false).isPresent()) {
+      awaitTheEnd(_ -> false);
+    }
+  }
+
+  private void awaitTheEnd(Predicate<LeaseView> excused) {
+    world.runUntil(patience(), () -> world.height() % 3 == 0 && unfinished(excused).isEmpty());
+    Optional<String> stuck = unfinished(excused);
     Check.PROGRESS.that(stuck.isEmpty(), "still waiting: %s", stuck.orElse(""));
   }
 
@@ -121,27 +129,28 @@ final class CashOut {
   }
 
   /** Two cheating ends can mandate a lease long past its maturity, for as long as they pay. */
+  private boolean isOnForgedMandates(LeaseView lease) {
+    if (lease.stage() != LeaseView.Stage.ACTIVE
+        || world.plan.isHonest(lease.terms().parties().getFirst())
+        || world.plan.isHonest(lease.terms().parties().getLast())) {
+      return false;
+    }
+    var both = requireNonNull(lease.term()).mandates();
+    long beyond = world.height() + 9L * world.plan.params().lease();
+    return !both.isEmpty() && both.stream().allMatch(mandate -> mandate.last() > beyond);
+  }
+
   private boolean lendsOnForgedMandates() {
-    return world.plan.cheats().size() > 1
-        && world.honest().stream()
-            .flatMap(host -> host.leases().stream())
-            .filter(lease -> lease.stage() == LeaseView.Stage.ACTIVE)
-            .map(lease -> requireNonNull(lease.term()).mandates())
-            .anyMatch(
-                both ->
-                    !both.isEmpty()
-                        && both.stream()
-                            .allMatch(
-                                mandate ->
-                                    mandate.last()
-                                        > world.height() + 9L * world.plan.params().lease()));
+    return world.honest().stream()
+        .flatMap(host -> host.leases().stream())
+        .anyMatch(this::isOnForgedMandates);
   }
 
   private long patience() {
     return 2L * world.plan.params().lease() + 16L * world.window();
   }
 
-  private Optional<String> unfinished() {
+  private Optional<String> unfinished(Predicate<LeaseView> excused) {
     for (Host host : world.honest()) {
       for (ContractView contract : host.contracts()) {
         if (!isAtRest(host, contract)) {
@@ -149,7 +158,9 @@ final class CashOut {
         }
       }
       for (LeaseView lease : host.leases()) {
-        if (lease.locked() != 0 && !lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)) {
+        if (lease.locked() != 0
+            && !lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)
+            && !excused.test(lease)) {
           return Optional.of(describe(host, lease));
         }
       }

@@ -55,6 +55,8 @@ class CheapHarmTest {
 
     // A proxy stays in its channel after its payout has been withdrawn alone.
     assertThat(world.host(HUB).leases())
+        .allMatch(
+            lease -> lease.locked() == 0 || lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE))
         .allMatch(lease -> world.chain.balance(HUB).free() > Math.max(lease.locked(), 2 * STAKE));
   }
 

@@ -3,7 +3,9 @@ package org.keelrow.node.api.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
@@ -74,6 +77,25 @@ class StoppedTokensTest {
       assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
       assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("no key");
       assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stale-standbys: the node reads of its standby a second after its tokens are copied",
+      withExceptions = AssertionError.class)
+  void aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded(@TempDir Path folder)
+      throws IOException {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.hosted = Set.of();
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    try (TokenRecords records = new TokenRecords(host, new Tokens(folder.resolve("tokens")))) {
+      String id = records.create(wanted).getId();
+      Path standbys = Files.copy(folder.resolve("tokens"), folder.resolve("standby's"));
+
+      records.revoke(id);
+
+      assertThat(new Tokens(standbys).byId().values()).allMatch(Caller::isStopped);
     }
   }
 
