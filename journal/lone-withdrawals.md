@@ -56,3 +56,4 @@ A copy of `naps.toml` that fits three cores, with 800 contracts, 30 resizes a se
 of its lines. Sixteen contracts thawed, hubs withdrew alone 125 times, and no channel closed.
 The whole file overloaded six cores before the nap, and did not pass. Five channels closed, at least one because a trader found that its hub would not pay out a
 lease, and 33 later resizes found no path. No money was lost. We have not found the cause.
+On 21 cores no channel closed, 25 contracts thawed, and every later request was done. That run failed its audit, for [another reason](bugs/unshown-first-terms.md).

@@ -25,6 +25,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [archive-1](archive-1.md): A member could fill the replicas' disks for no fee, with failing transactions or ever higher answers.
 - [converting-a-machine](converting-a-machine.md): The upgrade trusted the folder that it was given.
 - [log-key-1](log-key-1.md): An upgraded node's old identity stayed the key to its records after it was replaced.
+- [unshown-first-terms](unshown-first-terms.md): The drill's audit counted a rightly voided lease as a stale claim that won.
 - [clients-on-real-links](clients-on-real-links.md): Slow links, certificates, gateways, restarts and IPv6.
 
 ## Bugs of 0.5.0, and of the fixes to it

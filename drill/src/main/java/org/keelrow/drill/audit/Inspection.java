@@ -106,7 +106,8 @@ final class Inspection {
     checkParties(IntStream.range(0, roster.parties()).boxed().toList());
     awaitRefundEvents();
     // Pots are judged all through the reading.
-    book.all().parallelStream().forEach(leases::checkVerdict);
+    book.all().parallelStream()
+        .forEach(lease -> leases.checkVerdict(lease, contracts.isBacking(lease)));
     pots.check(occasion);
     checkConservation();
   }

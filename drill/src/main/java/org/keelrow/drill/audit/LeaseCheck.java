@@ -1,5 +1,7 @@
 package org.keelrow.drill.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.drill.market.Deal;
@@ -23,7 +25,7 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     if (term != null) {
       checkPrices(lease, term);
     }
-    checkVerdict(lease);
+    checkVerdict(lease, backing);
     Status.Lease status = evidence.ledger().lease(lease.address());
     Ending ending = book.ending(lease);
     if (ending == null) {
@@ -37,13 +39,21 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
   }
 
   /** Holds its verdict, or else its close, against the versions and the interest earned. */
-  void checkVerdict(LeasePapers lease) {
+  void checkVerdict(LeasePapers lease, boolean backing) {
     Status.Lease status = evidence.ledger().lease(lease.address());
     Verdict verdict = status == null ? null : status.verdict();
-    if (status != null && verdict != null && status.shownRank() < lease.heldRank()) {
+    if (status != null
+        && verdict != null
+        && status.shownRank() < lease.heldRank()
+        && (backing || !mayNeverHaveBeenShown(lease))) {
       found.accept(
           Finding.of(
-              Finding.Kind.STALE_WON, lease.address(), "decided on less than its first end holds"));
+              Finding.Kind.STALE_WON,
+              lease.address(),
+              "decided as %s on rank %s, and its first end holds %s",
+              verdict,
+              status.shownRank(),
+              lease.closed() != null ? lease.closed() : lease.term()));
     }
     Ending ending = book.ending(lease);
     LeaseVersion.Closed closed = lease.closed();
@@ -52,6 +62,21 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     if (ending != null && signed != null && !signed.equals(ending.interest())) {
       wrong(lease, "its hubs are given " + signed + " cents, and have earned " + ending.interest());
     }
+  }
+
+  /**
+   * A first end signs its first term last, and shows it to its keepers only in a second write. If
+   * it goes down between the two, the lease is rightly voided, and no contract has relied on it.
+   */
+  private boolean mayNeverHaveBeenShown(LeasePapers lease) {
+    LeaseVersion.Active term = lease.term();
+    Long armBy = evidence.ledger().timeOf(lease.terms().armBy());
+    return term != null
+        && term.number() == 1
+        && lease.closed() == null
+        && requireNonNull(evidence.ledger().lease(lease.address())).shownRank() == 0
+        && armBy != null
+        && evidence.requests().wasDown(lease.firstEnd(), armBy);
   }
 
   private void checkTerms(LeasePapers lease, Promise promise, boolean backing) {

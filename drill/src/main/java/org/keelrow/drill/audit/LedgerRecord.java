@@ -30,6 +30,7 @@ public final class LedgerRecord implements Observer {
   private final Map<Hash, Status.Contract> contracts = new ConcurrentHashMap<>();
   private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
   private final Map<Hash, List<ContractVersion>> floors = new ConcurrentHashMap<>();
+  private final Map<Long, Long> times = new ConcurrentHashMap<>();
   final PotPayouts payouts = new PotPayouts();
   private final DisputeLog disputes;
   private volatile long height = -1;
@@ -44,6 +45,11 @@ public final class LedgerRecord implements Observer {
     disputes = new DisputeLog(roster);
   }
 
+  /** When the drill saw this block, if it did. */
+  @Nullable Long timeOf(long block) {
+    return times.get(block);
+  }
+
   @Override
   public synchronized void onBlock(Block block, long nanos) {
     if (height >= 0 && block.height() > height) {
@@ -51,6 +57,7 @@ public final class LedgerRecord implements Observer {
       longestGap = Math.max(longestGap, nanos - lastBlockAt);
     }
     lastBlockAt = nanos;
+    times.putIfAbsent(block.height(), nanos);
     transactions += block.snapshot() ? 0 : block.transactions();
     fullest = Math.max(fullest, block.snapshot() ? 0 : block.transactions());
     for (Status status : block.statuses()) {

@@ -126,6 +126,10 @@ final class RequestRecord implements Observer {
         : outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
   }
 
+  boolean wasDown(int party, long nanos) {
+    return outages.between(party, nanos, nanos);
+  }
+
   long operations() {
     return operations;
   }
