@@ -9,6 +9,7 @@ import static org.keelrow.sim.Scene.STAKE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -47,6 +48,30 @@ class TailTest {
     long left = leave();
 
     assertThat(world.runUntil(3 * WINDOW, () -> lease().locked() == 0)).isTrue();
+    assertThat(world.height() - left).isBetween((long) WINDOW, WINDOW + 6L);
+  }
+
+  /** An armed lease gives the dead hub credit, so its next offer goes on ahead of its proxy. */
+  @Test
+  @ExpectedToFail("the next hub leaves the claim to an end: journal/bugs/torn-on-credit.md")
+  void soDoesOneWhoseProxyTheDeadHubNeverSent() {
+    scene.done(open());
+    world.run(1);
+    long free = freeWithBob();
+    world.wires.gates.add(
+        letter -> letter.from() != DEAD || letter.message() instanceof LeaseMessage.Offer);
+    open();
+    world.run(1);
+    assertThat(freeWithBob()).isLessThan(free);
+    Hash torn =
+        world.host(NEXT).leases().stream()
+            .filter(lease -> lease.left() == null)
+            .findFirst()
+            .orElseThrow()
+            .address();
+    long left = leave();
+
+    assertThat(world.runUntil(3 * WINDOW, () -> isRefunded(torn))).isTrue();
     assertThat(world.height() - left).isBetween((long) WINDOW, WINDOW + 6L);
   }
 
@@ -164,6 +189,11 @@ class TailTest {
           neighbour, new Command.CloseChannel(scene.channel(neighbour, DEAD).id(), ""));
     }
     return world.height();
+  }
+
+  private boolean isRefunded(Hash address) {
+    return world.host(NEXT).leases().stream()
+        .noneMatch(lease -> lease.address().equals(address) && lease.right() != null);
   }
 
   private long freeWithBob() {
