@@ -1,6 +1,6 @@
-# A torn open that went ahead on credit takes over two windows to come back
+# A torn open that went ahead on credit took over two windows to come back
 
-**Open.** It costs time, and no money.
+It cost time, and no money.
 
 **How it showed.** The busiest of 60 hubs died among opens, closes and re-routes, with 100,000 contracts open. The last torn lease should be repaid in 70 s,
 which is a window of 30 blocks of 2 s and a little. It took 140 s, and the audit was clean. Of 37,368 armed leases all but one were repaid in 4 s, and that one at 62 s.
@@ -12,8 +12,8 @@ Another 171 were unarmed. A single window was still open at the end, so it began
 2. Bob signs the term as soon as his proxy counts. From then on he removes it only on a verdict.
 3. The first hub dies after sending its offer, and before sending its proxy.
 
-`LeaseClaims.advance` claims a torn open at once if the party has signed it, or has a proxy in a claimed channel. Neither is true of the second hub.
-So it waits for an end to claim, though the ledger would take its own claim as soon as the dead hub's channel is claimed.
+`LeaseClaims.advance` claimed a torn open at once only if the party had signed it, or had a proxy in a claimed channel. Neither was true of the second hub.
+So it waited for an end to claim, though the ledger would take its own claim as soon as the dead hub's channel is claimed.
 
 | in the simulator, in blocks after the exit begins | who claims | claimed | refunded |
 |---|---|---|---|
@@ -24,8 +24,8 @@ So it waits for an end to claim, though the ledger would take its own claim as s
 The last row is within a block of the drill's times. The drill's log does not name its lease, so that match is the only evidence that this was its cause.
 Torn moves, other positions on the path and the one slow armed lease were not examined.
 
-**Proposed fix.** A hub that holds a right proxy of an unarmed lease claims it once either of its channels is claimed. The second row then ends within 36 blocks.
+**Fix.** A hub that holds a right proxy of an unarmed lease claims it once either of its channels is claimed. The second row then ends within 36 blocks.
 That can cost a fee for a lease which the next party has not signed, and would have given up for nothing. No drill has run with it.
 
-**Test.** `TailTest.soDoesOneWhoseProxyTheDeadHubNeverSent` in `sim` is the second row, and is expected to fail.
+**Test.** `TailTest.soDoesOneWhoseProxyTheDeadHubNeverSent` in `sim` is the second row, and fails without the fix.
 The other tests of the tail tear a path's first open, when no hub has credit.

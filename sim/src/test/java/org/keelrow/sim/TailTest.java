@@ -9,7 +9,6 @@ import static org.keelrow.sim.Scene.STAKE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -53,7 +52,6 @@ class TailTest {
 
   /** An armed lease gives the dead hub credit, so its next offer goes on ahead of its proxy. */
   @Test
-  @ExpectedToFail("the next hub leaves the claim to an end: journal/bugs/torn-on-credit.md")
   void soDoesOneWhoseProxyTheDeadHubNeverSent() {
     scene.done(open());
     world.run(1);

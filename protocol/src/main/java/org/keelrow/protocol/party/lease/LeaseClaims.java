@@ -80,10 +80,12 @@ final class LeaseClaims {
   /** Gets a verdict where only that can free a proxy, and then the payouts of closed channels. */
   static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
     boolean inClosedChannel = false;
-    boolean inClaimedChannel = false;
+    boolean cutOff = false;
+    // On credit a hub locks its right proxy first, and the next party may have signed since.
+    boolean lentOnward = lease.isHub() && lease.proxy(lease.position) != null;
     for (int hop : lease.hops()) {
       ChannelFacts channel = c.channelOf(lease, hop);
-      inClaimedChannel |= lease.proxy(hop) != null && !channel.isUsable();
+      cutOff |= (lease.proxy(hop) != null || lentOnward) && !channel.isUsable();
       if (lease.proxy(hop) != null && channel.status().closed()) {
         inClosedChannel = true;
         collect(c, lease, channel, hop, repeat);
@@ -99,7 +101,7 @@ final class LeaseClaims {
       claim(c, lease, lease.agreement().closed(), lease.since(), repeat);
     } else if (lease.heldRank() == 0
         && (lease.round.hasSigned()
-            || inClaimedChannel
+            || cutOff
             || Arrears.needAVerdict(c, lease, Grounds.toRemove(c, lease)))) {
       // A torn open, whose window can run beside its channel's. Hubs go first, since they have many
       // of them to a transaction.
