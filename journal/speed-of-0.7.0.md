@@ -36,6 +36,25 @@ applying at replicas, and cheaper flushes. It also has mandates, lone withdrawal
 | Their p50; p99, ms | 13, 14, 13; 48, 35, 30 | 16, 11, 14; 58, 22, 29 |
 | Opening 420,000 contracts, s | 108, 105, 95 | 109, 92, 97 |
 
+## Against 0.6.0
+
+03555973 adds repaying every second block while hand-offs queue, a backlog that yields to a congested log, input that starts at once, and the shorter open.
+
+| | 9345131b (0.6.0) | 03555973 |
+|---|---|---|
+| **Neighbours repaid, s** | 22.4, 18.4, 22.8 | **13.4, 17.5, 15.1** |
+| The run's wait for the host's processors, s | 14, 2, 4 | 12, 111, 52 |
+| Updates' p99 meanwhile, ms | 1,950, 2,146, 1,942 | 680, 848, 807 |
+| Extra CPU for a lease, ms | 0.94, 0.82, 0.95 | 0.49, 0.58, 0.55 |
+| Extra disk for a lease, KB | 23, 21, 24 | 15, 16, 16 |
+| Cores for 20,000 even updates a second | 9.0, 8.7, 9.3 | 9.7, 10.1, 9.6 |
+| Their p50; p99, ms | 20, 19, 22; 53, 36, 45 | 15, 17, 16; 30, 34, 29 |
+| Opening 420,000 contracts, s; GB | 94, 86, 92; 11.1 | 92, 97, 87; 15.1 |
+
+The exit is a third shorter, and an update still costs more than on 0.6.0. Those last changes gained nothing that shows against 0d7567f8, which ran on
+another machine. An update's p50 is about 2 ms worse than there, so they should be timed alone. In the median run the parties' own threads took 182 s of
+processor time, the nodes' collectors and compilers 45, and keepers' three busiest kinds of thread 34.
+
 ## Wrong guesses
 
 - I took a high priority to be as good as an idle machine, and got exits of 46 and 27 s from code that takes about 27 and 16. With the kernel's automatic
