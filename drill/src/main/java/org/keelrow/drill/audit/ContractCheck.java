@@ -20,6 +20,7 @@ final class ContractCheck {
   private final Evidence evidence;
   private final Consumer<Finding> found;
   private final Map<Hash, Hash> backing = new ConcurrentHashMap<>();
+  private final Set<Hash> namedBySecondEnd = ConcurrentHashMap.newKeySet();
   private final Set<Hash> atSecondEnd = ConcurrentHashMap.newKeySet();
 
   private final Set<Hash> frozen = ConcurrentHashMap.newKeySet();
@@ -43,6 +44,9 @@ final class ContractCheck {
     }
     if (party == promise.deal.second()) {
       atSecondEnd.add(id);
+      if (!state.getLease().isEmpty()) {
+        namedBySecondEnd.add(Hash.parse(state.getLease()));
+      }
     } else {
       backing.put(id, state.getLease().isEmpty() ? Hash.ZERO : Hash.parse(state.getLease()));
     }
@@ -79,6 +83,11 @@ final class ContractCheck {
   /** Whether the first end's latest version names this lease. */
   boolean isBacking(LeasePapers lease) {
     return lease.address().equals(backing.get(lease.terms().contract()));
+  }
+
+  /** Whether either end's does. */
+  boolean isNamed(LeasePapers lease) {
+    return isBacking(lease) || namedBySecondEnd.contains(lease.address());
   }
 
   /** Returns whether there is one. */

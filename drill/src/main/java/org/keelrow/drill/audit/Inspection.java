@@ -107,7 +107,7 @@ final class Inspection {
     awaitRefundEvents();
     // Pots are judged all through the reading.
     book.all().parallelStream()
-        .forEach(lease -> leases.checkVerdict(lease, contracts.isBacking(lease)));
+        .forEach(lease -> leases.checkVerdict(lease, contracts.isNamed(lease)));
     pots.check(occasion);
     checkConservation();
   }

@@ -39,13 +39,13 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
   }
 
   /** Holds its verdict, or else its close, against the versions and the interest earned. */
-  void checkVerdict(LeasePapers lease, boolean backing) {
+  void checkVerdict(LeasePapers lease, boolean named) {
     Status.Lease status = evidence.ledger().lease(lease.address());
     Verdict verdict = status == null ? null : status.verdict();
     if (status != null
         && verdict != null
         && status.shownRank() < lease.heldRank()
-        && (backing || !mayNeverHaveBeenShown(lease))) {
+        && (named || !mayNeverHaveBeenShown(lease))) {
       found.accept(
           Finding.of(
               Finding.Kind.STALE_WON,
@@ -65,18 +65,21 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
   }
 
   /**
-   * A first end signs its first term last, and shows it to its keepers only in a second write. If
-   * it goes down between the two, the lease is rightly voided, and no contract has relied on it.
+   * A first end signs its first term last. If it is paused before its keepers have that, the lease
+   * is rightly voided, and no contract has relied on it.
    */
   private boolean mayNeverHaveBeenShown(LeasePapers lease) {
     LeaseVersion.Active term = lease.term();
     Long armBy = evidence.ledger().timeOf(lease.terms().armBy());
+    Long claimed = evidence.ledger().timeOfClaim(lease.address());
     return term != null
         && term.number() == 1
         && lease.closed() == null
         && requireNonNull(evidence.ledger().lease(lease.address())).shownRank() == 0
         && armBy != null
-        && evidence.requests().wasDown(lease.firstEnd(), armBy);
+        && evidence.requests().wasDown(lease.firstEnd(), armBy)
+        && claimed != null
+        && evidence.requests().wasDown(lease.firstEnd(), claimed);
   }
 
   private void checkTerms(LeasePapers lease, Promise promise, boolean backing) {

@@ -31,6 +31,7 @@ public final class LedgerRecord implements Observer {
   private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
   private final Map<Hash, List<ContractVersion>> floors = new ConcurrentHashMap<>();
   private final Map<Long, Long> times = new ConcurrentHashMap<>();
+  private final Map<Hash, Long> claimTimes = new ConcurrentHashMap<>();
   final PotPayouts payouts = new PotPayouts();
   private final DisputeLog disputes;
   private volatile long height = -1;
@@ -48,6 +49,11 @@ public final class LedgerRecord implements Observer {
   /** When the drill saw this block, if it did. */
   @Nullable Long timeOf(long block) {
     return times.get(block);
+  }
+
+  /** When the drill first saw this lease on the ledger, if it did. */
+  @Nullable Long timeOfClaim(Hash lease) {
+    return claimTimes.get(lease);
   }
 
   @Override
@@ -70,6 +76,7 @@ public final class LedgerRecord implements Observer {
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> {
           leases.put(lease.address(), lease);
+          claimTimes.putIfAbsent(lease.address(), nanos);
           payouts.onStatus(lease, block.height());
         }
         case Status.Contract contract -> {

@@ -47,6 +47,7 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
 
 /**
  * A real network does some honest trading. Each test then falsifies one thing that the audit reads.
@@ -457,6 +458,43 @@ class PlantedErrorsTest {
     List<String> found = new ArrayList<>();
     new PotCheck(planted, book, finding -> found.add(finding.text())).check(Occasion.AFTER_PHASES);
     return found;
+  }
+
+  @Test
+  void aVoidedTermIsExcusedOnlyIfUnnamedAndItsFirstEndWasDownAtArmByAndAtTheClaim() {
+    assertThat(staleWins(false, Set.of(0L, 1L))).isZero();
+    assertThat(staleWins(true, Set.of(0L, 1L))).isOne();
+    assertThat(staleWins(false, Set.of())).isOne();
+    assertThat(staleWins(false, Set.of(0L))).isOne();
+    assertThat(staleWins(false, Set.of(1L))).isOne();
+  }
+
+  /** A live lease reaches its arm-by at time 0, is claimed at 1, and is voided at 2. */
+  private static long staleWins(boolean named, Set<Long> downAt) {
+    LedgerRecord ledger = new LedgerRecord(run.market().roster());
+    Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
+    LeaseBook book = new LeaseBook(run.genesis(), ledger, exports);
+    book.read(marked.deal().first());
+    LeasePapers lease = book.all().stream().filter(l -> l.closed() == null).findAny().orElseThrow();
+    long armBy = lease.terms().armBy();
+    List<Integer> path = lease.terms().parties();
+    Status claimed = new Status.Lease(lease.address(), path, null, null, null, null, null, 0);
+    Status voided =
+        new Status.Lease(lease.address(), path, null, null, null, new Verdict.Voided(), null, 0);
+    ledger.onBlock(new Block(armBy, true, List.of(), List.of()), 0);
+    ledger.onBlock(new Block(armBy + 1, true, List.of(), List.of(claimed)), 1);
+    ledger.onBlock(new Block(armBy + 2, true, List.of(), List.of(voided)), 2);
+    RequestRecord requests =
+        new RequestRecord(
+            ledger,
+            new Findings(_ -> {}),
+            (party, from, _) -> party == lease.firstEnd() && downAt.contains(from));
+    Evidence planted =
+        new Evidence(
+            run.market(), run.genesis(), evidence.network(), ledger, requests, new Misconduct());
+    List<Finding> found = new ArrayList<>();
+    new LeaseCheck(planted, book, found::add).checkVerdict(lease, named);
+    return found.stream().filter(one -> one.kind() == Finding.Kind.STALE_WON).count();
   }
 
   private static int channelOf(int one, int other) {
