@@ -53,7 +53,7 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
               "decided as %s on rank %s, and its first end holds %s",
               verdict,
               status.shownRank(),
-              lease.closed() != null ? lease.closed() : lease.term()));
+              requireNonNull(lease.closed() != null ? lease.closed() : lease.term())));
     }
     Ending ending = book.ending(lease);
     LeaseVersion.Closed closed = lease.closed();
