@@ -133,6 +133,11 @@ final class Shelf implements Replica.Storage {
       vault.drop(space);
     }
     space = newSpace;
+    if (!published.isEmpty() && !published.getLast().position().isAfter(position)) {
+      published = List.of();
+      tailValues = Map.of();
+      vault.afterCommits(() -> publish(List.of())); // The old tail may still be on its way.
+    }
     vault.afterCommits(() -> announced = position);
   }
 

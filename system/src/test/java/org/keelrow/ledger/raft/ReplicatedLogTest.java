@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -219,10 +221,13 @@ class ReplicatedLogTest {
         .withMessageContaining("another genesis");
   }
 
-  private static List<String> filesOf(Path data) throws Exception {
-    try (Stream<Path> files = Files.walk(data)) {
-      return files.map(file -> file.getFileName().toString()).toList();
+  /** The replica runs, so a folder may go while it is being read. */
+  private static List<String> filesOf(Path data) {
+    List<String> names = new ArrayList<>(List.of(data.getFileName().toString()));
+    for (String name : Objects.requireNonNullElse(data.toFile().list(), new String[0])) {
+      names.addAll(filesOf(data.resolve(name)));
     }
+    return names;
   }
 
   @Test
