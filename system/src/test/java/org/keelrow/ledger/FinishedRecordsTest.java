@@ -113,7 +113,8 @@ class FinishedRecordsTest {
       replicas.start(0, 1, 2);
       close(net, 8);
       long closedAt = net.client.height().get();
-      replicas.pay(2);
+      replicas.pay(1); // It waits for a snapshot, from which the export can then begin.
+      replicas.pay(1);
       var export = new ByteArrayOutputStream();
       assertThat(net.prove(replicas.paid.getLast(), null, export).first()).isGreaterThan(closedAt);
 
