@@ -152,6 +152,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [a-thousand-machines](a-thousand-machines.md): What grows with the network, in the ledger, the placement and the drill.
 - [resting-connections](resting-connections.md): Quiet connections send no keep-alives, and a dead peer is still noticed.
 - [three-hundred-machines](three-hundred-machines.md): The whole market's faults on 300 machines, and its exit on 100.
+- [takeover-and-exit-on-a-hundred](takeover-and-exit-on-a-hundred.md): A takeover, a power cut and an exit of the full market on 100 small machines.
 - [the-run-on-a-thousand](the-run-on-a-thousand.md): What the run on 1,000 machines showed, how its report was lost, and what would break at ten times the market.
 - [figures-of-0.4.0](figures-of-0.4.0.md): The performance pages of the last release.
 - [many-machines-runs](many-machines-runs.md): Earlier and repeated runs on many machines.

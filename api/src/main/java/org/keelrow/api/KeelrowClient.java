@@ -59,7 +59,11 @@ public final class KeelrowClient {
 
   /** The same, with a factory from {@link #connections}. */
   public KeelrowClient(List<URI> copies, String token, ClientFactory factory) {
-    this(new NodeCopies<>(copies.stream().map(copy -> channelTo(copy, token, factory)).toList()));
+    this(
+        copies.size() == 1
+            ? channelTo(copies.getFirst(), token, factory)
+            : new NodeCopies<>(
+                copies.stream().map(copy -> channelTo(copy, token, factory)).toList()));
   }
 
   /** Over any gRPC channel that adds the token to its calls. */

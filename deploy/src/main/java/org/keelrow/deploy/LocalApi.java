@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
@@ -25,8 +27,17 @@ public record LocalApi(NodeSettings settings) {
 
   /** Trusts exactly the node's own certificate, which need not name the address it listens on. */
   public Optional<TrustManager> trust() {
-    return Optional.ofNullable(settings.tls())
-        .map(tls -> new PinnedTrust(fingerprint(tls.certificate())::equals));
+    return trust(List.of(this));
+  }
+
+  /** The same, for all the copies of a node. */
+  public static Optional<TrustManager> trust(List<LocalApi> copies) {
+    List<Fingerprint> own =
+        copies.stream()
+            .flatMap(copy -> Stream.ofNullable(copy.settings.tls()))
+            .map(tls -> fingerprint(tls.certificate()))
+            .toList();
+    return own.isEmpty() ? Optional.empty() : Optional.of(new PinnedTrust(own::contains));
   }
 
   public static SSLSocketFactory socketsTrusting(TrustManager trust) {

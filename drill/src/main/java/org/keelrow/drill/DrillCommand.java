@@ -128,9 +128,8 @@ public final class DrillCommand implements Callable<Integer> {
     require(
         scenario.faults().isEmpty()
             && !scenario.has(Act.Kind.WITHHOLD)
-            && scenario.network().standbyHubs().isEmpty()
             && scenario.network().roundTripMs() == 0,
-        "On other machines, faults come from outside. Remove [[fault]], withhold, standby_hubs and round_trip_ms.");
+        "On other machines, faults come from outside. Remove [[fault]], withhold and round_trip_ms.");
     try {
       if (layOut != null) {
         return write(scenario, layOut);

@@ -35,8 +35,18 @@ public record Reachable(Placement placement) {
   }
 
   private Blueprint.Node reachable(Blueprint.Node node) {
-    Address api = new Address(node.server().address().host(), node.api().port());
-    return new Blueprint.Node(reachable(node.server()), api, node.keepers(), node.policy());
+    return new Blueprint.Node(
+        reachable(node.server()),
+        onHostOf(node.server(), node.api().port()),
+        node.keepers(),
+        node.policy(),
+        node.standby() instanceof Blueprint.Standby(var server, var api)
+            ? new Blueprint.Standby(reachable(server), onHostOf(server, api.port()))
+            : null);
+  }
+
+  private static Address onHostOf(Blueprint.Server server, int port) {
+    return new Address(server.address().host(), port);
   }
 
   private Blueprint.Server reachable(Blueprint.Server server) {
@@ -47,6 +57,6 @@ public record Reachable(Placement placement) {
         server.address(),
         server.proxy(),
         server.resources(),
-        new Address(server.address().host(), port));
+        onHostOf(server, port));
   }
 }

@@ -6,7 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.DeployException;
@@ -43,14 +47,29 @@ public final class RemoteRig implements AutoCloseable {
     return sites.stream().flatMap(site -> site.homes().stream()).toList();
   }
 
+  /** The copies of each node, with any standby last. */
+  public Collection<List<Home>> nodes() {
+    return homes().stream()
+        .filter(Home::isNode)
+        .sorted(Comparator.comparing(Home::name))
+        .collect(Collectors.groupingBy(Home::logId, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
   /** A new client that acts for every party of a node. */
   public KeelrowClient connect(Home node) {
-    LocalApi api = node.api();
+    return connect(List.of(node));
+  }
+
+  /** The same, for whichever of a node's copies serves. */
+  public KeelrowClient connect(List<Home> copies) {
+    List<LocalApi> apis = copies.stream().map(Home::api).toList();
     var builder = KeelrowClient.connections().pingInterval(PING_GAP);
-    api.trust().ifPresent(own -> builder.tlsCustomizer(tls -> tls.trustManager(own)));
+    LocalApi.trust(apis).ifPresent(own -> builder.tlsCustomizer(tls -> tls.trustManager(own)));
     ClientFactory factory = builder.build();
     factories.add(factory);
-    return new KeelrowClient(api.uri(), node.operatorToken(), factory);
+    return new KeelrowClient(
+        apis.stream().map(LocalApi::uri).toList(), copies.getFirst().operatorToken(), factory);
   }
 
   @Override

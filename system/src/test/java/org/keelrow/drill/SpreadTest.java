@@ -20,6 +20,7 @@ import org.keelrow.drill.market.Market;
 import org.keelrow.drill.remote.RemoteNetwork;
 import org.keelrow.drill.remote.Spread;
 import org.keelrow.drill.scenario.ScenarioFile;
+import org.keelrow.rig.RemoteRig;
 
 class SpreadTest {
   private static final String SCENARIO =
@@ -123,6 +124,29 @@ class SpreadTest {
     assertThat(Files.readAllLines(folder.resolve("apart.txt")))
         .isNotEmpty()
         .isSubsetOf(many.stream().map(Machine::name).toList());
+  }
+
+  @Test
+  void aStandbyTakesTheLastMachineAndIsOneNodeWithItsHub(@TempDir Path folder) {
+    Market market =
+        new Market(
+            ScenarioFile.parse(
+                SCENARIO.replace("hubs = 8", "hubs = 8\nstandby_hubs = [2]"), "spread", 1));
+    new Spread(market, MACHINES, 0.5).write(folder);
+
+    assertThat(new Site(folder.resolve("host-11")).homes())
+        .filteredOn(Home::isNode)
+        .singleElement()
+        .satisfies(home -> assertThat(home.parties()).containsExactly("hub-2"))
+        .satisfies(home -> assertThat(home.api().uri()).hasScheme("https").hasHost("host-11"));
+    try (RemoteRig rig = new RemoteRig(folder)) {
+      assertThat(rig.nodes())
+          .hasSize(8)
+          .filteredOn(copies -> copies.size() > 1)
+          .flatMap(copies -> copies)
+          .extracting(Home::name)
+          .containsExactly("hub-2", "hub-2-standby");
+    }
   }
 
   @Test

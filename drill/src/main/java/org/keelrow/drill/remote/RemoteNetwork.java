@@ -40,8 +40,9 @@ public final class RemoteNetwork implements Testbed {
     this.homes = rig.homes();
     List<NodeApi> nodes = new ArrayList<>();
     Map<String, NodeApi> byParty = new HashMap<>();
-    for (Home home : homes.stream().filter(Home::isNode).toList()) {
-      NodeApi node = new NodeApi(home.name(), rig.connect(home));
+    for (List<Home> copies : rig.nodes()) {
+      Home home = copies.getFirst();
+      NodeApi node = new NodeApi(home.name(), rig.connect(copies));
       nodes.add(node);
       home.parties().forEach(party -> byParty.put(party, node));
     }

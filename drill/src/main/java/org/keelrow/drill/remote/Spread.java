@@ -27,6 +27,7 @@ import org.keelrow.rig.Reachable;
  * Lays a market out over machines, with one node on each working machine. Parties are spread by
  * their contracts, and a hub that an act names has a node to itself, as every hub has if there are
  * enough. Even and odd traders never share one, which keeps the two ends of every contract apart.
+ * Standbys take the last machines.
  */
 public final class Spread {
   /**
@@ -47,7 +48,8 @@ public final class Spread {
     this.market = market;
     int replicas = market.scenario().replicas();
     int keepers = market.scenario().network().keepersPerNode();
-    int working = Placement.working(machines, replicas, keepers).size();
+    Set<Integer> standbys = market.scenario().network().standbyHubs();
+    int working = Placement.working(machines, replicas, keepers).size() - standbys.size();
     int named = market.scenario().namedHubs().size();
     int forHubs = Math.clamp(Math.round(working * hubShare), named + 1, market.roster().hubs() + 1);
     int forTraders = (working - forHubs) / 2 * 2;
@@ -67,6 +69,11 @@ public final class Spread {
         market.scenario().phases().stream().mapToDouble(Phase::updates).max().orElse(0);
     this.placement =
         new Placement(machines, replicas, keepers, hubNodes, traderNodes, this::loadOf, updates);
+    placement.addStandbys(standbys.stream().map(hosts::get).toList());
+    if (placement.nodes(Map.of()).stream().filter(node -> node.standby() != null).count()
+        < standbys.size()) {
+      throw new DeployException("Each of standby_hubs needs one of the last machines, with 4 GiB.");
+    }
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
