@@ -22,8 +22,9 @@ export const moneyView = (party) => [
         '>Amount': (lock) => dollars(lock.amount),
         Why: (lock) => wrap(lock.why),
         'Waiting for': (lock) => wrap(lock.waiting_for),
-        'Free at the latest': (lock) =>
-          [clock.relative(lock.back_by), html('small', {}, lock.back_at.replace('T', ' ').replace('Z', ' UTC'))],
+        'Free at the latest': (lock) => lock.back_by === '0'
+          ? (lock.kind === 'WITHDRAWN' ? 'back already' : 'not known')
+          : [clock.relative(lock.back_by), html('small', {}, lock.back_at.replace('T', ' ').replace('Z', ' UTC'))],
       }, 'Nothing is locked.')),
   }),
   channelsPanel(party, 'full'),
@@ -38,7 +39,7 @@ export const feeWarning = (summary) =>
 
 function holder(party, { kind, id }) {
   const name = `${words(kind)} ${shortId(id)}`;
-  return ['LEASE', 'POT'].includes(kind) ? link(name, 'lease', party, { id }) : name;
+  return ['LEASE', 'POT', 'WITHDRAWN'].includes(kind) ? link(name, 'lease', party, { id }) : name;
 }
 
 async function totals(party) {

@@ -34,7 +34,7 @@ function drawFacts(lease) {
     ['Id', html('code', {}, lease.id)],
     ['Contract', html('code', {}, lease.contract)],
     lease.locked !== '0' &&
-      ['Your money in it', `${dollars(lease.locked)}, free at the latest ${clock.when(lease.back_by)}`],
+      ['Your money in it', dollars(lease.locked) + (lease.back_by === '0' ? '' : `, free at the latest ${clock.when(lease.back_by)}`)],
     lease.stage === 'ACTIVE' && lease.mandated_until !== '0' && ['Mandates end', clock.when(lease.mandated_until)],
     lease.waiting_for && ['It waits for', lease.waiting_for],
     lease.dispute &&

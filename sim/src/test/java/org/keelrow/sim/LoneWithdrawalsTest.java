@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.LeaseView;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -83,6 +84,24 @@ class LoneWithdrawalsTest {
     assertThat(view(HUB).free()).isEqualTo(-withdrawnAlone());
     wake();
     scene.audit();
+  }
+
+  @Test
+  void moneyThatHasBeenWithdrawnAloneHasNoDeadlineToMiss() {
+    Hash lease = lend();
+    world.host(ALICE).kill();
+    handOff(lease);
+    for (int window = 0; window < 2 * LEASE / WINDOW; window++) {
+      world.run(WINDOW);
+      LeaseView shown = world.host(HUB).leases().getFirst();
+      assertThat(shown.withdrawn()).isEqualTo(withdrawnAlone());
+      if (shown.withdrawn() == shown.locked()) {
+        assertThat(shown.backBy()).isZero();
+      } else {
+        assertThat(shown.backBy()).isGreaterThan(world.height());
+      }
+    }
+    assertThat(withdrawnAlone()).isPositive();
   }
 
   @Test

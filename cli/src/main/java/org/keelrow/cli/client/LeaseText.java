@@ -59,7 +59,7 @@ final class LeaseText {
       facts
           .row("Yours in it", Dollars.of(lease.getLocked()))
           .any("Waiting for", lease.getWaitingFor());
-      facts.row("Free at the latest", times.when(lease.getBackBy()));
+      facts.any("Free at the latest", lease.getBackBy() == 0 ? "" : times.when(lease.getBackBy()));
     }
     for (int hub = 0; hub < lease.getRatesPpmCount(); hub++) {
       facts.row(

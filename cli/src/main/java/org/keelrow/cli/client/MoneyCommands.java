@@ -62,7 +62,7 @@ public final class MoneyCommands {
               + (lock.getReference().isEmpty() ? "" : " of " + lock.getReference()),
           lock.getWhy(),
           lock.getWaitingFor(),
-          times.when(lock.getBackBy()));
+          freeAt(lock, times));
     }
     session.print(
         page,
@@ -71,6 +71,13 @@ public final class MoneyCommands {
           screen.blank();
           screen.show(locks, "Nothing is locked.");
         });
+  }
+
+  private static String freeAt(Lock lock, Times times) {
+    if (lock.getKind() == Lock.Kind.WITHDRAWN) {
+      return "back already";
+    }
+    return lock.getBackBy() == 0 ? "not known" : times.when(lock.getBackBy());
   }
 
   static void showTotals(PartySummary summary, Screen screen) {

@@ -19,10 +19,11 @@ import org.keelrow.protocol.doc.Verdict;
  * @param right the proxy on hop {@code position}, likewise
  * @param verdict what the proxies pay by, once that is known
  * @param locked this party's cents in those proxies, or what they owe it under the verdict
+ * @param withdrawn the part of that which a hub has in its account already, by a lone withdrawal
  * @param inPot an end's stake that the lease's pot has yet to pay
  * @param waitingFor in words, what the money waits for; empty once nothing is locked
  * @param backBy the latest height at which the locked money is free, if the ledger has room and
- *     this party renews no more
+ *     this party renews no more; 0 once it is all free or withdrawn
  * @param reason why it was declined, handed off or voided; otherwise empty
  * @param waitsFrom the height from which this party counts its waits for the other end
  */
@@ -39,6 +40,7 @@ public record LeaseView(
     Status.@Nullable Lease status,
     @Nullable Verdict verdict,
     long locked,
+    long withdrawn,
     long inPot,
     String waitingFor,
     long backBy,

@@ -107,7 +107,10 @@ public final class MoneyReport {
   }
 
   private void addLease(LeaseView view) {
-    add(view, lock(Lock.Kind.LEASE, view.locked()), why(view), Release.of(view, views, params));
+    add(view, lock(Lock.Kind.LEASE, view.locked() - view.withdrawn()), why(view), Release.of(view, views, params));
+    if (view.withdrawn() > 0) {
+      add(view, lock(Lock.Kind.WITHDRAWN, view.withdrawn()), why(view), Release.WITHDRAWN);
+    }
     if (view.inPot() > 0) {
       add(
           view,
@@ -148,7 +151,7 @@ public final class MoneyReport {
 
   private void add(Lock.Builder lock, long backBy) {
     if (lock.getAmount() > 0) {
-      found.addLocks(lock.setBackBy(backBy).setBackAt(clock.timeOf(backBy)));
+      found.addLocks(lock.setBackBy(backBy).setBackAt(backBy == 0 ? "" : clock.timeOf(backBy)));
     }
   }
 }

@@ -19,6 +19,9 @@ import org.keelrow.rules.StandardRules;
 record Release(String waitingFor, long backBy) {
   private static final String MATURITY = "the contract's maturity, or an agreed settlement";
 
+  /** The money is in the account, and only its proxy is left. */
+  static final Release WITHDRAWN = new Release(LeaseView.WITHDRAWN_ALONE, 0);
+
   /** Without its rules, the node cannot tell when a contract matures. */
   private static final Release UNKNOWN = new Release("the jar with the contract's rules", 0);
 

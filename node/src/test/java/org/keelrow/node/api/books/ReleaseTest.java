@@ -88,6 +88,7 @@ class ReleaseTest {
         null,
         null,
         0,
+        0,
         STAKES.first(),
         "",
         0,

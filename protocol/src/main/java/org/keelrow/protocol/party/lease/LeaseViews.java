@@ -129,11 +129,12 @@ public final class LeaseViews implements SavedProxies {
         lease.status(),
         verdict,
         locked,
+        withdrawn,
         lease.status() == null || lease.status().potPaid() == null
             ? lease.inFlight.counted.inPot()
             : 0,
         advanced ? LeaseView.WITHDRAWN_ALONE : waitingFor(lease),
-        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
+        advanced || stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
         Math.max(lease.since(), lease.ending.closingSince().orElse(lease.terms.armBy())),
         lease.reason());
   }
