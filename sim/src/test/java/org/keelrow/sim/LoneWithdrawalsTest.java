@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.command.LeaseView;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -22,6 +21,7 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;

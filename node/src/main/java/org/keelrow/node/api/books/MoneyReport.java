@@ -107,7 +107,11 @@ public final class MoneyReport {
   }
 
   private void addLease(LeaseView view) {
-    add(view, lock(Lock.Kind.LEASE, view.locked() - view.withdrawn()), why(view), Release.of(view, views, params));
+    add(
+        view,
+        lock(Lock.Kind.LEASE, view.locked() - view.withdrawn()),
+        why(view),
+        Release.of(view, views, params));
     if (view.withdrawn() > 0) {
       add(view, lock(Lock.Kind.WITHDRAWN, view.withdrawn()), why(view), Release.WITHDRAWN);
     }

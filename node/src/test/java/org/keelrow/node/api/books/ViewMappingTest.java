@@ -65,7 +65,7 @@ class ViewMappingTest {
             null,
             null,
             closed.verdict(),
-0,
+            0,
             0,
             0,
             "",
