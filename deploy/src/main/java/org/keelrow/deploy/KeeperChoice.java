@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * Chooses the machines of each node's keepers: those with the least work for each core. It avoids
  * machines that already keep another node together, so the loss of one falls on many. It leaves
  * alone the machines that updates keep busy; see journal/keeper-placement.md. A node's own machine
- * is the last choice.
+ * is the last choice. Before all of that, no site gets more than the node can do without.
  */
 final class KeeperChoice {
   /** What keeping a node costs, as a part of what running it does. */
@@ -46,7 +46,10 @@ final class KeeperChoice {
     List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
     List<Integer> roomy =
         all.stream().filter(i -> ends[i] <= MOST_ENDS * machines.get(i).cores()).toList();
-    this.eligible = roomy.size() >= count ? roomy : all;
+    this.eligible =
+        new FailureDomains(machines).canKeepOn(roomy.stream().map(machines::get).toList(), count)
+            ? roomy
+            : all;
     this.loads = loads;
     this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
     this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(count * loads.size(), eligible.size());
@@ -78,7 +81,8 @@ final class KeeperChoice {
           eligible.stream()
               .filter(i -> !own.contains(i))
               .min(
-                  Comparator.<Integer, Boolean>comparing(i -> i == node % machines.size())
+                  Comparator.<Integer>comparingLong(i -> excessInSite(i, own))
+                      .thenComparing(i -> i == node % machines.size())
                       .thenComparing(i -> served[i] >= mostServed)
                       .thenComparingDouble(i -> workWith(i, cost, own))
                       .thenComparing(Comparator.reverseOrder()))
@@ -89,6 +93,15 @@ final class KeeperChoice {
       served[best]++;
     }
     return own.stream().map(machines::get).toList();
+  }
+
+  private long excessInSite(int machine, List<Integer> others) {
+    String site = machines.get(machine).site();
+    int there = 0;
+    for (int other : others) {
+      there += machines.get(other).site().equals(site) ? 1 : 0;
+    }
+    return FailureDomains.excess(there, count);
   }
 
   /** Each node that it already keeps with its closest partner counts as one more to keep. */

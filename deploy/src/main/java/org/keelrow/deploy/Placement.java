@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -22,7 +23,8 @@ import org.keelrow.net.KeeperCount;
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
  * Nodes are dealt round the others, which are the working machines. A node's keepers are all on
- * different machines, which {@link KeeperChoice} picks.
+ * different machines, which {@link KeeperChoice} picks. Machines that name sites are taken from
+ * each site in turn.
  */
 public final class Placement {
 
@@ -51,6 +53,7 @@ public final class Placement {
   private static final int FAIR_NODE_HEAP_MB = 512;
 
   private static final int STANDBY_MACHINE_MB = 4096;
+  private static final int MACHINE_MB_PER_NODE = STANDBY_MACHINE_MB / 2;
   private static final int LEAST_HEAP_MB = 96;
   private static final int MOST_HEAP_MB = 16 * 1024;
   private static final int MOST_THREADS = 8;
@@ -78,6 +81,7 @@ public final class Placement {
   private final List<String> nodes = new ArrayList<>();
   private final Map<String, List<String>> keepersOf = new HashMap<>();
   private final List<Machine> spare;
+  private final FailureDomains domains;
 
   /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
   public Placement(
@@ -107,9 +111,10 @@ public final class Placement {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
     List<Machine> working = working(all, replicaCount, keeperCount);
-    spare = all.size() > Math.max(keeperCount, replicaCount) ? working : List.of();
-    for (int i = 0; i < replicaCount; i++) {
-      replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
+    domains = new FailureDomains(all);
+    spare = all.size() > Math.max(keeperCount, replicaCount) || hasSites() ? working : List.of();
+    for (Machine machine : domains.interleaved().subList(0, replicaCount)) {
+      replicas.add(seat(machine, "ledger-" + replicas.size(), Kind.REPLICA));
     }
     // An update has two ends, and no hub sees it.
     double[] ends = new double[working.size()];
@@ -145,14 +150,13 @@ public final class Placement {
           "It takes %d machines to keep the replicas apart, and each node's keepers."
               .formatted(fewest));
     }
-    if (all.stream().map(Machine::name).distinct().count() < all.size()) {
-      throw new DeployException("A machine is listed twice.");
-    }
+    FailureDomains domains = new FailureDomains(all);
+    List<Machine> order = domains.interleaved();
+    List<Machine> others = order.subList(replicas, order.size());
     boolean alone =
         all.size() >= MACHINES_PER_LONE_REPLICA * replicas
-            || (all.size() >= replicas + keeperCount
-                && all.subList(0, replicas).stream().anyMatch(Placement::isTooSmallToShare));
-    return alone ? all.subList(replicas, all.size()) : all;
+            || order.subList(0, replicas).stream().anyMatch(Placement::isTooSmallToShare);
+    return alone && domains.canKeepOn(others, keeperCount) ? others : order;
   }
 
   private static boolean isTooSmallToShare(Machine machine) {
@@ -162,7 +166,8 @@ public final class Placement {
   /**
    * Gives each of these nodes a standby, for as long as there are machines for that: with no
    * replica, none of these nodes, and room for a second node. The emptiest are taken first. A
-   * network that is as small as it can be gets none.
+   * network that is as small as it can be gets none. With several sites, a standby is in another
+   * site than its node, and may share any machine there that has the memory.
    */
   public void addStandbys(List<String> wanting) {
     List<Machine> free = new ArrayList<>(spare);
@@ -172,9 +177,73 @@ public final class Placement {
             .collect(Collectors.toSet()));
     free.removeIf(machine -> machine.memoryMb() < STANDBY_MACHINE_MB || nodesOn(machine) > 1);
     free.sort(Comparator.comparingLong(this::nodesOn));
-    for (int i = 0; i < Math.min(wanting.size(), free.size()); i++) {
-      seat(free.get(i), Standbys.nameFor(wanting.get(i)), Kind.NODE);
+    boolean hasSites = hasSites();
+    for (String node : wanting) {
+      (hasSites ? inAnotherSite(machineOf(node), free) : free.stream().findFirst())
+          .ifPresent(
+              machine -> {
+                free.remove(machine);
+                seat(machine, Standbys.nameFor(node), Kind.NODE);
+              });
     }
+  }
+
+  private Optional<Machine> inAnotherSite(Machine own, List<Machine> free) {
+    Stream<Machine> shared =
+        spare.stream()
+            .filter(machine -> machine.memoryMb() >= (nodesOn(machine) + 1) * MACHINE_MB_PER_NODE)
+            .sorted(Comparator.comparingLong(this::nodesOn));
+    return Stream.concat(free.stream(), shared)
+        .filter(machine -> !machine.site().equals(own.site()))
+        .findFirst();
+  }
+
+  private boolean hasSites() {
+    return domains.sites().size() > 1;
+  }
+
+  /**
+   * What would stop outside a site, if all of it were lost. Each reason is a sentence.
+   *
+   * @param hubNodes the nodes that others trade through
+   */
+  public List<String> whyNotLosable(String site, List<String> hubNodes) {
+    List<String> reasons = new ArrayList<>();
+    long lost = in(site, replicas).size();
+    if (lost > FailureDomains.spareReplicas(replicas.size())) {
+      reasons.add(
+          "It has %d of the %d replicas, and the ledger needs a majority."
+              .formatted(lost, replicas.size()));
+    }
+    long stopped =
+        keepersOf.values().stream()
+            .filter(its -> in(site, its).size() > FailureDomains.spareKeepers(its.size()))
+            .count();
+    if (stopped > 0) {
+      reasons.add(
+          "%d of the nodes would have no quorum of keepers. That takes six, with at most two in a site, or four in four sites."
+              .formatted(stopped));
+    }
+    long alone =
+        in(site, hubNodes).stream()
+            .map(node -> machines.get(Standbys.nameFor(node)))
+            .filter(standby -> standby == null || standby.site().equals(site))
+            .count();
+    if (alone > 0) {
+      reasons.add(
+          "%d of its hubs' nodes would have no standby. Each needs a host in another site with %d GiB for each of its nodes."
+              .formatted(alone, MACHINE_MB_PER_NODE / 1024));
+    }
+    return reasons;
+  }
+
+  private List<String> in(String site, List<String> processes) {
+    return processes.stream().filter(process -> machineOf(process).site().equals(site)).toList();
+  }
+
+  /** The machines of a node's keepers. */
+  public List<Machine> keeping(String node) {
+    return requireNonNull(keepersOf.get(node)).stream().map(this::machineOf).toList();
   }
 
   public List<Server> replicas() {

@@ -1,11 +1,13 @@
 package org.keelrow.cli.network;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Percent;
@@ -13,12 +15,12 @@ import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.deploy.FailureDomains;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Market;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
-import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +37,8 @@ public final class PlanCommand implements Runnable {
 
   @Parameters(
       paramLabel = "HOSTS",
-      description = "A file with a line for each machine: HOST[:FIRST_PORT] [CORES GIB]")
+      description =
+          "A file with a line for each machine: HOST[:FIRST_PORT] [CORES GIB] [site=NAME]")
   private Path hosts;
 
   @Option(
@@ -75,15 +78,14 @@ public final class PlanCommand implements Runnable {
   @Option(
       names = "--replicas",
       paramLabel = "3|5",
-      defaultValue = "3",
-      description = "Of the ledger. Default: ${DEFAULT-VALUE}")
-  private int replicas;
+      description = "Of the ledger. Default: 5 where there are hosts for them")
+  private @Nullable Integer givenReplicas;
 
   @Option(
       names = "--keepers",
       paramLabel = "4|6",
-      description = "Of each node. Default: ${DEFAULT-VALUE}")
-  private int keepers = KeeperCount.USUAL;
+      description = "Of each node. Default: 6 where that lets any one site be lost")
+  private @Nullable Integer givenKeepers;
 
   @Option(
       names = "--cores",
@@ -153,6 +155,9 @@ public final class PlanCommand implements Runnable {
   public void run() {
     try {
       List<Machine> machines = Machine.read(hosts, cores, gib);
+      FailureDomains domains = new FailureDomains(machines);
+      int replicas = requireNonNullElse(givenReplicas, domains.usualReplicas());
+      int keepers = requireNonNullElse(givenKeepers, domains.usualKeepers());
       Market market = market(Placement.working(machines, replicas, keepers).size());
       Placement placement =
           new Placement(
@@ -186,6 +191,7 @@ public final class PlanCommand implements Runnable {
             "There is no host for the standbys of %d of the hubs' nodes. 'keelrow standby' adds one later."
                 .formatted(without));
       }
+      reportSites(domains.sites(), placement, market);
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
@@ -233,6 +239,20 @@ public final class PlanCommand implements Runnable {
     noteSmallHeaps("keeper", blueprint.keepers(), Placement.KEEPER_HEAP_MB);
     screen.say("Move each folder to its machine, and start it there with 'keelrow run FOLDER'.");
     screen.say("The folders hold the founders' keys. Anyone else joins with 'keelrow join'.");
+  }
+
+  private void reportSites(List<String> sites, Placement placement, Market market) {
+    boolean anyCanBeLost = !sites.isEmpty();
+    for (String site : sites) {
+      List<String> reasons = placement.whyNotLosable(site, market.nodesOfHubs());
+      if (!reasons.isEmpty()) {
+        anyCanBeLost = false;
+        screen.say("The others cannot do without site " + site + ". " + String.join(" ", reasons));
+      }
+    }
+    if (anyCanBeLost) {
+      screen.say("Any one site can be lost, and the others go on with no command.");
+    }
   }
 
   private void noteSmallHeaps(String kind, List<Server> servers, int neededMb) {
