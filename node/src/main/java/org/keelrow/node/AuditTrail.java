@@ -17,7 +17,7 @@ public interface AuditTrail {
     }
   }
 
-  /** Sends them to the keepers. */
+  /** Syncs them to the node's disk, and sends them to the keepers as soon as its log is open. */
   void append(List<AuditEntry> entries);
 
   /** Waits a moment, and says whether all that was appended is saved. */

@@ -1,5 +1,9 @@
 package org.keelrow.node.history;
 
+import org.keelrow.node.history.AuditSpool.Spooled;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -21,11 +25,11 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
-/** The audit trail, in numbered records of the node's log and then in segments. */
+/** The audit trail, first on the node's disk, then in numbered records of its log, then in segments. */
 public final class SavedTrail implements AuditTrail {
   private static final int OWNER = Records.LOG_ACCOUNT;
   private static final byte[] PREFIX = Records.prefix(OWNER, Records.Kind.AUDIT);
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofMillis(400);
   static final int BATCH_BYTES = 256 << 10;
   private static final int RUN_BYTES = 64 << 10;
   private static final int BATCHES_A_PAGE = 64;
@@ -35,42 +39,59 @@ public final class SavedTrail implements AuditTrail {
   private final List<Runnable> beforeStop = new CopyOnWriteArrayList<>();
 
   // Guarded by this.
+  private final AuditSpool spool;
+  private final Queue<Spooled> unsent;
+  private final Queue<Spooled> unsaved = new ArrayDeque<>();
   private @Nullable Batch earlier;
   private boolean stopped;
 
   /** The last batch that was appended, or 0 until the records have been read. */
   private long last;
 
-  public SavedTrail(History history) {
+  /**
+   * @param folder where entries are kept until they are saved
+   */
+  public SavedTrail(History history, Path folder) {
     this.history = history;
     this.segments = history.segments;
+    this.spool = new AuditSpool(folder);
+    this.unsent = new ArrayDeque<>(spool.takeLeftOver());
   }
 
   @Override
   public synchronized void append(List<AuditEntry> entries) {
-    resume();
-    for (Batch batch : cut(entries, last + 1)) {
-      Out value = Records.begin(null);
-      write(value, batch);
-      history.log.append(List.of(new Write(keyOf(batch.number()), value.toBytes())));
-      last = batch.number();
+    boolean sends = maySend();
+    if (sends) {
+      resume();
+    }
+    cut(entries).forEach(batch -> unsent.add(spool.add(batch)));
+    if (sends) {
+      sendAll();
     }
   }
 
   @Override
   public boolean awaitSaved() {
-    byte[] key = keyOf(resume());
+    return awaitSaved(resume());
+  }
+
+  private boolean awaitSaved(long number) {
     long began = System.nanoTime();
-    // The last record is never packed.
-    while (Arrays.compareUnsigned(key, keyOf(FIRST)) >= 0
-        && history.live.get(key) == null
-        && Records.page(history.live, PREFIX, key, 1).isEmpty()) {
+    while (lastSaved() < number) {
       if (System.nanoTime() - began > PATIENCE.toNanos()) {
         return false;
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     return true;
+  }
+
+  private synchronized long lastSaved() {
+    requireSending();
+    while (!unsaved.isEmpty() && unsaved.element().isSavedIn(history.live)) {
+      spool.remove(unsaved.remove());
+    }
+    return last - unsaved.size();
   }
 
   /** Records move only from the log to segments, so it reads the log's first, and misses none. */
@@ -96,9 +117,15 @@ public final class SavedTrail implements AuditTrail {
   }
 
   @Override
-  public synchronized @Nullable Batch lastOfEarlierRuns() {
-    resume();
-    return earlier;
+  public @Nullable Batch lastOfEarlierRuns() {
+    Batch found;
+    synchronized (this) {
+      resume();
+      found = earlier;
+    }
+    Refusal.NOT_READY.unless(
+        found == null || awaitSaved(found.number()), "the audit trail waits for the keepers");
+    return found;
   }
 
   @Override
@@ -135,16 +162,16 @@ public final class SavedTrail implements AuditTrail {
     }
   }
 
-  /** Divides entries into batches, numbered from the one given. */
-  private static List<Batch> cut(List<AuditEntry> entries, long first) {
-    List<Batch> batches = new ArrayList<>();
+  /** Divides entries into batches. */
+  private static List<List<AuditEntry>> cut(List<AuditEntry> entries) {
+    List<List<AuditEntry>> batches = new ArrayList<>();
     long room = 0;
     for (AuditEntry entry : entries) {
       if (room <= 0) {
-        batches.add(new Batch(first + batches.size(), new ArrayList<>()));
+        batches.add(new ArrayList<>());
         room = BATCH_BYTES;
       }
-      batches.getLast().entries().add(entry);
+      batches.getLast().add(entry);
       room -= entry.getSerializedSize();
     }
     return batches;
@@ -201,16 +228,42 @@ public final class SavedTrail implements AuditTrail {
     return true;
   }
 
-  /** Returns the number of the last batch. */
+  private boolean maySend() {
+    return segments.isLeading() && !stopped;
+  }
+
+  private void requireSending() {
+    Refusal.NOT_READY.unless(maySend(), "the node is starting or stopping");
+  }
+
+  /** Returns the number of the last batch. The first time, it sends what waited for the log. */
   private synchronized long resume() {
-    Refusal.NOT_READY.unless(segments.isLeading() && !stopped, "the node is starting or stopping");
+    requireSending();
     if (last == 0) {
       Write[] found = {null};
       history.live.scan(PREFIX, PREFIX, (key, value) -> (found[0] = new Write(key, value)) != null);
       earlier = found[0] == null ? null : batchIn(found[0]);
       last = earlier == null ? FIRST - 1 : earlier.number();
+      sendAll();
     }
     return last;
+  }
+
+  private void sendAll() {
+    for (Spooled next = unsent.poll(); next != null; next = unsent.poll()) {
+      if (next.isSavedIn(history.live)) {
+        spool.remove(next);
+        continue;
+      }
+      var batch = new Batch(++last, next.entries());
+      Out value = Records.begin(null);
+      write(value, batch);
+      history.log.append(List.of(new Write(keyOf(last), value.toBytes()), next.receipt()));
+      unsaved.add(next);
+      if (spool.isLeftOver(next)) {
+        earlier = batch;
+      }
+    }
   }
 
   private List<Batch> page(long from) {

@@ -83,6 +83,7 @@ class SegmentsTest {
   private final Set<Integer> away = ConcurrentHashMap.newKeySet();
   private volatile List<Endpoint> configured = List.of();
   private volatile long height;
+  private volatile boolean saves = true;
   private long epoch;
   private History history;
 
@@ -216,17 +217,55 @@ class SegmentsTest {
 
   @Test
   void theTrailReadsTheSameOnceItIsPacked() throws Exception {
-    var trail = new SavedTrail(history);
+    var trail = trailOn("node");
     List<AuditEntry> all =
         IntStream.range(0, 200).mapToObj(ms -> FIRST.toBuilder().setTimeMs(ms).build()).toList();
     all.subList(0, 100).forEach(entry -> trail.append(List.of(entry)));
     trail.pack(0);
-    assertThat(records).as("the segment's record, and the last batch").hasSize(2);
+    assertThat(records).as("the segment's record, the last batch and its receipt").hasSize(3);
     restartOn("empty");
-    var next = new SavedTrail(history);
+    var next = trailOn("node");
     all.subList(100, 200).forEach(entry -> next.append(List.of(entry)));
     assertThat(entriesSince(0)).isEqualTo(all);
     assertThat(entriesSince(90)).containsSequence(all.subList(90, 200));
+  }
+
+  @Test
+  void entriesMadeWithoutAQuorumOutlastCrashes() {
+    trailOn("node").append(List.of(FIRST));
+    saves = false;
+    trailOn("node").append(List.of(LAST));
+    trailOn("node").append(List.of(LAST, FIRST));
+    saves = true;
+
+    var trail = trailOn("node");
+    assertThat(trail.lastOfEarlierRuns()).extracting("entries").isEqualTo(List.of(LAST, FIRST));
+    assertThat(folder.resolve("node-unsaved")).isEmptyDirectory();
+    assertThat(entriesSince(0)).containsExactly(FIRST, LAST, LAST, FIRST);
+  }
+
+  @Test
+  void soDoThoseMadeWhileTheLogIsNotOpen() {
+    var trail = trailOn("node");
+    trail.stop();
+    trail.append(List.of(FIRST));
+
+    assertThat(entriesSince(0)).containsExactly(FIRST);
+  }
+
+  @Test
+  void anEntrySavedJustBeforeACrashIsNotRepeatedThoughAStandbyHasPackedIt() throws Exception {
+    var trail = trailOn("node");
+    trail.append(List.of(FIRST));
+    saves = false;
+    trail.append(List.of(FIRST));
+    saves = true;
+    var standby = trailOn("standby");
+    standby.append(List.of(LAST));
+    standby.pack(0);
+
+    assertThat(entriesSince(0)).containsExactly(FIRST, LAST, FIRST);
+    assertThat(entriesSince(0)).containsExactly(FIRST, LAST, FIRST);
   }
 
   @Test
@@ -258,7 +297,7 @@ class SegmentsTest {
 
   @Test
   void aConversionThatIsRepeatedShowsNothingTwice() throws Exception {
-    new SavedTrail(history).append(List.of(LAST));
+    trailOn("node").append(List.of(LAST));
     for (int run = 0; run < 2; run++) {
       write("audit/1799396173184.log", auditFile(FIRST));
       write("archive/0/000000000000004.events.gz", archiveFile(1, 4));
@@ -308,7 +347,7 @@ class SegmentsTest {
         new History.Log() {
           @Override
           public void append(List<Write> batch) {
-            batch.forEach(write -> records.compute(write.key(), (_, _) -> write.value()));
+            if (saves) { batch.forEach(write -> records.compute(write.key(), (_, _) -> write.value())); }
           }
 
           @Override
@@ -367,8 +406,12 @@ class SegmentsTest {
 
   private List<AuditEntry> entriesSince(long ms) {
     List<AuditEntry> found = new ArrayList<>();
-    new SavedTrail(history).scan(0, Long.MAX_VALUE, ms, batch -> found.addAll(batch.entries()));
+    trailOn("node").scan(0, Long.MAX_VALUE, ms, batch -> found.addAll(batch.entries()));
     return found;
+  }
+
+  private SavedTrail trailOn(String disk) {
+    return new SavedTrail(history, folder.resolve(disk + "-unsaved"));
   }
 
   private OldFiles convert() throws Exception {

@@ -336,6 +336,7 @@ public final class Audit implements AutoCloseable {
   private void keepWriting() {
     long day = System.currentTimeMillis() / DAY_MS;
     for (long round = 1; !closed; round++) {
+      long began = System.nanoTime();
       if (round % SYNCS_PER_COUNT == 0) {
         writeCounts();
       }
@@ -344,7 +345,7 @@ public final class Audit implements AutoCloseable {
         day = System.currentTimeMillis() / DAY_MS;
         bytesToday.clear();
       }
-      Uninterruptibles.sleepUninterruptibly(SYNC_GAP);
+      Uninterruptibles.sleepUninterruptibly(SYNC_GAP.minusNanos(System.nanoTime() - began));
     }
   }
 

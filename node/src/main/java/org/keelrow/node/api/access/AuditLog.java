@@ -11,6 +11,7 @@ import org.keelrow.node.api.common.Inputs;
 /** The audit trail's entries on their way to the keepers. Adding never waits for a save. */
 final class AuditLog {
   private static final int MOST_UNSAVED_BYTES = 8 << 20;
+  private static final int WAITS = 5;
 
   /** An entry, and the place from which a scan would give it again. */
   record Found(AuditEntry entry, String place) {}
@@ -50,16 +51,19 @@ final class AuditLog {
   /** Waits a moment until what was added is saved, and says whether it is. */
   boolean save() {
     synchronized (saving) {
-      List<AuditEntry> entries = peek();
-      if (!entries.isEmpty()) {
-        trail.append(entries);
-        onSent(entries);
+      for (int wait = 0; wait < WAITS; wait++) {
+        // What comes meanwhile must reach the node's disk, however long the keepers take.
+        List<AuditEntry> entries = peek();
+        if (!entries.isEmpty()) {
+          trail.append(entries);
+          onSent(entries);
+        }
+        if (sentBytes == 0 || trail.awaitSaved()) {
+          onSaved();
+          return true;
+        }
       }
-      if (sentBytes > 0 && !trail.awaitSaved()) {
-        return false;
-      }
-      onSaved();
-      return true;
+      return false;
     }
   }
 
