@@ -1,5 +1,8 @@
 package org.keelrow.deploy.whole;
 
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.deploy.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -71,14 +74,18 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
-  void theCountOutlastsTheDisk() throws Exception {
+  void theCountOutlastsTheDiskAndTheTrail() throws Exception {
     Request first = offer("");
     approveOpen(run(first).getId());
     upload("KEPT", "sell", "30000", "1");
     long counted = atRisk();
     assertThat(counted).isGreaterThan(130_000_00);
 
-    restart("alice", true);
+    stop("alice");
+    assertThat(SavedRecords.delete(network.home("alice").config(), Records.prefix(Records.LOG_ACCOUNT, Records.Kind.AUDIT))).isPositive();
+    Folders.delete(network.home("alice").data());
+    start("alice");
+    assertThat(calls("alice").listAudit(AuditQuery.getDefaultInstance()).getEntriesList()).isEmpty();
     assertThat(atRisk()).isEqualTo(counted);
     assertThat(run(offer("")).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(limit(counted + 100_00).getAtRisk()).isEqualTo(counted);
