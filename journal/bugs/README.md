@@ -7,6 +7,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [The quorum rested on one keeper](one-shared-keeper.md): read-4, vault-3, known-9, disk-1 and disk-2.
 - [paid-but-failed](paid-but-failed.md): Before 0.7.0 was released, a withdrawal that went alone was reported as failed, though it was paid.
 - [deadline-in-the-past](deadline-in-the-past.md): Money that a hub had withdrawn alone was shown as overdue.
+- [unsaved-audit](unsaved-audit.md): Before 0.7.0 was released, a crash lost the audit entries that were made without a quorum.
 - [torn-on-credit](torn-on-credit.md): A torn open that went ahead on credit took over two windows to come back.
 - [catching-up](catching-up.md): A burst of writes or one liar kept a keeper from ever catching up.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).

@@ -153,7 +153,8 @@ public final class Node implements Host, AutoCloseable {
             new HistoryLog(saver, () -> keepers),
             transport,
             this::height);
-    this.trail = new SavedTrail(history, config.nodeSettings().tokens().resolveSibling("audit-unsaved"));
+    this.trail =
+        new SavedTrail(history, config.nodeSettings().tokens().resolveSibling("audit-unsaved"));
     this.packer = new Packer(this, history, trail);
     this.books = new WithArchive(store, history.archive(), true);
     Store forParties = new WithArchive(store, history.archive(), false);

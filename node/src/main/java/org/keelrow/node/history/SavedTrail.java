@@ -1,31 +1,32 @@
 package org.keelrow.node.history;
 
-import org.keelrow.node.history.AuditSpool.Spooled;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.node.AuditTrail;
+import org.keelrow.node.history.AuditSpool.Spooled;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
-/** The audit trail, first on the node's disk, then in numbered records of its log, then in segments. */
+/**
+ * The audit trail, first on the node's disk, then in numbered records of its log, then in segments.
+ */
 public final class SavedTrail implements AuditTrail {
   private static final int OWNER = Records.LOG_ACCOUNT;
   private static final byte[] PREFIX = Records.prefix(OWNER, Records.Kind.AUDIT);

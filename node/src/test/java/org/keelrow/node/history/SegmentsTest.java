@@ -347,7 +347,9 @@ class SegmentsTest {
         new History.Log() {
           @Override
           public void append(List<Write> batch) {
-            if (saves) { batch.forEach(write -> records.compute(write.key(), (_, _) -> write.value())); }
+            if (saves) {
+              batch.forEach(write -> records.compute(write.key(), (_, _) -> write.value()));
+            }
           }
 
           @Override

@@ -1,8 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.keelrow.api.v1.AuditQuery;
-import org.keelrow.protocol.store.Records;
-import org.keelrow.deploy.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -13,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterUpload;
@@ -25,6 +23,8 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.deploy.Folders;
+import org.keelrow.protocol.store.Records;
 
 /** Every try that a party takes is counted once, and saved with its deal. Bob approves by hand. */
 class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
@@ -82,10 +82,15 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(counted).isGreaterThan(130_000_00);
 
     stop("alice");
-    assertThat(SavedRecords.delete(network.home("alice").config(), Records.prefix(Records.LOG_ACCOUNT, Records.Kind.AUDIT))).isPositive();
+    assertThat(
+            SavedRecords.delete(
+                network.home("alice").config(),
+                Records.prefix(Records.LOG_ACCOUNT, Records.Kind.AUDIT)))
+        .isPositive();
     Folders.delete(network.home("alice").data());
     start("alice");
-    assertThat(calls("alice").listAudit(AuditQuery.getDefaultInstance()).getEntriesList()).isEmpty();
+    assertThat(calls("alice").listAudit(AuditQuery.getDefaultInstance()).getEntriesList())
+        .isEmpty();
     assertThat(atRisk()).isEqualTo(counted);
     assertThat(run(offer("")).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(limit(counted + 100_00).getAtRisk()).isEqualTo(counted);
