@@ -128,8 +128,9 @@ public final class DrillCommand implements Callable<Integer> {
     require(
         scenario.faults().isEmpty()
             && !scenario.has(Act.Kind.WITHHOLD)
-            && scenario.network().roundTripMs() == 0,
-        "On other machines, faults come from outside. Remove [[fault]], withhold and round_trip_ms.");
+            && scenario.network().roundTripMs() == 0
+            && scenario.network().siteRoundTripMs() == 0,
+        "On other machines, faults come from outside. Remove [[fault]], withhold and round_trip_ms, and any site_round_trip_ms.");
     try {
       if (layOut != null) {
         return write(scenario, layOut);

@@ -23,6 +23,11 @@ public final class Addresses {
     return server(name, name, resources);
   }
 
+  public Blueprint.Server server(String name, Resources resources, int site) {
+    wires.place(name, site);
+    return server(name, resources);
+  }
+
   /** A process whose traffic is cut whenever that of the member is. */
   Blueprint.Server server(String name, String member, Resources resources) {
     Address address = next();

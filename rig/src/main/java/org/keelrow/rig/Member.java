@@ -22,7 +22,13 @@ public final class Member {
   public enum Hold {
     KILLED,
     PAUSED,
-    CUT_OFF
+    CUT_OFF,
+    /** It reaches only its own site. */
+    SITE_CUT_OFF;
+
+    public boolean isCut() {
+      return this == CUT_OFF || this == SITE_CUT_OFF;
+    }
   }
 
   /** A thread may be inside a system call when the signal to stop comes. */
@@ -45,6 +51,10 @@ public final class Member {
     return name;
   }
 
+  public int site() {
+    return wires.siteOf(name);
+  }
+
   public Child child() {
     return child;
   }
@@ -61,6 +71,7 @@ public final class Member {
       case KILLED -> child.kill();
       case PAUSED -> child.pause();
       case CUT_OFF -> wires.setIsolated(name, true);
+      case SITE_CUT_OFF -> wires.setConfined(name, true);
     }
   }
 
@@ -79,6 +90,7 @@ public final class Member {
       }
       case PAUSED -> child.resume();
       case CUT_OFF -> wires.setIsolated(name, false);
+      case SITE_CUT_OFF -> wires.setConfined(name, false);
     }
   }
 

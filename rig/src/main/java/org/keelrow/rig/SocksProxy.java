@@ -35,22 +35,24 @@ import org.keelrow.net.Address;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes its channel.
 final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
-  private final Duration delay;
-  private final Function<Address, Optional<BooleanSupplier>> gates;
+  /**
+   * @param delay added in each direction
+   * @param gate says at any time whether traffic passes
+   */
+  record Path(Duration delay, BooleanSupplier gate) {}
 
-  private SocksProxy(Duration delay, Function<Address, Optional<BooleanSupplier>> gates) {
-    this.delay = delay;
-    this.gates = gates;
+  private final Function<Address, Optional<Path>> paths;
+
+  private SocksProxy(Function<Address, Optional<Path>> paths) {
+    this.paths = paths;
   }
 
   /**
    * Listens on loopback until the threads are shut down.
    *
-   * @param delay added in each direction
-   * @param gates for a destination that is allowed, says at any time whether traffic passes
+   * @param paths empty for a destination that is not allowed
    */
-  static Address listen(
-      EventLoopGroup threads, Duration delay, Function<Address, Optional<BooleanSupplier>> gates) {
+  static Address listen(EventLoopGroup threads, Function<Address, Optional<Path>> paths) {
     Channel server =
         new ServerBootstrap()
             .group(threads)
@@ -64,7 +66,7 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
                         .addLast(
                             Socks5ServerEncoder.DEFAULT,
                             new Socks5InitialRequestDecoder(),
-                            new SocksProxy(delay, gates));
+                            new SocksProxy(paths));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)
@@ -80,10 +82,10 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
       client.close();
     } else if (message instanceof Socks5CommandRequest request) {
       Address destination = new Address(request.dstAddr(), request.dstPort());
-      gates
+      paths
           .apply(destination)
           .ifPresentOrElse(
-              gate -> connect(client, destination, gate),
+              path -> connect(client, destination, path),
               () -> refuse(client, Socks5CommandStatus.FORBIDDEN));
     } else {
       client
@@ -98,42 +100,42 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
     context.close();
   }
 
-  private void connect(Channel client, Address destination, BooleanSupplier gate) {
+  private void connect(Channel client, Address destination, Path path) {
     if (!client.isActive()) {
       return;
     }
-    if (!gate.getAsBoolean()) {
+    if (!path.gate.getAsBoolean()) {
       client
           .eventLoop()
           .schedule(
-              () -> connect(client, destination, gate), Relay.POLL_NANOS, TimeUnit.NANOSECONDS);
+              () -> connect(client, destination, path), Relay.POLL_NANOS, TimeUnit.NANOSECONDS);
       return;
     }
     new Bootstrap()
         .group(client.eventLoop())
         .channel(NioSocketChannel.class)
         .option(ChannelOption.AUTO_READ, false)
-        .handler(new Relay(client, delay, gate))
+        .handler(new Relay(client, path.delay, path.gate))
         .connect(destination.resolve())
         .addListener(
             (ChannelFutureListener)
                 attempt -> {
                   if (attempt.isSuccess()) {
-                    join(client, attempt.channel(), gate);
+                    join(client, attempt.channel(), path);
                   } else {
                     refuse(client, Socks5CommandStatus.CONNECTION_REFUSED);
                   }
                 });
   }
 
-  private void join(Channel client, Channel far, BooleanSupplier gate) {
+  private void join(Channel client, Channel far, Path path) {
     if (!client.isActive()) {
       far.close();
       return;
     }
     client.writeAndFlush(
         new DefaultSocks5CommandResponse(Socks5CommandStatus.SUCCESS, Socks5AddressType.IPv4));
-    client.pipeline().replace(this, "relay", new Relay(far, delay, gate));
+    client.pipeline().replace(this, "relay", new Relay(far, path.delay, path.gate));
     client.pipeline().remove(Socks5CommandRequestDecoder.class);
     far.config().setAutoRead(true);
   }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 
@@ -22,15 +21,43 @@ public final class Wires implements AutoCloseable {
 
   private final boolean needed;
   private final Duration oneWay;
+  private final Duration oneWayBetweenSites;
+  private final Map<String, Integer> sites = new ConcurrentHashMap<>();
   private final Map<Address, String> listeners = new ConcurrentHashMap<>();
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(THREADS, NioIoHandler.newFactory());
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
+  private final Set<String> confined = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> muted = new ConcurrentHashMap<>();
 
   public Wires(Duration roundTrip, boolean cuts) {
+    this(roundTrip, Duration.ZERO, cuts);
+  }
+
+  /**
+   * @param siteRoundTrip added between processes of different sites
+   */
+  public Wires(Duration roundTrip, Duration siteRoundTrip, boolean cuts) {
     this.oneWay = roundTrip.dividedBy(2);
-    this.needed = cuts || roundTrip.isPositive();
+    this.oneWayBetweenSites = roundTrip.plus(siteRoundTrip).dividedBy(2);
+    this.needed = cuts || oneWayBetweenSites.isPositive();
+  }
+
+  void place(String process, int site) {
+    sites.put(process, site);
+  }
+
+  int siteOf(String process) {
+    return sites.getOrDefault(process, 0);
+  }
+
+  /** Nothing gets to it from other sites, or from it to them. */
+  void setConfined(String process, boolean cut) {
+    if (cut) {
+      confined.add(process);
+    } else {
+      confined.remove(process);
+    }
   }
 
   /** Notes where a process listens, and returns the proxy that it must use, if any. */
@@ -39,7 +66,7 @@ public final class Wires implements AutoCloseable {
       return null;
     }
     listeners.put(listen, process);
-    return SocksProxy.listen(threads, oneWay, destination -> gate(process, destination));
+    return SocksProxy.listen(threads, destination -> path(process, destination));
   }
 
   /** Nothing gets in or out. As in a real partition, connections hang and do not close. */
@@ -57,8 +84,18 @@ public final class Wires implements AutoCloseable {
   }
 
   /** Only the network's own processes can be reached. */
-  private Optional<BooleanSupplier> gate(String from, Address destination) {
-    return Optional.ofNullable(listeners.get(destination)).map(to -> () -> passes(from, to));
+  private Optional<SocksProxy.Path> path(String from, Address destination) {
+    return Optional.ofNullable(listeners.get(destination))
+        .map(
+            to ->
+                siteOf(from) == siteOf(to)
+                    ? new SocksProxy.Path(oneWay, () -> passes(from, to))
+                    : new SocksProxy.Path(
+                        oneWayBetweenSites,
+                        () ->
+                            passes(from, to)
+                                && !confined.contains(from)
+                                && !confined.contains(to)));
   }
 
   private boolean passes(String from, String to) {

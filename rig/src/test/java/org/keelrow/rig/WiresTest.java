@@ -70,6 +70,26 @@ class WiresTest {
   }
 
   @Test
+  void aSiteThatIsCutOffReachesOnlyItself() throws IOException {
+    wires.proxyFor("far", far);
+    try (Socket within = connect();
+        Socket sameSite = listener.accept()) {
+      wires.place("far", 1);
+      try (Socket across = connect();
+          Socket otherSite = listener.accept()) {
+        wires.setConfined("near", true);
+        within.getOutputStream().write(7);
+        across.getOutputStream().write(7);
+
+        assertThat(sameSite.getInputStream().read()).isEqualTo(7);
+        otherSite.setSoTimeout(200);
+        assertThatThrownBy(() -> otherSite.getInputStream().read())
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
   void reachesOnlyTheNetworksOwnProcesses() {
     assertThatThrownBy(this::connect).hasMessageContaining("not allowed");
   }

@@ -141,7 +141,7 @@ public final class Faults implements Hooks {
     atOnce(victims, victim -> begin(victim, fault));
     Threads.sleepUntil(run.nanosAt(until));
     long ended = System.nanoTime();
-    holdOf(fault.kind()).ifPresent(hold -> atOnce(victims, victim -> victim.release(hold)));
+    holdOf(fault).ifPresent(hold -> atOnce(victims, victim -> victim.release(hold)));
     recoveries.add(
         run.threads()
             .start(
@@ -183,18 +183,22 @@ public final class Faults implements Hooks {
     switch (fault.kind()) {
       case WIPE -> victim.wipe();
       case ROLLBACK -> victim.rollBack();
-      case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault.kind()).orElseThrow());
+      case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault).orElseThrow());
       // An operator who is refused tries again, and that time counts.
       case SWITCHOVER ->
           Threads.await(run.patience(), () -> pairOf(fault.target().number()).switchOver(victim));
     }
   }
 
-  private static Optional<Member.Hold> holdOf(Fault.Kind fault) {
-    return switch (fault) {
+  private static Optional<Member.Hold> holdOf(Fault fault) {
+    return switch (fault.kind()) {
       case KILL, WIPE, ROLLBACK -> Optional.of(Member.Hold.KILLED);
       case PAUSE -> Optional.of(Member.Hold.PAUSED);
-      case ISOLATE -> Optional.of(Member.Hold.CUT_OFF);
+      case ISOLATE ->
+          Optional.of(
+              fault.target().kind() == Target.Kind.SITE
+                  ? Member.Hold.SITE_CUT_OFF
+                  : Member.Hold.CUT_OFF);
       case SWITCHOVER -> Optional.empty();
     };
   }
@@ -234,7 +238,7 @@ public final class Faults implements Hooks {
         yield List.of(candidates.get(leader().orElse(0)));
       }
       case HUB -> candidates.size() == 1 ? candidates : List.of(serving(pairOf(target.number())));
-      case TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
+      case TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, SITE, ALL -> candidates;
     };
   }
 
@@ -254,6 +258,8 @@ public final class Faults implements Hooks {
       case LEDGER -> List.of(network.rig().member(Blueprints.replica(number)));
       case LEDGER_LEADER, LEDGER_ALL ->
           replicas().mapToObj(i -> network.rig().member(Blueprints.replica(i))).toList();
+      case SITE ->
+          network.rig().members().stream().filter(member -> member.site() == number).toList();
       case ANY, ALL -> network.rig().members();
     };
   }

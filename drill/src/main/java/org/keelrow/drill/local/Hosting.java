@@ -8,14 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Resources;
 import org.keelrow.drill.market.Market;
+import org.keelrow.drill.market.SitePlan;
 import org.keelrow.drill.scenario.Scenario;
 
 /**
  * Which process hosts which party, and what each process may use. A hub that a fault or an act
  * names has a process to itself, and the other hubs are spread by load. Traders are dealt out over
- * an even number of processes, which keeps the two ends of every contract apart.
+ * an even number of processes, which keeps the two ends of every contract apart. With several
+ * sites, a {@link SitePlan} says who hosts whom.
  */
 final class Hosting {
   // Each process pays for its own group commits, connections and compiling, so few are cheaper.
@@ -38,6 +41,7 @@ final class Hosting {
 
   private final Market market;
   private final int cores;
+  private final @Nullable SitePlan sites;
 
   /** How many processes the scenario can keep busy. */
   private final double size;
@@ -48,11 +52,17 @@ final class Hosting {
   Hosting(Market market, int cores) {
     this.market = market;
     this.cores = cores;
+    this.sites = market.scenario().network().sites() > 1 ? new SitePlan(market.scenario()) : null;
     double busiest = market.scenario().phases().stream().mapToDouble(Hosting::work).max().orElse(0);
     this.size =
         Math.max(busiest / UPDATES_A_PROCESS, (double) market.deals().size() / CONTRACTS_A_PROCESS);
     placeHubs();
     placeTraders();
+  }
+
+  /** Null with one site. */
+  @Nullable SitePlan sites() {
+    return sites;
   }
 
   /** The names of the hub and trader processes. */
@@ -112,17 +122,24 @@ final class Hosting {
     // The busiest hubs come first, so each going to the least loaded process evens them out.
     Comparator<String> byLoad = Comparator.comparingLong(name -> contracts.getOrDefault(name, -1L));
     for (int hub = 0; hub < market.roster().hubs(); hub++) {
-      host(named.contains(hub) ? "hub-" + hub : Collections.min(shared, byLoad));
+      if (sites != null) {
+        host(sites.hostOfHub(hub));
+      } else {
+        host(named.contains(hub) ? "hub-" + hub : Collections.min(shared, byLoad));
+      }
     }
   }
 
   private int traderProcesses() {
+    if (sites != null) {
+      return sites.traderProcesses();
+    }
     return 2 * Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
   }
 
   private void placeTraders() {
     for (int trader = 0; trader < market.roster().traders(); trader++) {
-      host(TRADERS + trader % traderProcesses());
+      host(sites != null ? sites.hostOfTrader(trader) : TRADERS + trader % traderProcesses());
     }
     hosts.add(hosts.getLast());
   }

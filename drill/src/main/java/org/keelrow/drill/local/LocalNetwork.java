@@ -64,6 +64,7 @@ public final class LocalNetwork implements Testbed {
   private static Wires wires(Scenario scenario) {
     return new Wires(
         Duration.ofNanos(Math.round(scenario.network().roundTripMs() * 1e6)),
+        Duration.ofNanos(Math.round(scenario.network().siteRoundTripMs() * 1e6)),
         scenario.has(Fault.Kind.ISOLATE) || scenario.has(Act.Kind.WITHHOLD));
   }
 
@@ -78,7 +79,8 @@ public final class LocalNetwork implements Testbed {
               held.put(copy, holds);
               api.setFaults(
                   held.values().stream().noneMatch(Set::isEmpty),
-                  held.values().stream().allMatch(its -> its.contains(Member.Hold.CUT_OFF)));
+                  held.values().stream()
+                      .allMatch(its -> its.stream().anyMatch(Member.Hold::isCut)));
             }
           });
     }

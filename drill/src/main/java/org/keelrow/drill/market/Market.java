@@ -123,12 +123,19 @@ public final class Market {
   private Set<Integer> lostHubs() {
     return Stream.concat(
             scenario.faults().stream()
-                .filter(fault -> fault.target().kind() == Target.Kind.HUB && fault.forS() == null)
-                .map(fault -> fault.target().number()),
+                .filter(fault -> fault.forS() == null)
+                .flatMap(fault -> hubsOf(fault.target())),
             scenario.acts().stream()
                 .filter(act -> act.kind() == Act.Kind.DISPUTE_ALL)
                 .map(act -> Objects.requireNonNull(act.hub())))
         .collect(Collectors.toSet());
+  }
+
+  private Stream<Integer> hubsOf(Target target) {
+    if (target.kind() == Target.Kind.SITE && scenario.network().sites() > 1) {
+      return new SitePlan(scenario).hubsOnlyIn(target.number()).boxed();
+    }
+    return target.kind() == Target.Kind.HUB ? Stream.of(target.number()) : Stream.empty();
   }
 
   private void plan(SplittableRandom random, Way way, boolean sharesDeadline) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
+import org.keelrow.deploy.FailureDomains;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Placement;
 import org.keelrow.drill.crew.Drivers;
@@ -46,6 +47,11 @@ public final class Spread {
   /** Hubs get about {@code hubShare} of the working machines, and traders the rest. */
   public Spread(Market market, List<Machine> machines, double hubShare) {
     this.market = market;
+    int sites = market.scenario().network().sites();
+    if (sites > 1 && new FailureDomains(machines).sites().size() != sites) {
+      throw new DeployException(
+          "The hosts must name the scenario's " + sites + " sites, with site=NAME.");
+    }
     int replicas = market.scenario().replicas();
     int keepers = market.scenario().network().keepersPerNode();
     Set<Integer> standbys = market.scenario().network().standbyHubs();

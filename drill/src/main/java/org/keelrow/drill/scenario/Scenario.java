@@ -48,7 +48,9 @@ public record Scenario(
       double traderSkew,
       double roundTripMs,
       int silentHubS,
-      Set<Integer> standbyHubs) {}
+      Set<Integer> standbyHubs,
+      int sites,
+      double siteRoundTripMs) {}
 
   /** The contracts that are opened before time 0. */
   public record Book(

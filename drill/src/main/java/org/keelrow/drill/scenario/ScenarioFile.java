@@ -26,6 +26,7 @@ public final class ScenarioFile {
   private static final double LEAST_SECONDS = 0.001;
   private static final double MOST_SKEW = 5;
   private static final long MOST_COLLATERAL = 10_000_000_000L;
+  private static final int MOST_SITES = 8;
   private static final int FEWEST_SCALED_HUBS = 6;
 
   private final Section file;
@@ -33,6 +34,7 @@ public final class ScenarioFile {
   private final Section ledger;
   private final Section network;
   private final int replicas;
+  private final int sites;
   private final int keepers;
   private final int keepersPerNode;
   private final int hubs;
@@ -41,7 +43,7 @@ public final class ScenarioFile {
 
   // Scaling down stops at these, so that every party that the file names still exists.
   private int hubsNeeded = FEWEST_SCALED_HUBS;
-  private int tradersNeeded = 2;
+  private int tradersNeeded;
 
   private ScenarioFile(String text, double scale) {
     this.file =
@@ -55,14 +57,20 @@ public final class ScenarioFile {
         file.section("network")
             .allowing(
                 "hubs traders keepers interest_ppm hubs_per_path hub_skew trader_skew round_trip_ms"
-                    + " silent_hub_s keepers_per_node standby_hubs");
+                    + " silent_hub_s keepers_per_node standby_hubs sites site_round_trip_ms");
     this.replicas = ledger.count("replicas", 3, 5, 3);
     ledger.require(replicas != 4, "replicas", "must be 3 or 5");
-    this.keepersPerNode = network.count("keepers_per_node", 1, 1000, KeeperCount.USUAL);
+    this.sites = network.count("sites", 1, MOST_SITES, 1);
+    this.keepersPerNode =
+        network.count(
+            "keepers_per_node", 1, 1000, sites < 3 ? KeeperCount.USUAL : KeeperCount.MOST);
     network.require(KeeperCount.isAllowed(keepersPerNode), "keepers_per_node", "must be 4 or 6");
-    this.keepers = Math.max(keepersPerNode, network.count("keepers", 0, 1000, keepersPerNode));
+    int asked = Math.max(keepersPerNode, network.count("keepers", 0, 1000, keepersPerNode));
+    // Sites are alike, and have a keeper on each machine, so also one beside each replica.
+    this.keepers = sites == 1 ? asked : sites * Math.ceilDiv(Math.max(asked, replicas), sites);
     this.hubs = network.count("hubs", 1, MOST_HUBS, 20);
-    this.traders = network.count("traders", 2, MOST_TRADERS, 1000);
+    this.traders = network.count("traders", 2 * sites, MOST_TRADERS, 1000);
+    tradersNeeded = 2 * sites;
     for (long hub : network.wholes("standby_hubs", 0, hubs - 1, List.of())) {
       standbyHubs.add((int) hub);
       hubsNeeded = Math.max(hubsNeeded, (int) hub + 1);
@@ -139,7 +147,9 @@ public final class ScenarioFile {
         network.number("trader_skew", 0, MOST_SKEW, 0.8),
         network.number("round_trip_ms", 0, 10_000, 0),
         network.count("silent_hub_s", 1, (int) MOST_SECONDS, 0),
-        standbyHubs);
+        standbyHubs,
+        sites,
+        network.number("site_round_trip_ms", 0, 10_000, 0));
   }
 
   private Book book(Params params, int longestPath) {
@@ -244,8 +254,7 @@ public final class ScenarioFile {
     Fault.Kind kind = entry.choice("do", Fault.Kind.values());
     Target target = target(entry);
     entry.require(
-        !kind.losesData()
-            || (target.kind() != Target.Kind.ALL && target.kind() != Target.Kind.LEDGER_ALL),
+        !kind.losesData() || !hitsEveryReplica(target),
         "target",
         "cannot be " + target + " for a " + kind + ": no copy of the data would be left");
     Double lasts = entry.has("for_s") ? entry.number("for_s", 0, MOST_SECONDS) : null;
@@ -261,9 +270,15 @@ public final class ScenarioFile {
     return new Fault(moment(entry, end), kind, target, lasts, every);
   }
 
+  private boolean hitsEveryReplica(Target target) {
+    return target.kind() == Target.Kind.ALL
+        || target.kind() == Target.Kind.LEDGER_ALL
+        || (target.kind() == Target.Kind.SITE && sites == 1);
+  }
+
   private Target target(Section entry) {
     String forms =
-        "hub:N, trader:N, trader:all, keeper:N, ledger:N, ledger:leader, ledger:all, any or all";
+        "hub:N, trader:N, trader:all, keeper:N, ledger:N, ledger:leader, ledger:all, site:N, any or all";
     Target target =
         Target.parse(entry.text("target"))
             .orElseThrow(() -> entry.refusal("target", "must be " + forms));
@@ -273,6 +288,7 @@ public final class ScenarioFile {
           case TRADER -> traders;
           case KEEPER -> keepers;
           case LEDGER -> replicas;
+          case SITE -> sites;
           case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> 1;
         };
     entry.require(

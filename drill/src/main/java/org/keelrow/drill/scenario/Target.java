@@ -9,17 +9,19 @@ import java.util.stream.Stream;
 /**
  * Whose process a fault hits.
  *
- * @param number which hub, trader, keeper or replica; 0 for the other kinds
+ * @param number which hub, trader, keeper, replica or site; 0 for the other kinds
  */
 public record Target(Kind kind, int number) {
-  private static final Pattern NUMBERED = Pattern.compile("(hub|trader|keeper|ledger):(\\d{1,9})");
+  private static final Pattern NUMBERED =
+      Pattern.compile("(hub|trader|keeper|ledger|site):(\\d{1,9})");
 
-  /** The first four come with a number. */
+  /** The first five come with a number. */
   public enum Kind {
     HUB,
     TRADER,
     KEEPER,
     LEDGER,
+    SITE,
     TRADER_ALL,
     LEDGER_LEADER,
     LEDGER_ALL,
@@ -43,7 +45,7 @@ public record Target(Kind kind, int number) {
   public String toString() {
     String word = kind.name().toLowerCase(Locale.ROOT).replace('_', ':');
     return switch (kind) {
-      case HUB, TRADER, KEEPER, LEDGER -> word + ":" + number;
+      case HUB, TRADER, KEEPER, LEDGER, SITE -> word + ":" + number;
       case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
     };
   }

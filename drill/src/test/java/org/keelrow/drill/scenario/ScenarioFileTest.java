@@ -24,7 +24,7 @@ class ScenarioFileTest {
     assertThat(scenario.network())
         .isEqualTo(
             new Scenario.Parties(
-                20, 1000, 4, 4, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0, Set.of()));
+                20, 1000, 4, 4, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0, Set.of(), 1, 0));
     assertThat(scenario.book().contracts()).isEqualTo(10_000);
   }
 
@@ -41,6 +41,9 @@ class ScenarioFileTest {
           [ledger];window_blocks = 30;lease_blocks = 100           | line 3: lease_blocks must be at
           [network];hubs = 3                                       | line 1: hubs_per_path is [2, 3, 4]
           [network];keepers_per_node = 5                           | line 2: keepers_per_node must be 4 or 6
+          [network];sites = 3;traders = 5                          | line 3: traders must be from 6
+          [[phase]];[[fault]];do = "kill";target = "site:1"        | line 4: target does not exist
+          [[phase]];[[fault]];do = "wipe";target = "site:0"        | line 4: target cannot be site:0
           [book];collateral = [9, 1]                               | line 2: collateral must be [least
           [book];through_hub = { hub = 20, contracts = 1 }         | line 2: hub must be from 0 to 19
           [book];shared_deadline = { contracts = 1, at = 9 }       | line 2: at is not a key here
@@ -62,7 +65,13 @@ class ScenarioFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"keepers = 3, 4", "keepers = 9, 9", "keepers_per_node = 6;keepers = 4, 6"})
+  @CsvSource({
+    "keepers = 3, 4",
+    "keepers = 9, 9",
+    "keepers_per_node = 6;keepers = 4, 6",
+    "sites = 3, 6",
+    "sites = 3;keepers = 7, 9"
+  })
   void tooFewKeepersAreRaisedToWhatANodeNeeds(String keys, int keepers) {
     Scenario scenario = ScenarioFile.parse("[network]\n" + keys.replace(';', '\n'), "few", 1);
 
