@@ -47,6 +47,11 @@ public record Address(String host, int port) {
     return new Address("127.0.0.1", port);
   }
 
+  /** False for port 0, which a node lists to say that it is reached only through relays. */
+  public boolean canBeDialled() {
+    return port != 0;
+  }
+
   /** Looks the host up, and leaves it unresolved if that takes over a second. */
   public InetSocketAddress resolve() {
     List<InetAddress> answer =

@@ -62,6 +62,16 @@ public final class Connection {
         : "";
   }
 
+  /** Whether it runs through a relay. */
+  public boolean isRelayed() {
+    return channel instanceof Tunnel;
+  }
+
+  /** Counts what is kept for the peer, or no longer is, in its share of the {@link PeerBudget}. */
+  void charge(int bytes) {
+    share.add(bytes);
+  }
+
   @Nullable InetAddress remoteIp() {
     return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
   }

@@ -21,6 +21,11 @@ public interface FrameHandler {
   /** Comes once after each {@link #onOpen}. Frames not yet received by the peer are lost. */
   default void onClose(Connection connection) {}
 
+  /** A link's dial has failed. Returns whether to report that, should it last. */
+  default boolean onDialFailed() {
+    return true;
+  }
+
   /** Whether a peer's connections stay open when others are closed to make room. */
   default boolean isTrusted(Fingerprint peer) {
     return false;

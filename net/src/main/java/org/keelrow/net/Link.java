@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,15 @@ public final class Link implements AutoCloseable {
     PROBE
   }
 
+  /** A way to make one try at a link's endpoint, on the link's thread. */
+  interface Dialler {
+    /**
+     * @param onEnd told why, once the try has failed or its connection has closed
+     * @return what closes the try, and its connection
+     */
+    Runnable dial(Link link, FrameHandler handler, Consumer<String> onEnd);
+  }
+
   final Kind kind;
 
   private final Transport transport;
@@ -43,9 +53,10 @@ public final class Link implements AutoCloseable {
   private long waitingBytes;
   private boolean dialing;
   private boolean closed;
+  private Dialler dialler = this::dialDirectly;
 
   // Used on the loop only.
-  private @Nullable Dial dial;
+  private @Nullable Runnable hangUp;
   private long retryMillis;
 
   Link(Transport transport, EventLoop loop, Endpoint endpoint, FrameHandler handler, Kind kind) {
@@ -55,6 +66,11 @@ public final class Link implements AutoCloseable {
     this.handler = handler;
     this.kind = kind;
     this.standing = kind != Kind.ON_DEMAND;
+  }
+
+  synchronized Link through(Dialler other) {
+    dialler = other;
+    return this;
   }
 
   public Endpoint endpoint() {
@@ -120,8 +136,8 @@ public final class Link implements AutoCloseable {
     Transport.execute(
         loop,
         () -> {
-          if (dial != null) {
-            dial.close();
+          if (hangUp != null) {
+            hangUp.run();
           }
           transport.reachability.onClosed(this);
         });
@@ -138,9 +154,14 @@ public final class Link implements AutoCloseable {
     if (!closed && !loop.isShuttingDown()) {
       retryMillis = Math.clamp(retryMillis * 2, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
       Relay relay = new Relay();
-      dial = new Dial(transport, loop, this, relay, relay::onEnd);
-      dial.start();
+      hangUp = dialler.dial(this, relay, relay::onEnd);
     }
+  }
+
+  private Runnable dialDirectly(Link link, FrameHandler relay, Consumer<String> onEnd) {
+    Dial dial = new Dial(transport, loop, link, relay, onEnd);
+    dial.start();
+    return dial::close;
   }
 
   private synchronized void onChannelClosed() {
@@ -173,7 +194,9 @@ public final class Link implements AutoCloseable {
       onChannelClosed();
       if (!hasOpened) {
         failure = why;
-        transport.reachability.onFailed(Link.this, began, why);
+        if (handler.onDialFailed()) {
+          transport.reachability.onFailed(Link.this, began, why);
+        }
       }
     }
 

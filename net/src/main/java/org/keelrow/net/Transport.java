@@ -224,6 +224,16 @@ public final class Transport implements AutoCloseable {
         .addListener((ChannelFutureListener) Transport::closeIfFailed);
   }
 
+  /** Makes a connection of a tunnel, as of a socket that was dialled or else accepted. */
+  void secure(Tunnel tunnel, boolean dialled, Predicate<Fingerprint> admits, FrameHandler handler) {
+    var route = dialled ? new Dial.Route((InetSocketAddress) tunnel.remoteAddress(), null) : null;
+    tunnel.pipeline().addLast(pipeline(dialled ? clientTls : serverTls, route, admits, handler));
+  }
+
+  EventLoop nextLoop() {
+    return loops.next();
+  }
+
   private static void closeIfFailed(ChannelFuture dialled) {
     if (!dialled.isSuccess() && dialled.channel().isOpen()) {
       dialled.channel().close();

@@ -1,0 +1,186 @@
+package org.keelrow.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A process's use of relays. It stays attached to a few, so that it can be called though nobody can
+ * dial it, and it calls others through theirs. Any thread may call its public methods.
+ */
+public final class RelayClient {
+  /** How many relays it stays attached to. */
+  public static final int ATTACHMENTS = 3;
+
+  /** Often enough that no router takes the connection for idle, and that its loss soon shows. */
+  private static final Duration ATTACH_EVERY = Duration.ofSeconds(4);
+
+  private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(1);
+  private static final int TUNNELS_A_RELAY = 4096;
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private final Predicate<Fingerprint> admitsCaller;
+  private final FrameHandler callers;
+  private volatile int attachments;
+
+  // Used on the loop only.
+  private final Map<Endpoint, Carrier> carriers = new HashMap<>();
+  private long lastNumber;
+
+  /** The last two are for those who call it, as in {@link Transport#listen}. */
+  public RelayClient(Transport transport, Predicate<Fingerprint> admits, FrameHandler callers) {
+    this.transport = transport;
+    this.loop = transport.nextLoop();
+    this.admitsCaller = admits;
+    this.callers = callers;
+  }
+
+  /**
+   * Stays attached to the first few of these relays that answer. Call it about once a second.
+   *
+   * @param epoch of two processes with one identity, the one with the higher gets the calls
+   */
+  public void attach(List<Endpoint> relays, long epoch) {
+    Transport.execute(loop, () -> attachNow(relays, epoch));
+  }
+
+  /** How many relays it was attached to at the last {@link #attach}. */
+  public int attachments() {
+    return attachments;
+  }
+
+  /**
+   * A link that calls a peer through relays when it has a frame to send.
+   *
+   * @param headStart how long it first waits, in which a direct dial may make it needless
+   * @param relays those to try in turn, or none if there is no need now
+   */
+  public Link connectOnDemand(
+      Endpoint peer, Duration headStart, Supplier<List<Endpoint>> relays, FrameHandler handler) {
+    var dialler = new RelayDialler(this, loop, headStart, relays);
+    return new Link(transport, loop, peer, handler, Link.Kind.ON_DEMAND).through(dialler);
+  }
+
+  /** On the loop. The channel closes if the relay cannot be dialled, or lacks the callee. */
+  Channel call(
+      Endpoint relay, Fingerprint callee, Predicate<Fingerprint> admits, FrameHandler handler) {
+    Carrier carrier = carrier(relay);
+    carrier.link.send(RelayFrame.call(++lastNumber, callee));
+    return carrier.open(lastNumber, admits, handler);
+  }
+
+  private void attachNow(List<Endpoint> relays, long epoch) {
+    Set<Fingerprint> hopeful = new HashSet<>();
+    Set<Fingerprint> connected = new HashSet<>();
+    for (Endpoint relay : relays) {
+      if (hopeful.size() == ATTACHMENTS) {
+        break;
+      }
+      Carrier carrier = carrier(relay);
+      carrier.attach(epoch);
+      if (carrier.link.failure() == null) {
+        hopeful.add(relay.fingerprint());
+      }
+      if (carrier.link.connection() != null) {
+        connected.add(relay.fingerprint());
+      }
+    }
+    attachments = connected.size();
+    carriers.values().removeIf(Carrier::closeIfForgotten);
+  }
+
+  private Carrier carrier(Endpoint relay) {
+    Carrier carrier = carriers.computeIfAbsent(relay, Carrier::new);
+    carrier.wantedNanos = System.nanoTime();
+    return carrier;
+  }
+
+  /** The connection with one relay, which carries no mail of its own and so is never paused. */
+  private final class Carrier implements FrameHandler {
+    final Link link;
+    long wantedNanos;
+
+    private final Map<Long, Tunnel> tunnels = new HashMap<>();
+    private long attachAtNanos = System.nanoTime();
+
+    Carrier(Endpoint relay) {
+      link = new Link(transport, loop, relay, this, Link.Kind.ON_DEMAND);
+    }
+
+    void attach(long epoch) {
+      if (System.nanoTime() - attachAtNanos >= 0) {
+        attachAtNanos = System.nanoTime() + ATTACH_EVERY.toNanos();
+        link.send(RelayFrame.ATTACH.of(epoch, 0));
+      }
+    }
+
+    Channel open(long number, Predicate<Fingerprint> admits, FrameHandler handler) {
+      Tunnel tunnel = new Tunnel(link, number);
+      tunnels.put(number, tunnel);
+      tunnel.closeFuture().addListener(_ -> tunnels.remove(number));
+      transport.secure(tunnel, number > 0, admits, handler);
+      var _ = loop.register(tunnel);
+      return tunnel;
+    }
+
+    boolean closeIfForgotten() {
+      boolean forgotten =
+          link.connection() == null && System.nanoTime() - wantedNanos > FORGOTTEN_AFTER.toNanos();
+      if (forgotten) {
+        link.close();
+      }
+      return forgotten;
+    }
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      if (!RelayFrame.is(frame)) {
+        return; // A relay's port serves others too, and may greet all who dial it.
+      }
+      long number = RelayFrame.number(frame);
+      if (tunnels.get(number) instanceof Tunnel tunnel) {
+        tunnel.onFrame(frame);
+      } else if (RelayFrame.kind(frame) == RelayFrame.CALL) {
+        if (number < 0 && tunnels.size() < TUNNELS_A_RELAY) {
+          open(number, admitsCaller, callers);
+        } else {
+          connection.send(RelayFrame.CLOSE.of(number, 0));
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      onLost();
+    }
+
+    @Override
+    public boolean onDialFailed() {
+      onLost();
+      return false;
+    }
+
+    private void onLost() {
+      attachAtNanos = System.nanoTime();
+      List.copyOf(tunnels.values()).forEach(tunnel -> tunnel.fail("its relay does not answer"));
+    }
+
+    @Override
+    public boolean mayRest(Fingerprint peer) {
+      return true;
+    }
+
+    @Override
+    public int maxFrameBytes(Fingerprint peer) {
+      return RelayFrame.WINDOW_BYTES;
+    }
+  }
+}
