@@ -7,6 +7,7 @@ view of the ledger. Each test below failed before its fix.
 |---|---|---|
 | A new token was saved only if the node knew of a standby. One made just after `keelrow standby` had copied the file died at a takeover. So did one newer than a restored backup. | Every new token is saved, with its hash. | `OldTokenFilesOnNetworkTest` |
 | A node with no party confirmed a revocation that only its own file had. | With a standby, it confirms no change. | `StoppedTokensTest` |
+| It still did so in the second before it read of its new standby. | `keelrow standby` edits the config and then copies the tokens. The node writes its tokens and then reads the config. So one of them sees the other. | `StoppedTokensTest` |
 | A copy that did not serve listed the tokens in its old file. | It answers `NOT_READY`. | `AuthorisationTest` |
 | Parties started from the standby's view, which can be 2 s old, with records that the other copy had saved after later blocks. | Later blocks go into that snapshot until the ledger confirms that it is current. | `LedgerFeedTest` |
 
@@ -18,6 +19,3 @@ node's says too little, since a bookmark names the replica's latest entry, and n
 
 **Cost.** Creating a token needs the keepers, and deleting its line from `tokens` no longer ends it. A takeover loads its parties after the first probe
 is answered, which was not timed.
-
-**Left.** A node with no party can still confirm a change in the second before it reads of its standby.
-`StoppedTokensTest.aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded` is expected to fail.

@@ -53,7 +53,6 @@ public final class Standbys {
     new Invitation(config.genesis(), config.ledger()).copyGenesisTo(site);
     copy(config.identity(), home.identityFile());
     copy(old.keys(), home.keysFile());
-    copy(old.tokens(), home.tokensFile());
     copy(
         old.tokens().resolveSibling(home.operatorTokenFile().getFileName()),
         home.operatorTokenFile());
@@ -74,6 +73,12 @@ public final class Standbys {
             null);
     boolean sameHost = dialled.host().equals(server.address().host());
     TomlFiles.write(home.resourcesFile(), server.resources());
+    TomlFiles.change(
+        node.configFile(),
+        config,
+        config.withStandby(new OtherCopy(server.address(), apiOf(settings, sameHost))));
+    // Only from here on does the node confirm no change that is in its own file alone.
+    copy(old.tokens(), home.tokensFile());
     Layout.configOf(
             site,
             ProcessConfig.Role.NODE,
@@ -84,10 +89,6 @@ public final class Standbys {
             settings)
         .withStandby(new OtherCopy(dialled, apiOf(old, sameHost)))
         .write(home.configFile());
-    TomlFiles.change(
-        node.configFile(),
-        config,
-        config.withStandby(new OtherCopy(server.address(), apiOf(settings, sameHost))));
     return home;
   }
 

@@ -11,13 +11,32 @@ public final class ConfigWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigWatch.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+  private final Path file;
+  private final Consumer<ProcessConfig> user;
   private final Thread thread;
+  private long seen;
 
   /**
    * @param user throws {@link IllegalArgumentException} for a config that it cannot take
    */
   public ConfigWatch(Path file, Consumer<ProcessConfig> user) {
-    thread = Thread.ofPlatform().daemon().name("config").start(() -> watch(file, user));
+    this.file = file;
+    this.user = user;
+    thread = Thread.ofPlatform().daemon().name("config").start(this::watch);
+  }
+
+  /** Returns once the user has any edit that was made before this call. */
+  public synchronized void catchUp() {
+    long modified = file.toFile().lastModified();
+    if (modified == seen) {
+      return;
+    }
+    seen = modified;
+    try {
+      user.accept(ProcessConfig.read(file));
+    } catch (ConfigException | IllegalArgumentException e) {
+      LOG.warn("Ignoring the edited config: {}", e.getMessage());
+    }
   }
 
   @Override
@@ -25,18 +44,11 @@ public final class ConfigWatch implements AutoCloseable {
     thread.interrupt();
   }
 
-  private static void watch(Path file, Consumer<ProcessConfig> user) {
-    long seen = 0;
+  private void watch() {
     while (true) {
       try {
         Thread.sleep(INTERVAL);
-        long modified = file.toFile().lastModified();
-        if (modified != seen) {
-          seen = modified;
-          user.accept(ProcessConfig.read(file));
-        }
-      } catch (ConfigException | IllegalArgumentException e) {
-        LOG.warn("Ignoring the edited config: {}", e.getMessage());
+        catchUp();
       } catch (InterruptedException closed) {
         return;
       }

@@ -78,6 +78,9 @@ public interface Host {
     return config().standby();
   }
 
+  /** Takes in any edit of the config now, and not within a second. */
+  default void rereadConfig() {}
+
   /** The number of this run while it serves, or else 0. A later run has a higher one. */
   default long epoch() {
     return 0;

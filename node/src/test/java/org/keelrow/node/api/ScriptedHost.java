@@ -191,6 +191,14 @@ public final class ScriptedHost implements Host {
     return config;
   }
 
+  /** An edit of its config that it has not read yet. */
+  public volatile Runnable unreadEdit = () -> {};
+
+  @Override
+  public void rereadConfig() {
+    unreadEdit.run();
+  }
+
   @Override
   public ProcessConfig.@Nullable OtherCopy otherCopy() {
     return otherCopy;

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.access;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
@@ -128,8 +130,13 @@ public final class TokenRecords implements AutoCloseable {
     synchronized (changing) {
       requireCaughtUp();
       AccessToken next = tokens.afterChange(change);
-      save(next.getId(), next);
+      AccessToken before = requireNonNull(tokens.withId(next.getId())).token();
+      boolean isInTheLog = save(next.getId(), next);
       tokens.replace(next);
+      if (!isInTheLog && hasStandby()) {
+        tokens.replace(before);
+        throw missedByStandby();
+      }
       return next;
     }
   }
@@ -216,8 +223,12 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
-  /** A node that has never had a party has no records, and so only its file. */
-  private void save(String id, AccessToken token) {
+  /**
+   * A node that has never had a party has no records, and so only its file.
+   *
+   * @return false for such a node
+   */
+  private boolean save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
       Hash hash = token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
@@ -226,13 +237,25 @@ public final class TokenRecords implements AutoCloseable {
       new Notes(host, Collections.min(host.accounts()))
           .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
       latest.put(id, next);
+      return true;
     } else if (!Records.accounts(host.store()).isEmpty()) {
       throw new ApiError(
           ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
-    } else if (host.otherCopy() != null) {
-      throw new ApiError(
-          ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
+    } else if (hasStandby()) {
+      throw missedByStandby();
     }
+    return false;
+  }
+
+  /** If not, any later standby gets the file as it is now: the config names one before the copy. */
+  private boolean hasStandby() {
+    host.rereadConfig();
+    return host.otherCopy() != null;
+  }
+
+  private static ApiError missedByStandby() {
+    return new ApiError(
+        ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
   }
 
   /** A change whose caller gave up waiting must not lie unseen until the next start. */

@@ -3,9 +3,7 @@ package org.keelrow.node.api.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +13,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
@@ -25,6 +22,9 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.store.Records;
 
 class StoppedTokensTest {
+  private static final ProcessConfig.OtherCopy STANDBY =
+      new ProcessConfig.OtherCopy(Address.loopback(1), null);
+
   @Test
   @Timeout(120)
   void aChangeThatIsSavedAfterItsCallerGaveUpTakesEffectThen(@TempDir Path folder)
@@ -81,21 +81,31 @@ class StoppedTokensTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stale-standbys: the node reads of its standby a second after its tokens are copied",
-      withExceptions = AssertionError.class)
-  void aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded(@TempDir Path folder)
-      throws IOException {
+  void aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded(@TempDir Path folder) {
     ScriptedHost host = new ScriptedHost(folder);
     host.hosted = Set.of();
     var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
     try (TokenRecords records = new TokenRecords(host, new Tokens(folder.resolve("tokens")))) {
       String id = records.create(wanted).getId();
-      Path standbys = Files.copy(folder.resolve("tokens"), folder.resolve("standby's"));
+      host.unreadEdit = () -> host.otherCopy = STANDBY;
 
-      records.revoke(id);
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("standby");
+    }
+  }
 
-      assertThat(new Tokens(standbys).byId().values()).allMatch(Caller::isStopped);
+  @Test
+  void aNodeWithNoPartyConfirmsOnlyAChangeThatItsFileHadBeforeItHadAStandby(@TempDir Path folder) {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.hosted = Set.of();
+    Path file = folder.resolve("tokens");
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    try (TokenRecords records = new TokenRecords(host, new Tokens(file))) {
+      String id = records.create(wanted.setDailyLimit(9).build()).getId();
+      host.unreadEdit = () -> host.unreadEdit = () -> host.otherCopy = STANDBY;
+
+      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7).build();
+      assertThatThrownBy(() -> records.update(change)).hasMessageContaining("standby");
+      assertThat(new Tokens(file).all().getFirst().getDailyLimit()).isEqualTo(9);
     }
   }
 
@@ -108,7 +118,7 @@ class StoppedTokensTest {
     try (TokenRecords records = new TokenRecords(host, tokens)) {
       String id = records.create(wanted).getId();
 
-      host.otherCopy = new ProcessConfig.OtherCopy(Address.loopback(1), null);
+      host.otherCopy = STANDBY;
       assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("standby");
       assertThatThrownBy(() -> records.create(wanted)).hasMessageContaining("standby");
       assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
