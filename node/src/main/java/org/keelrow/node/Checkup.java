@@ -13,6 +13,7 @@ final class Checkup implements AutoCloseable {
   private final KeepersCheck keepers;
   private final PartyChecks parties;
   private final OwnAddress address;
+  private final Peers peers;
   private final KeysCheck keysCheck;
   private final PartiesFile partiesFile;
   private final Thread thread = Thread.ofPlatform().name("checkup").daemon().unstarted(this::run);
@@ -20,6 +21,7 @@ final class Checkup implements AutoCloseable {
   Checkup(Host host, Submitter submitter, KeepersCheck keepers, Peers peers, int keys) {
     this.host = host;
     this.keepers = keepers;
+    this.peers = peers;
     this.parties = new PartyChecks(host, submitter, peers.self(), keys);
     this.address = new OwnAddress(host, submitter, peers);
     this.keysCheck = new KeysCheck(host.config().nodeSettings().keys());
@@ -30,6 +32,9 @@ final class Checkup implements AutoCloseable {
   void start(Store store) {
     parties.start(store);
     address.start();
+    OwnRelays relays = new OwnRelays(host, peers);
+    peers.everySecond(relays::turn);
+    host.problems().watch(relays::problem);
     keysCheck.turn();
     partiesFile.update();
     host.problems().watch(keysCheck::problem);

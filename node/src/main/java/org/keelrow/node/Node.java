@@ -165,7 +165,8 @@ public final class Node implements Host, AutoCloseable {
     SignaturesAhead ahead = new SignaturesAhead();
     Inbound inbound =
         new Inbound(network.id(), directory, hosted, credits, ahead, tally, this::onInput);
-    this.peers = new Peers(transport, config.proxy() == null, inbound);
+    this.peers =
+        new Peers(transport, config.proxy() == null, RelayChoice.from(directory)::of, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
@@ -295,7 +296,7 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void listen() {
-    transport.listen(config.listen(), feed::isListed, peers.listener());
+    peers.listen(config.listen(), feed::isListed);
   }
 
   @Override

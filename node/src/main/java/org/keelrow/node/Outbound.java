@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -107,13 +105,7 @@ final class Outbound {
   }
 
   private @Nullable Peer peerOf(Profile profile) {
-    List<Address> copies;
-    try {
-      copies = Address.parseCopies(profile.address());
-    } catch (IllegalArgumentException notAnAddress) {
-      return null;
-    }
-    Fingerprint node = Fingerprint.of(profile.node().encode());
-    return peers.at(copies.stream().map(address -> new Endpoint(address, node)).toList());
+    List<Endpoint> copies = Peer.copiesOf(profile);
+    return copies.isEmpty() ? null : peers.at(copies);
   }
 }

@@ -107,7 +107,7 @@ final class OwnAddress {
   /** The config can be wrong too, unless it gives the very IP address that the node has bound. */
   private void checkOwn() throws InterruptedException {
     boolean isBound = own.literal() != null && own.equals(host.config().listen());
-    if (!isBound && own.port() != 0 && --turnsToOwnTry < 0) {
+    if (!isBound && own.canBeDialled() && --turnsToOwnTry < 0) {
       String why = peers.whyNotHere(own);
       ownMisses = why == null ? 0 : ownMisses + 1;
       whyOwnFails = ownMisses >= MISSES_FOR_A_FAULT ? why : null;
@@ -157,7 +157,7 @@ final class OwnAddress {
 
   private void publish(int account) {
     InetAddress ip = own.literal();
-    if (own.port() == 0 || (ip != null && ip.isAnyLocalAddress())) {
+    if (own.canBeDialled() && ip != null && ip.isAnyLocalAddress()) {
       obstacle = "others cannot dial " + own + ", so set node.address";
       return;
     }

@@ -9,7 +9,6 @@ import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
-import org.keelrow.net.Transport;
 
 /**
  * A node with a standby. It is dialled at both addresses, and a copy greets all its callers with
@@ -21,7 +20,7 @@ final class PairedPeer implements Peer {
   private static final byte GREETING = '!';
 
   /** It dials a copy that is not connected, and shows a connection that has died in silence. */
-  private static final byte[] POKE = greeting(0);
+  static final byte[] POKE = greeting(0);
 
   private static final long POKE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -29,16 +28,19 @@ final class PairedPeer implements Peer {
   private final RecentMail recent;
   private final List<Link> copies;
 
+  /** To whichever copy has attached itself to the node's relays. */
+  private final Link relayed;
+
   // Guarded by this.
   private @Nullable Connection serving;
   private long servingEpoch;
   private long pokedNanos = System.nanoTime() - POKE_NANOS;
 
-  PairedPeer(Transport transport, List<Endpoint> endpoints, FrameHandler mail, RecentMail recent) {
-    this.mail = mail;
+  PairedPeer(Peers peers, List<Endpoint> endpoints, RecentMail recent) {
+    this.mail = peers.dialler(this::isRelayed);
     this.recent = recent;
-    this.copies =
-        endpoints.stream().map(each -> transport.connectOnDemand(each, new Handler())).toList();
+    this.copies = endpoints.stream().map(each -> peers.linkTo(each, new Handler(true))).toList();
+    this.relayed = peers.relayedLinkTo(endpoints.getFirst(), this::isUnreached, new Handler(false));
   }
 
   static byte[] greeting(long epoch) {
@@ -68,6 +70,9 @@ final class PairedPeer implements Peer {
       copies.stream()
           .filter(copy -> to == null || !to.equals(copy.connection()))
           .forEach(copy -> copy.send(POKE));
+      if (to == null) {
+        relayed.send(POKE);
+      }
     }
     return to == null || Peer.sendIfRoom(to, frame);
   }
@@ -75,13 +80,26 @@ final class PairedPeer implements Peer {
   @Override
   public void close() {
     copies.forEach(Link::close);
+    relayed.close();
+  }
+
+  private synchronized boolean isUnreached() {
+    return serving == null;
+  }
+
+  private synchronized boolean isRelayed() {
+    return serving != null && serving.isRelayed();
   }
 
   private synchronized void onGreeting(Connection from, long epoch) {
-    if (epoch > servingEpoch) {
+    if (epoch > servingEpoch || (epoch == servingEpoch && isRelayed())) {
       serving = from;
       servingEpoch = epoch;
       recent.inDoubt(this).forEach(frame -> Peer.sendIfRoom(from, frame));
+    }
+    // A copy greets only once, so a tunnel that is not in use must be made afresh when needed.
+    if (relayed.connection() instanceof Connection tunnel && !tunnel.equals(serving)) {
+      tunnel.close();
     }
   }
 
@@ -89,10 +107,24 @@ final class PairedPeer implements Peer {
     if (lost.equals(serving)) {
       serving = null;
       servingEpoch = 0;
+      if (lost.isRelayed() && !recent.inDoubt(this).isEmpty()) {
+        relayed.send(POKE);
+      }
     }
   }
 
   private final class Handler implements FrameHandler {
+    private final boolean direct;
+
+    Handler(boolean direct) {
+      this.direct = direct;
+    }
+
+    @Override
+    public boolean onDialFailed() {
+      return direct && mail.onDialFailed();
+    }
+
     @Override
     public void onOpen(Connection connection) {
       mail.onOpen(connection);

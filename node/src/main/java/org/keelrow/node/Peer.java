@@ -1,8 +1,11 @@
 package org.keelrow.node;
 
 import java.util.List;
+import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.chain.Profile;
 
 /** Another node, or this one, as somewhere to send mail. */
 interface Peer {
@@ -11,6 +14,18 @@ interface Peer {
 
   static boolean sendIfRoom(Connection to, byte[] frame) {
     return to.queuedBytes() < MOST_QUEUED_BYTES && to.send(frame);
+  }
+
+  /** Where a party's node and any standby are listed. None if it has no usable address. */
+  static List<Endpoint> copiesOf(Profile profile) {
+    Fingerprint node = Fingerprint.of(profile.node().encode());
+    try {
+      return Address.parseCopies(profile.address()).stream()
+          .map(address -> new Endpoint(address, node))
+          .toList();
+    } catch (IllegalArgumentException notAnAddress) {
+      return List.of();
+    }
   }
 
   List<Endpoint> endpoints();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
@@ -22,6 +26,8 @@ import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
+import org.keelrow.net.RelayClient;
+import org.keelrow.net.RelayServer;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
@@ -29,7 +35,8 @@ import org.keelrow.protocol.message.Message;
 
 /**
  * The connections that carry mail. Two nodes use one for both directions, because TCP's
- * acknowledgements then ride on the replies and are not packets of their own.
+ * acknowledgements then ride on the replies and are not packets of their own. Where neither can
+ * dial the other, it runs through a relay, and every node is one for those who ask it to be.
  */
 final class Peers {
   /** A frame with no mail in it, by which the node that dialled says that it reads replies here. */
@@ -39,6 +46,9 @@ final class Peers {
   private static final char PROBE = '?';
 
   private static final int PROBE_SECONDS = 3;
+
+  /** How long a direct dial has, before relays are tried as well. */
+  private static final Duration HEAD_START = Duration.ofMillis(500);
 
   private final Transport transport;
   private final boolean direct;
@@ -51,61 +61,83 @@ final class Peers {
   private volatile byte @Nullable [] greeting;
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
+  private final Map<Fingerprint, Connection> tunnels = new ConcurrentHashMap<>();
+  private final Function<Fingerprint, List<Endpoint>> relaysOf;
+  private final RelayClient relayClient;
+  private final RelayServer relayServer = new RelayServer();
+  private volatile Predicate<Fingerprint> admits = _ -> false;
+  private volatile @Nullable Link loopback;
+
   /** The probes under way, by their random frames. */
   private final Map<Blob, CountDownLatch> probes = new ConcurrentHashMap<>();
 
   /**
    * @param direct false if all that the node sends must go through its proxy
    */
-  Peers(Transport transport, boolean direct, FrameHandler inbound) {
+  Peers(
+      Transport transport,
+      boolean direct,
+      Function<Fingerprint, List<Endpoint>> relaysOf,
+      FrameHandler inbound) {
     this.transport = transport;
     this.direct = direct;
+    this.relaysOf = relaysOf;
     this.inbound = inbound;
+    this.relayClient = new RelayClient(transport, caller -> admits.test(caller), new Side(null));
   }
 
-  /** A node with one address. */
-  private final class Single implements Peer {
-    private final Link link;
+  /** Lets these nodes in, at its port and through relays. Returns where it listens. */
+  Endpoint listen(Address address, Predicate<Fingerprint> listed) {
+    admits = listed;
+    Endpoint bound = transport.listen(address, listed, new Side(null)).endpoint();
+    loopback = direct ? linkTo(bound, dialler(() -> false)) : null;
+    return bound;
+  }
 
-    /** If both have dialled, whether its connection is the one to keep using. */
-    private final boolean leads;
+  void attachToRelays(long epoch) {
+    relayClient.attach(relaysOf.apply(self()), epoch);
+  }
 
-    private volatile boolean moved;
-    private volatile @Nullable Connection noted;
+  /** How many relays it is attached to. */
+  int relays() {
+    return relayClient.attachments();
+  }
 
-    private Single(Endpoint endpoint) {
-      this.link = transport.connectOnDemand(endpoint, new Side(true));
-      this.leads =
-          Arrays.compare(endpoint.fingerprint().bytes(), transport.identity().fingerprint().bytes())
-              < 0;
-    }
+  /** What it does as a relay. */
+  RelayServer.Load relaying() {
+    return relayServer.load();
+  }
 
-    @Override
-    public List<Endpoint> endpoints() {
-      return List.of(link.endpoint());
-    }
+  /** Runs a short task now and then every second, until the node closes. */
+  void everySecond(Runnable task) {
+    var _ = transport.scheduler().scheduleWithFixedDelay(task, 0, 1, SECONDS);
+  }
 
-    @Override
-    public void close() {
-      link.close();
-    }
+  Link linkTo(Endpoint node, FrameHandler handler) {
+    return transport.connectOnDemand(node, handler);
+  }
 
-    @Override
-    public void hasMovedHere() {
-      moved = true;
-    }
+  Link relayedLinkTo(Endpoint node, BooleanSupplier isNeeded, FrameHandler handler) {
+    return relayClient.connectOnDemand(
+        node,
+        node.address().canBeDialled() ? HEAD_START : Duration.ZERO,
+        () -> serving && isNeeded.getAsBoolean() ? relaysOf.apply(node.fingerprint()) : List.of(),
+        handler);
+  }
 
-    @Override
-    public boolean send(byte[] frame) {
-      Connection theirs = moved ? null : invited.get(link.endpoint().fingerprint());
-      if (theirs != null && !theirs.equals(noted)) {
-        noted = theirs;
-        link.onDialledBy(theirs);
-      }
-      Connection own = link.connection();
-      Connection open = theirs != null && (leads || own == null) ? theirs : own;
-      return open == null ? link.send(frame) : Peer.sendIfRoom(open, frame);
-    }
+  /** The direct connection on which a node has said that it reads replies. */
+  @Nullable Connection dialledBy(Fingerprint node) {
+    return invited.get(node);
+  }
+
+  /** The latest that a node has made through a relay. */
+  @Nullable Connection calledBy(Fingerprint node) {
+    return tunnels.get(node);
+  }
+
+  /** For mail among its own parties, if they are listed with no address to dial. */
+  @Nullable Link loopback() {
+    return loopback;
   }
 
   /** This node's identity. */
@@ -132,8 +164,8 @@ final class Peers {
             copies,
             _ ->
                 copies.size() == 1
-                    ? new Single(copies.getFirst())
-                    : new PairedPeer(transport, copies, new Side(true), recent));
+                    ? new SinglePeer(this, copies.getFirst())
+                    : new PairedPeer(this, copies, recent));
     users.add(peer);
     return peer;
   }
@@ -176,21 +208,31 @@ final class Peers {
     }
   }
 
-  /** For the connections that other nodes dial. */
-  FrameHandler listener() {
-    return new Side(false);
+  /** For a connection that this node dials. A failure is not reported while it is excused. */
+  FrameHandler dialler(BooleanSupplier isExcused) {
+    return new Side(isExcused);
   }
 
   private final class Side implements FrameHandler {
-    private final boolean dialled;
+    /** Null for the connections that others make. */
+    private final @Nullable BooleanSupplier isExcused;
 
-    Side(boolean dialled) {
-      this.dialled = dialled;
+    Side(@Nullable BooleanSupplier isExcused) {
+      this.isExcused = isExcused;
+    }
+
+    @Override
+    public boolean onDialFailed() {
+      return isExcused == null || !isExcused.getAsBoolean();
     }
 
     @Override
     public void onOpen(Connection connection) {
-      if (direct && dialled) {
+      boolean dialled = isExcused != null;
+      if (connection.isRelayed() && !dialled) {
+        tunnels.put(connection.peer(), connection);
+      }
+      if (direct && dialled && !connection.isRelayed()) {
         connection.send(INVITATION);
       }
       if (!dialled) {
@@ -203,8 +245,10 @@ final class Peers {
     public void onFrame(Connection connection, byte[] frame) {
       if (isProbe(connection, frame)) {
         Optional.ofNullable(probes.get(new Blob(frame))).ifPresent(CountDownLatch::countDown);
+      } else if (RelayServer.takes(frame) && !connection.isRelayed()) {
+        relayServer.onFrame(connection, frame);
       } else if (Arrays.equals(frame, INVITATION)) {
-        if (direct) {
+        if (direct && !connection.isRelayed()) {
           invited.put(connection.peer(), connection);
         }
       } else if (serving && !PairedPeer.isGreeting(frame)) {
@@ -231,7 +275,9 @@ final class Peers {
     @Override
     public void onClose(Connection connection) {
       invited.remove(connection.peer(), connection);
+      tunnels.remove(connection.peer(), connection);
       accepted.remove(connection);
+      relayServer.onClose(connection);
       inbound.onClose(connection);
     }
   }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.net.Address;
@@ -27,6 +29,8 @@ class PeersTest {
     final Endpoint endpoint;
     final AtomicInteger callers = new AtomicInteger();
 
+    final List<Endpoint> relays = new CopyOnWriteArrayList<>();
+
     End(boolean direct) {
       this(Identity.generate(), direct);
     }
@@ -37,21 +41,36 @@ class PeersTest {
           new Peers(
               transport,
               direct,
+              _ -> relays,
               (connection, frame) -> {
                 assertThat(frame).isEqualTo(MAIL);
                 heardOn.add(connection);
               });
       peers.serve();
-      endpoint =
-          transport
-              .listen(Address.loopback(0), _ -> callers.incrementAndGet() > 0, peers.listener())
-              .endpoint();
+      endpoint = peers.listen(Address.loopback(0), _ -> callers.incrementAndGet() > 0);
+    }
+
+    void attachTo(End relay) throws InterruptedException {
+      int before = relay.peers.relaying().attached();
+      relays.add(relay.endpoint);
+      while (relay.peers.relaying().attached() == before) {
+        peers.attachToRelays(1);
+        Thread.sleep(10);
+      }
+    }
+
+    Endpoint listedAt(Address address) {
+      return new Endpoint(address, peers.self());
+    }
+
+    Connection hear() throws InterruptedException {
+      return requireNonNull(heardOn.poll(20, SECONDS));
     }
 
     /** Returns the other's end of the connection that carried it. */
     Connection mail(End other) throws InterruptedException {
       peers.at(List.of(other.endpoint)).send(MAIL);
-      return requireNonNull(other.heardOn.poll(20, SECONDS));
+      return other.hear();
     }
 
     @Override
@@ -92,6 +111,63 @@ class PeersTest {
 
       assertThat(standby.heardOn.poll(20, SECONDS)).as("new mail").isNotNull();
       assertThat(frozen.heardOn).isEmpty();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void mailForANodeBehindNatLeavesTheRelayOnceThatNodeHasDialledBack() throws Exception {
+    try (End relay = new End(true);
+        End hub = new End(true);
+        End member = new End(true)) {
+      member.attachTo(relay);
+      hub.attachTo(relay);
+      Peer toMember = hub.peers.at(List.of(member.listedAt(Address.loopback(0))));
+      toMember.send(MAIL);
+      assertThat(member.hear().isRelayed()).isTrue();
+
+      while (member.mail(hub).isRelayed()) {
+        Thread.sleep(10);
+      }
+      toMember.send(MAIL);
+
+      assertThat(member.hear().isRelayed()).isFalse();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void mailFollowsATakeoverBehindNat() throws Exception {
+    Identity both = Identity.generate();
+    try (End relay = new End(true);
+        End hub = new End(true);
+        End frozen = new End(both, true);
+        End standby = new End(both, true)) {
+      frozen.peers.announce(1);
+      frozen.attachTo(relay);
+      hub.attachTo(relay);
+      // Private addresses may well lead to somebody else.
+      Peer desk =
+          hub.peers.at(
+              List.of(
+                  frozen.listedAt(relay.endpoint.address()),
+                  standby.listedAt(hub.endpoint.address())));
+      desk.send(MAIL);
+      assertThat(frozen.hear().isRelayed()).isTrue();
+
+      standby.relays.add(relay.endpoint);
+      standby.peers.announce(2);
+      standby.peers.attachToRelays(2);
+
+      assertThat(standby.hear().isRelayed()).as("the mail in flight").isTrue();
+    }
+  }
+
+  @Test
+  void partiesOfOneNodeThatTakesNoCallsNeedNoRelay() throws Exception {
+    try (End member = new End(true)) {
+      member.peers.at(List.of(member.listedAt(Address.loopback(0)))).send(MAIL);
+      assertThat(member.hear().isRelayed()).isFalse();
     }
   }
 
