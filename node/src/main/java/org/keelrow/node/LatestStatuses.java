@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 
 /** A snapshot that is brought forward by the blocks that follow it. */
@@ -23,7 +24,7 @@ final class LatestStatuses {
     height = next.height();
     byLane = next.byLane();
     for (Status status : next.statuses()) {
-      if (wanted.test(status)) {
+      if (!(status instanceof Payment) && wanted.test(status)) {
         bySubject.put(subjectOf(status), status);
       }
     }
@@ -44,7 +45,7 @@ final class LatestStatuses {
           case Status.Lease lease -> lease.address();
           case Status.Contract contract -> contract.address();
           case Status.Listing _, Status.Balance _, Status.Rules _ -> status.accounts();
-          case Status.Fixing _, Status.Time _ -> status;
+          case Status.Fixing _, Status.Time _, Payment _ -> status;
         };
     return List.of(status.getClass(), id);
   }

@@ -81,7 +81,8 @@ final class Audit {
     }
     Status.Balance end = world.chain.balance(account);
     long given = new ReplyAudit(world, clients, account).transferred();
-    long gained = end.free() + end.feesPaid() + end.bondsLost() + given - start;
+    long gained =
+        end.free() + end.feesPaid() + end.bondsLost() + given - end.banked().net() - start;
     (world.plan.isHub(account) ? Check.HUB_REPAID : Check.END_PAID)
         .that(
             world.plan.cheats().isEmpty() ? gained == owed : gained >= owed,

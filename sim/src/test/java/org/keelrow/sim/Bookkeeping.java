@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Command;
@@ -35,6 +36,27 @@ final class Bookkeeping {
         sums.values().stream().allMatch(sum -> sum == 0), "%s is off by %s", host, sums);
     checkStakes(host, events);
     checkDates(host, events);
+    checkLedgerPayments(host, events);
+  }
+
+  /** Each payment that the ledger showed is one event, in its own block. */
+  private static void checkLedgerPayments(Host host, List<Event> events) {
+    for (Posting posting : host.postingsAfter(events.getFirst().height())) {
+      for (Payment payment : posting.payments()) {
+        List<Long> heights =
+            events.stream()
+                .filter(event -> payment.equals(event.payment()))
+                .map(Event::height)
+                .toList();
+        Check.BOOKS_AGREE.that(
+            heights.equals(List.of(posting.height())),
+            "%s booked %s of block %d in %s",
+            host,
+            payment,
+            posting.height(),
+            heights);
+      }
+    }
   }
 
   /** At the end of every block, the events so far add up to what the ledger then held. */

@@ -88,7 +88,9 @@ final class LedgerChecks {
 
   private void count(Status status) {
     if (status instanceof Status.Balance b) {
-      cents.put(List.of(b.account()), b.free() + b.bonded() + b.feesPaid() + b.bondsLost());
+      cents.put(
+          List.of(b.account()),
+          b.free() + b.bonded() + b.feesPaid() + b.bondsLost() - b.banked().net());
     } else if (status instanceof Status.Channel channel) {
       cents.put(channel.id(), channel.holds());
     } else if (status instanceof Status.Lease lease) {

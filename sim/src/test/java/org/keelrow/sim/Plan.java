@@ -140,6 +140,10 @@ record Plan(
     return commands > 0 && seed / 10 % 7 < 4;
   }
 
+  boolean hasAnIssuer() {
+    return commands > 0 && seed / 10 % 13 > 10;
+  }
+
   /** How many rationed claims a block opens. */
   int ration() {
     return isOverworked() ? 3 : Capacity.rationedClaimsPerBlock(params);

@@ -46,7 +46,10 @@ final class ReplyAudit {
         default -> {}
       }
     }
-    long sent = done(command -> command instanceof Command.Transfer ? 1 : 0);
+    long sent =
+        done(
+            command ->
+                command instanceof Command.Transfer || command instanceof Command.ToIssuer ? 1 : 0);
     long made = world.chain.balance(account).transfers();
     Check.REPLIES_TRUE.that(
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);

@@ -188,7 +188,8 @@ class ReportsTest {
     assertThat(ledgerEvents(after))
         .map(Event::height, Event::change, Event::orEarlier)
         .containsExactly(
-            tuple(merged, 570L, true),
+            tuple(merged, 70L, false),
+            tuple(merged, 500L, true),
             tuple(exact, 9L, false),
             tuple(live, 4L, false),
             tuple(back, 1L, true));

@@ -50,6 +50,9 @@ final class Schedule {
     harms.watch();
     workload.schedule();
     new Squeezes(world, clients).schedule();
+    if (world.plan.hasAnIssuer()) {
+      new Banking(world, clients).schedule();
+    }
     new OptionAudit(world, clients).watch();
     world.run(world.plan.blocks());
     faults.heal();

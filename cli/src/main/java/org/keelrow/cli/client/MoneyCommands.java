@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
@@ -24,6 +26,7 @@ import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Profit;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
+import org.keelrow.api.v1.RedeemFunds;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.StatementChunk;
 import org.keelrow.api.v1.TransferFunds;
@@ -108,6 +111,9 @@ public final class MoneyCommands {
             .row("In handed-off contracts", Dollars.of(summary.getInPots()))
             .row("Interest reserves", Dollars.of(summary.getReserved()))
             .row("Bonds", Dollars.of(ledger.getBonded())));
+    if (ledger.getRedeeming() > 0) {
+      screen.say("Another " + Dollars.of(ledger.getRedeeming()) + " waits to be redeemed.");
+    }
     if (summary.getLowOnFees()) {
       screen.say(
           "Warning: the ledger account is low. It must keep "
@@ -272,19 +278,70 @@ public final class MoneyCommands {
           Words.id(event.getSubject()),
           place,
           moved ? Dollars.change(event.getChange()) : "",
-          event.getText());
+          event.hasPayment() ? noteOf(event) : event.getText());
     }
     return table;
+  }
+
+  private static String noteOf(PartyEvent event) {
+    PartyEvent.Payment payment = event.getPayment();
+    String what =
+        "%s from %s to %s"
+            .formatted(
+                Dollars.of(payment.getAmount()),
+                payment.getFrom().getName(),
+                payment.getTo().getName());
+    return Stream.of(
+            what,
+            payment.getReference(),
+            payment.getBankReference(),
+            payment.getReason(),
+            event.getText())
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   @Command(description = "Pay another party from your ledger account")
   static void transfer(
       @Parameters(paramLabel = "PARTY", description = "Who is paid") String to,
       @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
+      @Option(
+              names = "--reference",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "For both ends' books, such as an invoice's number. It is not secret")
+          String reference,
       @Mixin Order order) {
     order.send(
         Request.newBuilder()
-            .setTransfer(TransferFunds.newBuilder().setTo(to).setAmount(amount.cents())),
+            .setTransfer(
+                TransferFunds.newBuilder()
+                    .setTo(to)
+                    .setAmount(amount.cents())
+                    .setReference(reference)),
         _ -> "Paid " + Dollars.of(amount.cents()) + " to " + to + ".");
+  }
+
+  @Command(description = "Ask an issuer to pay money out of your ledger account")
+  static void redeem(
+      @Parameters(paramLabel = "ISSUER", description = "See 'keelrow issuer list'") String issuer,
+      @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
+      @Option(
+              names = "--reference",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "For the issuer and your books. It is not secret")
+          String reference,
+      @Mixin Order order) {
+    var asked =
+        RedeemFunds.newBuilder()
+            .setIssuer(issuer)
+            .setAmount(amount.cents())
+            .setReference(reference);
+    order.send(
+        Request.newBuilder().setRedeem(asked),
+        done ->
+            "Redemption %d holds %s for %s. 'keelrow events' will show it redeemed or returned."
+                .formatted(done.getNumber(), Dollars.of(amount.cents()), issuer));
   }
 }

@@ -319,7 +319,8 @@ final class Inspection {
             + totals.inChannels()
             + totals.inPots()
             + totals.feesPaid()
-            + totals.bondsLost();
+            + totals.bondsLost()
+            - totals.banked().net();
     Map.of("the blocks", byBlocks, "the ledger's totals", byTotals)
         .forEach(
             (source, sum) -> {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.drill.market.Roster;
 import org.keelrow.drill.run.Observer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -86,7 +87,7 @@ public final class LedgerRecord implements Observer {
                 .add(contract.shown());
           }
         }
-        case Status.Rules _, Status.Time _ -> {}
+        case Status.Rules _, Status.Time _, Payment _ -> {}
         case Status.Fixing fixing ->
             fixings
                 .computeIfAbsent(
@@ -138,10 +139,17 @@ public final class LedgerRecord implements Observer {
     return leases.values();
   }
 
-  /** What an account has had: its money outside channels, with its fees and bonds added back. */
+  /**
+   * What an account has had: its money outside channels, with its fees, bonds and redemptions added
+   * back, less what was issued to it.
+   */
   long gross(int account) {
     Status.Balance balance = balance(account);
-    return balance.free() + balance.bonded() + balance.feesPaid() + balance.bondsLost();
+    return balance.free()
+        + balance.bonded()
+        + balance.feesPaid()
+        + balance.bondsLost()
+        - balance.banked().net();
   }
 
   /** Everything but the pots. */

@@ -77,12 +77,13 @@ public final class SenderQuotas {
     };
   }
 
-  /** Of the items that pass a check, only a transfer may need another to go first. */
+  /**
+   * Of the items that pass a check, only one with a sequence number may need another to go first.
+   */
   private static boolean canSucceedNow(Checked.Items tx, Status.Balance sender) {
     return tx.items().stream()
         .anyMatch(
             item ->
-                !(item instanceof Item.Transfer transfer)
-                    || transfer.sequence() == sender.transfers());
+                !(item instanceof Item.Sequenced next) || next.sequence() == sender.transfers());
   }
 }

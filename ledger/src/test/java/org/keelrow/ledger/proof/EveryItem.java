@@ -9,8 +9,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Banked;
 import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Issuer;
+import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -59,7 +62,7 @@ final class EveryItem {
           List.of(
               new Genesis.Channel(A, HUB, new Amounts(50_000, 50_000)),
               new Genesis.Channel(HUB, B, new Amounts(50_000, 50_000))),
-          BOOK.latest());
+          BOOK.latest().naming(List.of(new Issuer(HUB, 2, List.of(HUB, B)))));
   final Hash network = genesis.network().id();
 
   /** By the block that each is in. */
@@ -72,6 +75,7 @@ final class EveryItem {
 
   EveryItem() {
     accountsAndChannels();
+    issuers();
     var contract = new ContractTerms(A, B, "unknown", Blob.EMPTY, Hash.ZERO);
     run(A, new Item.ClaimContract(contract, contractVersion(contract, 1)));
     run(new Answer.OnContract(contractVersion(contract, 2)));
@@ -135,6 +139,22 @@ final class EveryItem {
     run(A, new Item.OpenChannel(B, 1, 100));
     run(A, new Item.Deposit(0, 60_000));
     run(A, new Item.Withdraw(cosigned(new Withdrawal(0, Side.FIRST, 100, 1, 1000), HUB)));
+  }
+
+  private void issuers() {
+    run(A, new Item.Transfer(2, B, 300, "invoice 7"));
+    run(A, new Item.Redeem(3, HUB, 400, "to the usual account"));
+    run(A, new Item.Redeem(4, HUB, 500, ""));
+    List<IssuerOrder> orders =
+        List.of(
+            IssuerOrder.issue(HUB, A, 900, "IN-1"),
+            IssuerOrder.redeem(HUB, A, 4, 400, "OUT-1"),
+            IssuerOrder.giveBack(HUB, A, 5, "no account"));
+    for (int sequence = 0; sequence < orders.size(); sequence++) {
+      run(HUB, new Item.Endorse(sequence, orders.get(sequence)));
+      run(B, new Item.Endorse(sequence, orders.get(sequence)));
+    }
+    assertThat(ledger.totals().banked()).isEqualTo(new Banked(900, 0, 400));
   }
 
   long height() {

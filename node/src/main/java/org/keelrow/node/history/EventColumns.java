@@ -60,6 +60,7 @@ final class EventColumns {
         event.amount(),
         event.text(),
         event.booking(),
-        event.orEarlier());
+        event.orEarlier(),
+        event.payment());
   }
 }

@@ -1,10 +1,13 @@
 package org.keelrow.protocol.chain;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * The rules that a ledger follows. They change only by an entry in its log, so a block is replayed
@@ -12,8 +15,10 @@ import org.keelrow.protocol.codec.Writable;
  *
  * @param number of the ledger's own rules
  * @param contracts the kinds of contract that it knows, besides those that every ledger knows
+ * @param issuers by account. Any program that has the number can follow them, whoever they are.
  */
-public record Edition(int number, List<String> contracts) implements Writable {
+public record Edition(int number, List<String> contracts, List<Issuer> issuers)
+    implements Writable {
   /** The rules of a ledger that was started by 0.4.0 or earlier, until its operator upgrades it. */
   public static final Edition FIRST = new Edition(1, List.of());
 
@@ -23,23 +28,64 @@ public record Edition(int number, List<String> contracts) implements Writable {
   private static final int MAX_CONTRACTS = 256;
   private static final int MAX_NAME = 64;
 
+  /** Stands where the number would, which is never 0. */
+  private static final int WITH_ISSUERS = 0;
+
   public Edition {
     Malformed.unless(number >= 1, "editions are numbered from 1");
     Malformed.unless(number > 1 || contracts.isEmpty(), "the first edition adds no contracts");
     contracts = contracts.stream().distinct().sorted().toList();
+    Malformed.unless(number >= 3 || issuers.isEmpty(), "issuers need the third edition");
+    Malformed.unless(
+        issuers.stream().map(Issuer::account).distinct().count() == issuers.size(),
+        "an issuer is named twice");
+    issuers = issuers.stream().sorted(Comparator.comparingInt(Issuer::account)).toList();
+  }
+
+  public Edition(int number, List<String> contracts) {
+    this(number, contracts, List.of());
   }
 
   public static Edition read(In in) {
+    List<Issuer> issuers =
+        in.skips(WITH_ISSUERS) ? in.list(Issuer.MAX_COUNT, Issuer::read) : List.of();
     int number = in.id();
     List<String> names = in.list(MAX_CONTRACTS, i -> i.text(MAX_NAME));
-    Edition edition = new Edition(number, names);
+    Edition edition = new Edition(number, names, issuers);
     Malformed.unless(edition.contracts.equals(names), "an edition's names are out of order");
     return edition;
   }
 
   /** The same kinds of contract under other rules of the ledger's own. */
   public Edition numbered(int other) {
-    return new Edition(other, contracts);
+    return new Edition(other, contracts, issuers);
+  }
+
+  /** The same with these issuers too, each in place of any that has its account. */
+  public Edition naming(List<Issuer> named) {
+    List<Issuer> all = new ArrayList<>(issuers);
+    all.removeIf(old -> named.stream().anyMatch(next -> next.account() == old.account()));
+    all.addAll(named);
+    return new Edition(number, contracts, all);
+  }
+
+  /** The issuer with this account. It is refused if there is none, or it is retired. */
+  public Issuer issuer(int account) {
+    return issuers.stream()
+        .filter(issuer -> issuer.account() == account && !issuer.isRetired())
+        .findAny()
+        .orElseThrow(() -> Refusal.NOT_FOUND.because("that party is not an issuer"));
+  }
+
+  /** Whether a ledger with so many accounts can have its issuers. */
+  public boolean suits(int accounts) {
+    return issuers.size() <= Issuer.MAX_COUNT
+        && issuers.stream().allMatch(issuer -> issuer.isAmong(accounts));
+  }
+
+  /** Whether blocks show each transfer as a {@link Payment}, which may have a reference. */
+  public boolean hasPayments() {
+    return number >= 3;
   }
 
   public boolean isFirst() {
@@ -88,6 +134,9 @@ public record Edition(int number, List<String> contracts) implements Writable {
 
   @Override
   public void write(Out out) {
+    if (!issuers.isEmpty()) {
+      out.u8(WITH_ISSUERS).list(issuers);
+    }
     out.count(number).count(contracts.size());
     contracts.forEach(out::text);
   }

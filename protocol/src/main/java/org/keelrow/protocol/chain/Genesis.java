@@ -67,6 +67,12 @@ public record Genesis(
     }
   }
 
+  /** All the money that it holds. */
+  public long cents() {
+    return accounts.stream().mapToLong(Account::balance).sum()
+        + channels.stream().mapToLong(channel -> channel.deposits().total()).sum();
+  }
+
   /** Hashes the whole genesis, so call it once. */
   public Network network() {
     return new Network(Domain.NETWORK.address(this), params);

@@ -33,6 +33,9 @@ public sealed interface Item extends Writable {
       case 1 -> new Register(Blob.read(in, 32), Profile.read(in), Signature.read(in), in.cents());
       case 2 -> new Publish(in.count(), Profile.read(in));
       case 3 -> new Transfer(in.count(), in.id(), in.cents());
+      case Transfer.WITH_A_REFERENCE -> Transfer.readWithReference(in);
+      case Redeem.TAG -> new Redeem(in.count(), in.id(), in.cents(), in.text(Payment.MAX_TEXT));
+      case Endorse.TAG -> new Endorse(in.count(), IssuerOrder.read(in));
       case 4 -> new OpenChannel(in.id(), in.count(), in.cents());
       case 5 -> new Deposit(in.id(), in.cents());
       case 6 -> new Withdraw(Cosigned.read(in, Withdrawal::read));
@@ -108,11 +111,52 @@ public sealed interface Item extends Writable {
     }
   }
 
-  /** Pays another account, if the sender has made exactly {@code sequence} transfers. */
-  record Transfer(long sequence, int to, long amount) implements Item {
+  /** An item that acts only if exactly {@code sequence} such items of its sender's have acted. */
+  sealed interface Sequenced {
+    long sequence();
+  }
+
+  /** Pays another account. */
+  record Transfer(long sequence, int to, long amount, String reference) implements Item, Sequenced {
+    static final int WITH_A_REFERENCE = 40;
+
+    public Transfer(long sequence, int to, long amount) {
+      this(sequence, to, amount, "");
+    }
+
+    private static Transfer readWithReference(In in) {
+      var transfer = new Transfer(in.count(), in.id(), in.cents(), in.text(Payment.MAX_TEXT));
+      Malformed.unless(!transfer.reference.isEmpty(), "a transfer in the wrong layout");
+      return transfer;
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(3).count(sequence).count(to).count(amount);
+      out.u8(reference.isEmpty() ? 3 : WITH_A_REFERENCE).count(sequence).count(to).count(amount);
+      if (!reference.isEmpty()) {
+        out.text(reference);
+      }
+    }
+  }
+
+  /** Holds some of the sender's money until an issuer redeems or returns it, or time runs out. */
+  record Redeem(long sequence, int issuer, long amount, String reference)
+      implements Item, Sequenced {
+    static final int TAG = 41;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).count(sequence).count(issuer).count(amount).text(reference);
+    }
+  }
+
+  /** Signs an issuer's order as one of its signers. The last signature needed carries it out. */
+  record Endorse(long sequence, IssuerOrder order) implements Item, Sequenced {
+    static final int TAG = 42;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).count(sequence).put(order);
     }
   }
 

@@ -57,6 +57,11 @@ public record Params(
     return 45L * lease;
   }
 
+  /** For how many blocks a redemption, or a signature on an issuer's order, waits. */
+  public long issuerPatience() {
+    return 3L * lease;
+  }
+
   /** The work on a large block is spread over this long, which leaves time to act on the next. */
   public long spreadMs() {
     return blockMs * 3L / 4;

@@ -16,8 +16,18 @@ public record Posting(
     long height,
     Status.@Nullable Balance balance,
     List<Status.Channel> channels,
-    List<Payout> payouts)
+    List<Payout> payouts,
+    List<Payment> payments)
     implements Writable {
+
+  public Posting(
+      long height,
+      Status.@Nullable Balance balance,
+      List<Status.Channel> channels,
+      List<Payout> payouts) {
+    this(height, balance, channels, payouts, List.of());
+  }
+
   /**
    * What the ledger had paid out of a lease by then. If that is nothing, the lease had its verdict,
    * and a closed channel could pay.
@@ -58,19 +68,24 @@ public record Posting(
   }
 
   public boolean isGap() {
-    return balance == null && channels.isEmpty() && payouts.isEmpty();
+    return balance == null && channels.isEmpty() && payouts.isEmpty() && payments.isEmpty();
   }
 
+  /** It must be the last thing in its bytes, since one with no payments ends early. */
   public static Posting read(In in) {
     return new Posting(
         in.count(),
         in.maybe(each -> Status.read(each, Status.Balance.class)),
         in.list(Integer.MAX_VALUE, each -> Status.read(each, Status.Channel.class)),
-        in.list(Integer.MAX_VALUE, Payout::read));
+        in.list(Integer.MAX_VALUE, Payout::read),
+        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, Payment::read));
   }
 
   @Override
   public void write(Out out) {
     out.count(height).maybe(balance).list(channels).list(payouts);
+    if (!payments.isEmpty()) {
+      out.list(payments);
+    }
   }
 }

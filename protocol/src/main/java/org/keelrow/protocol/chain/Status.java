@@ -16,7 +16,16 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 
 /** All that a follower needs to know about one object on the ledger. A later one replaces it. */
-public sealed interface Status extends Writable {
+public sealed interface Status extends Writable
+    permits Status.Rules,
+        Status.Time,
+        Status.Listing,
+        Status.Balance,
+        Status.Channel,
+        Status.Lease,
+        Status.Contract,
+        Status.Fixing,
+        Payment {
   /** The accounts that it concerns. */
   List<Integer> accounts();
 
@@ -29,7 +38,9 @@ public sealed interface Status extends Writable {
     return switch (in.u8()) {
       case 1 -> Listing.read(in, false);
       case Listing.WITH_A_RISE -> Listing.read(in, true);
-      case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
+      case 2 -> Balance.read(in, false);
+      case Balance.BANKED -> Balance.read(in, true);
+      case Payment.TAG -> Payment.readBody(in);
       case 3 -> Channel.read(in, 3);
       case 4 -> Lease.read(in, false);
       case 5 -> Contract.read(in, false);
@@ -134,10 +145,39 @@ public sealed interface Status extends Writable {
    * @param bonded cents at stake in open windows, not part of {@code free}
    * @param feesPaid all fees so far; they are burnt
    * @param bondsLost all bonds lost so far; they are burnt
-   * @param transfers how many transfers it has made
+   * @param transfers how many of its {@link Item.Sequenced} items have acted
    */
-  record Balance(int account, long free, long bonded, long feesPaid, long bondsLost, long transfers)
+  record Balance(
+      int account,
+      long free,
+      long bonded,
+      long feesPaid,
+      long bondsLost,
+      long transfers,
+      Banked banked)
       implements Status {
+    static final int BANKED = 41;
+
+    public Balance(
+        int account, long free, long bonded, long feesPaid, long bondsLost, long transfers) {
+      this(account, free, bonded, feesPaid, bondsLost, transfers, Banked.NONE);
+    }
+
+    private static Balance read(In in, boolean banked) {
+      var balance =
+          new Balance(
+              in.id(),
+              in.count(),
+              in.count(),
+              in.count(),
+              in.count(),
+              in.count(),
+              banked ? Banked.read(in) : Banked.NONE);
+      Malformed.unless(
+          banked != balance.banked.equals(Banked.NONE), "a balance in the wrong layout");
+      return balance;
+    }
+
     @Override
     public List<Integer> accounts() {
       return List.of(account);
@@ -145,8 +185,17 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(2).count(account).count(free).count(bonded).count(feesPaid).count(bondsLost);
+      boolean plain = banked.equals(Banked.NONE);
+      out.u8(plain ? 2 : BANKED)
+          .count(account)
+          .count(free)
+          .count(bonded)
+          .count(feesPaid)
+          .count(bondsLost);
       out.count(transfers);
+      if (!plain) {
+        out.put(banked);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.Blob;
@@ -264,10 +265,41 @@ public sealed interface Command {
   }
 
   /** Pays another ledger account. Done when it is in a block. */
-  record Transfer(int to, long amount) implements Once {
+  record Transfer(int to, long amount, String reference) implements Once {
+    public Transfer(int to, long amount) {
+      this(to, amount, "");
+    }
+
     @Override
     public void write(Out out) {
       out.u8(8).count(to).signed(amount);
+      if (!reference.isEmpty()) {
+        out.text(reference);
+      }
+    }
+  }
+
+  /**
+   * Asks for a redemption, or signs an issuer's order. Done when it is in a block. A redemption's
+   * reply has its number.
+   *
+   * @param item an {@link Item.Redeem} or {@link Item.Endorse}, whose sequence number the party
+   *     sets
+   * @param objection why the ledger would refuse it now, which matters only if it has not begun. It
+   *     is no part of what is asked.
+   */
+  record ToIssuer(Item item, Reply.@Nullable Failed objection) implements Once {
+    public static ToIssuer redeem(int issuer, long amount, String reference) {
+      return new ToIssuer(new Item.Redeem(0, issuer, amount, reference), null);
+    }
+
+    public static ToIssuer endorse(IssuerOrder order) {
+      return new ToIssuer(new Item.Endorse(0, order), null);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(50).put(item);
     }
   }
 

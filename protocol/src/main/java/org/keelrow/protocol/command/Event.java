@@ -1,6 +1,7 @@
 package org.keelrow.protocol.command;
 
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -18,6 +19,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param booking its trade, at an end of that trade; null in events from 0.4.0 and before
  * @param orEarlier whether the ledger may have moved its money before that height, at one that
  *     could not be learnt
+ * @param payment the transfer, issue or step of a redemption that it books
  */
 public record Event(
     long number,
@@ -30,7 +32,8 @@ public record Event(
     long amount,
     String text,
     @Nullable Booking booking,
-    boolean orEarlier)
+    boolean orEarlier,
+    @Nullable Payment payment)
     implements Writable {
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
@@ -59,6 +62,7 @@ public record Event(
   private static final int HAS_SUBJECT = 1;
   private static final int HAS_BOOKING = 2;
   private static final int OR_EARLIER = 4;
+  private static final int HAS_PAYMENT = 8;
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -111,7 +115,16 @@ public record Event(
     /** A frozen contract goes on. The amount is the new number of the version that stood. */
     CONTRACT_THAWED,
     /** The first end could fund only a short mandate. The amount is its last height. */
-    MANDATE_SHORT;
+    MANDATE_SHORT,
+    /**
+     * For this kind and the next three, the amount is the new balance, and the payment says more.
+     */
+    ISSUED,
+    REDEMPTION_ASKED,
+    REDEEMED,
+    REDEMPTION_RETURNED,
+    /** Published values use over three quarters of a collateral. The amount is this end's gain. */
+    COLLATERAL_LOW;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {
@@ -138,11 +151,29 @@ public record Event(
     this(number, height, kind, subject, channel, change, interest, amount, text, null, false);
   }
 
+  /** One that books no payment. */
+  public Event(
+      long number,
+      long height,
+      Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text,
+      @Nullable Booking booking,
+      boolean orEarlier) {
+    this(
+        number, height, kind, subject, channel, change, interest, amount, text, booking, orEarlier,
+        null);
+  }
+
   public static Event read(In in) {
     long number = in.count();
     long height = in.count();
     Kind kind = in.choice(KINDS);
-    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER);
+    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER | HAS_PAYMENT);
     return new Event(
         number,
         height,
@@ -154,7 +185,8 @@ public record Event(
         in.signed(),
         in.text(MAX_TEXT),
         (has & HAS_BOOKING) != 0 ? Booking.read(in) : null,
-        (has & OR_EARLIER) != 0);
+        (has & OR_EARLIER) != 0,
+        (has & HAS_PAYMENT) != 0 ? Payment.read(in) : null);
   }
 
   @Override
@@ -163,13 +195,17 @@ public record Event(
     out.count(
         (subject.isZero() ? 0 : HAS_SUBJECT)
             | (booking == null ? 0 : HAS_BOOKING)
-            | (orEarlier ? OR_EARLIER : 0));
+            | (orEarlier ? OR_EARLIER : 0)
+            | (payment == null ? 0 : HAS_PAYMENT));
     if (!subject.isZero()) {
       out.put(subject);
     }
     out.count(channel + 1L).signed(change).signed(interest).signed(amount).text(text);
     if (booking != null) {
       out.put(booking);
+    }
+    if (payment != null) {
+      out.put(payment);
     }
   }
 }

@@ -30,7 +30,7 @@ public record LedgerCharges(long fees, long bonds, long bondsLost) {
   }
 
   public static LedgerCharges of(Event event) {
-    if (event.kind() != Event.Kind.LEDGER_BALANCE) {
+    if (event.kind() != Event.Kind.LEDGER_BALANCE && event.payment() == null) {
       return NONE;
     }
     long fees = 0;

@@ -23,7 +23,8 @@ public enum Domain {
   ATTESTATION,
   THAW,
   FIRST_MANDATE,
-  LAST_MANDATE;
+  LAST_MANDATE,
+  BANK_REFERENCE;
 
   /** The version of every signed layout. */
   public static final int FORMAT = 1;

@@ -5,11 +5,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Banked;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -18,6 +21,12 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** Accounts: their money, their listings and the fixings that they publish. */
 final class Accounts {
+  /** Each is an event for the payee, so this bounds what one block can make a party write. */
+  private static final int MOST_TRANSFERS_OF_A_PAIR = 16;
+
+  /** By payer and payee, in the block that is being made. */
+  private final Map<List<Integer>, Integer> transfersInBlock = new ConcurrentHashMap<>();
+
   private final Changes changes;
   private final Directory directory;
   private final Map<Integer, Status.Balance> balances = new ConcurrentHashMap<>();
@@ -98,16 +107,63 @@ final class Accounts {
   }
 
   Plan transfer(int sender, Item.Transfer item) {
-    long made = get(sender).transfers();
-    Refusal.ALREADY_DONE.unless(item.sequence() >= made, "that transfer has been made");
     Refusal.INVALID.unless(get(item.to()).account() != sender, "a transfer to oneself");
-    Refusal.NOT_READY.unless(item.sequence() == made, "an earlier transfer is missing");
+    boolean shown = directory.edition().hasPayments() && item.amount() > 0;
+    Refusal.INVALID.unless(shown || item.reference().isEmpty(), "it can have no reference");
+    List<Integer> pair = List.of(sender, item.to());
+    Refusal.NOT_READY.unless(
+        transfersInBlock.getOrDefault(pair, 0) < MOST_TRANSFERS_OF_A_PAIR,
+        "this block has enough transfers to that payee");
     return Plan.spending(
         item.amount(),
         () -> {
-          add(sender, -item.amount(), 0, 0, 0, 1);
+          credit(sender, -item.amount());
           credit(item.to(), item.amount());
+          if (shown) {
+            transfersInBlock.merge(pair, 1, Integer::sum);
+            show(
+                new Payment(
+                    Payment.Kind.TRANSFER,
+                    sender,
+                    item.to(),
+                    item.sequence() + 1,
+                    item.amount(),
+                    item.reference(),
+                    ""));
+          }
         });
+  }
+
+  /** Lets an item act only in its turn, and so only once. */
+  Plan inSequence(int sender, Item.Sequenced item, Supplier<Plan> rule) {
+    long made = get(sender).transfers();
+    Refusal.ALREADY_DONE.unless(item.sequence() >= made, "that sequence number has been used");
+    Plan plan = rule.get();
+    Refusal.NOT_READY.unless(item.sequence() == made, "an earlier item is missing");
+    return plan.andThen(() -> add(sender, 0, 0, 0, 0, 1));
+  }
+
+  /** Books an issue, or a step of a redemption, to a member's account. */
+  void bank(int member, Banked change, Payment payment) {
+    Status.Balance old = get(member);
+    save(
+        new Status.Balance(
+            member,
+            old.free() + change.net(),
+            old.bonded(),
+            old.feesPaid(),
+            old.bondsLost(),
+            old.transfers(),
+            old.banked().plus(change)));
+    show(payment);
+  }
+
+  private void show(Payment payment) {
+    changes.note(payment, payment);
+  }
+
+  void endBlock() {
+    transfersInBlock.clear();
   }
 
   Plan postFixing(int sender, Item.PostFixing item, long height) {
@@ -172,7 +228,8 @@ final class Accounts {
             old.bonded() + bonded,
             old.feesPaid() + fees,
             old.bondsLost() + lost,
-            old.transfers() + transfers));
+            old.transfers() + transfers,
+            old.banked()));
   }
 
   private void save(Status.Balance balance) {

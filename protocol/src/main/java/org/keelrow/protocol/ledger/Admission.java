@@ -154,8 +154,9 @@ final class Admission {
       Plan plan = state.plan(sender, item, height);
       return plan.cents() + plan.burns(fee);
     } catch (Refused refused) {
-      if (item instanceof Item.Transfer transfer && refused.code() == Refusal.NOT_READY) {
-        return transfer.amount() + fee; // The transfers before it may be in the queue.
+      if (item instanceof Item.Sequenced && refused.code() == Refusal.NOT_READY) {
+        // The items before it may be in the queue.
+        return fee + (item instanceof Item.Transfer transfer ? transfer.amount() : 0);
       }
       throw refused;
     }
@@ -210,7 +211,7 @@ final class Admission {
           isByEnds(thaw, state.contracts.get(thaw.body().contract()).terms());
       case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
       case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _, Item.FastHandOff _ -> true;
-      case Item.ShortHandOff _ -> true;
+      case Item.ShortHandOff _, Item.Redeem _, Item.Endorse _ -> true;
     };
   }
 

@@ -31,6 +31,11 @@ final class Contracts {
     }
 
     @Override
+    public List<Integer> accounts() {
+      return status.accounts();
+    }
+
+    @Override
     public boolean isFinished() {
       return status.window() == null;
     }

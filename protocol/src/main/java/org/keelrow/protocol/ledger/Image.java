@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.keelrow.protocol.chain.IssuerBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -36,7 +37,11 @@ public final class Image {
     TRANSACTION,
     BACKLOG,
     END,
-    SEGMENT
+    SEGMENT,
+    TURNOVER,
+    REDEMPTION,
+    ENDORSEMENT,
+    BANK_REFERENCE
   }
 
   private final Writable head;
@@ -46,6 +51,10 @@ public final class Image {
   private final Supplier<Stream<ColdStore.Row>> leases;
   private final Supplier<Stream<ColdStore.Row>> contracts;
   private final Supplier<Stream<Dispute>> disputes;
+  private final List<IssuerBook.Turnover> turnovers;
+  private final List<IssuerBook.Redemption> redemptions;
+  private final List<IssuerBook.Endorsement> endorsements;
+  private final Supplier<Stream<ColdStore.Row>> references;
   private final List<Writable> transactions;
   private final List<TxQueue.Backlog> backlogs;
 
@@ -63,6 +72,10 @@ public final class Image {
     leases = state.leases.table().copy();
     contracts = state.contracts.table().copy();
     disputes = state.disputes.copy();
+    turnovers = state.issuers.turnovers();
+    redemptions = state.issuers.redemptions.all();
+    endorsements = state.issuers.endorsements();
+    references = state.issuers.references.copy();
     transactions = queue.stored();
     backlogs = queue.backlogs();
   }
@@ -76,6 +89,10 @@ public final class Image {
     write(chunks, Part.LEASE, values(leases.get()));
     write(chunks, Part.CONTRACT, values(contracts.get()));
     write(chunks, Part.DISPUTE, disputes.get().sorted(Comparator.comparing(Dispute::key)).toList());
+    write(chunks, Part.TURNOVER, turnovers);
+    write(chunks, Part.REDEMPTION, redemptions);
+    write(chunks, Part.ENDORSEMENT, endorsements);
+    write(chunks, Part.BANK_REFERENCE, values(references.get()));
     write(chunks, Part.TRANSACTION, transactions);
     write(chunks, Part.BACKLOG, backlogs);
     chunks.accept(chunk(Part.END).toBytes());
@@ -109,6 +126,10 @@ public final class Image {
           case LEASE -> state.leases.restore(Leases.Held.read(in));
           case CONTRACT -> state.contracts.restore(Contracts.Held.read(in));
           case DISPUTE -> state.disputes.restore(Dispute.read(in));
+          case TURNOVER -> state.issuers.add(IssuerBook.Turnover.read(in));
+          case REDEMPTION -> state.issuers.redemptions.add(IssuerBook.Redemption.read(in));
+          case ENDORSEMENT -> state.issuers.add(IssuerBook.Endorsement.read(in));
+          case BANK_REFERENCE -> state.issuers.add(Issuers.Used.read(in));
           case TRANSACTION -> {
             TxQueue.Stored tx = TxQueue.Stored.read(in);
             tx.items().stream().filter(BareHandOffs::showsNothing).forEach(showingNothing::add);

@@ -52,6 +52,11 @@ final class Leases {
     }
 
     @Override
+    public List<Integer> accounts() {
+      return status.accounts();
+    }
+
+    @Override
     public boolean isFinished() {
       return status.window() == null && inPot() == 0;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.IssuerBook;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
@@ -58,13 +60,14 @@ public final class Ledger {
 
   /** The same, with a place to which {@link #moveFinished} can move records. */
   public Ledger(Genesis genesis, Scheme scheme, RuleBook rules, ColdStore store) {
-    this(genesis.network(), scheme, rules, store);
+    this(genesis.network(), genesis.cents(), scheme, rules, store);
     state.start(genesis);
   }
 
-  private Ledger(Network network, Scheme scheme, RuleBook rules, ColdStore store) {
+  private Ledger(
+      Network network, long centsAtGenesis, Scheme scheme, RuleBook rules, ColdStore store) {
     this.network = network;
-    state = new State(network.params(), scheme, rules, store);
+    state = new State(network.params(), scheme, rules, store, centsAtGenesis);
     answers = new Answers(state);
     queue = new TxQueue(network.params(), state.accounts::weight);
     admission = new Admission(network, scheme, state, answers, queue);
@@ -79,7 +82,7 @@ public final class Ledger {
   /** The same, for an image that may list segments of this store. */
   public static Ledger read(
       Genesis genesis, Scheme scheme, RuleBook rules, ColdStore store, Iterator<byte[]> chunks) {
-    Ledger ledger = new Ledger(genesis.network(), scheme, rules, store);
+    Ledger ledger = new Ledger(genesis.network(), genesis.cents(), scheme, rules, store);
     ledger.height = Image.read(chunks, ledger.network.id(), ledger.state, ledger.queue);
     return ledger;
   }
@@ -148,15 +151,19 @@ public final class Ledger {
 
   /**
    * Follows this edition from the next block on. One that adds nothing to the present edition, or
-   * takes something away, changes nothing.
+   * takes something away, changes nothing. Issuers that it does not name stay as they are.
    *
    * @return whether the rules changed
    * @throws UnsupportedEdition if this program lacks it; the ledger is then of no further use
    */
   public boolean adopt(Edition edition) {
-    boolean upgrades = edition.includes(state.edition()) && !edition.equals(state.edition());
+    if (!edition.includes(state.edition())) {
+      return false;
+    }
+    Edition next = edition.naming(state.edition().issuers()).naming(edition.issuers());
+    boolean upgrades = !next.equals(state.edition()) && next.suits(accounts());
     if (upgrades) {
-      state.adopt(edition, height + 1);
+      state.adopt(next, height + 1);
     }
     return upgrades;
   }
@@ -182,7 +189,7 @@ public final class Ledger {
     if (recentBytes.size() > SIZES_KEPT) {
       recentBytes.removeFirst();
     }
-    state.endWindows(next);
+    state.endBlock(next);
     height = next;
     return new Block(next, false, byLane, state.changes.drain());
   }
@@ -192,7 +199,9 @@ public final class Ledger {
    * depends on that, but images do, so replicas that compare theirs make the same calls.
    */
   public void moveFinished(int segmentRows) {
-    state.cold.takeFrom(List.of(state.leases.table(), state.contracts.table()), segmentRows);
+    state.cold.takeFrom(
+        List.of(state.leases.table(), state.contracts.table(), state.issuers.references),
+        segmentRows);
   }
 
   /** A block's time, which is a forecast if it is yet to be made. */
@@ -238,6 +247,25 @@ public final class Ledger {
     return state.totals();
   }
 
+  /** The issuers' business that concerns an account, and what has used a bank reference. */
+  public IssuerBook issuerBook(int account, String bankReference) {
+    return state.issuers.bookFor(account, bankReference);
+  }
+
+  /**
+   * Says why an item for an issuer would do nothing, which a block never tells its sender. Its
+   * sequence number and its sender's funds are not looked at.
+   *
+   * @throws Refused with the reason
+   */
+  public void rehearse(int sender, Item item) {
+    switch (item) {
+      case Item.Endorse endorse -> state.issuers.requireOpen(sender, endorse.order());
+      case Item.Redeem redeem -> state.issuers.redemptions.ask(sender, redeem, height + 1);
+      default -> throw Refusal.INVALID.because("not an item for an issuer");
+    }
+  }
+
   /** The transactions or answers that wait in a lane. */
   public int waiting(Lane lane) {
     return switch (lane) {
@@ -265,6 +293,10 @@ public final class Ledger {
 
   public Status.@Nullable Listing listing(int account) {
     return state.accounts.directory().listing(account);
+  }
+
+  public @Nullable Integer accountNamed(String name) {
+    return state.accounts.directory().accountNamed(name);
   }
 
   public Status.@Nullable Balance balance(int account) {

@@ -33,6 +33,11 @@ record Plan(
     return new Plan(cents + more, price, answerBytes, mayEndLate, rationed, effect);
   }
 
+  Plan andThen(Runnable more) {
+    return new Plan(
+        cents, price, answerBytes, mayEndLate, rationed, effect.andThen(_ -> more.run()));
+  }
+
   Plan endingLateIf(boolean allowed) {
     return new Plan(cents, price, answerBytes, allowed, rationed, effect);
   }

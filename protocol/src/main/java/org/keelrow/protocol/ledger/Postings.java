@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -49,6 +50,7 @@ public final class Postings {
     Status.@Nullable Balance balance;
     final List<Status.Channel> channels = new ArrayList<>();
     final List<Posting.Payout> payouts = new ArrayList<>();
+    final List<Payment> payments = new ArrayList<>();
   }
 
   private final long mostBytes;
@@ -85,6 +87,8 @@ public final class Postings {
         case Status.Balance balance -> draft.apply(balance.account()).balance = balance;
         case Status.Channel channel ->
             channel.accounts().forEach(id -> draft.apply(id).channels.add(channel));
+        case Payment payment ->
+            payment.accounts().forEach(id -> draft.apply(id).payments.add(payment));
         case Status.Lease lease when lease.verdict() != null -> {
           Set<Integer> waiting = inClosedChannels.apply(lease.address());
           for (int id : lease.accounts()) {
@@ -99,7 +103,9 @@ public final class Postings {
     SortedMap<Integer, Posting> postings = new TreeMap<>();
     drafts.forEach(
         (id, own) ->
-            postings.put(id, new Posting(block.height(), own.balance, own.channels, own.payouts)));
+            postings.put(
+                id,
+                new Posting(block.height(), own.balance, own.channels, own.payouts, own.payments)));
     return postings;
   }
 

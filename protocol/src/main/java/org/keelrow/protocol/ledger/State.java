@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Banked;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
@@ -35,11 +36,12 @@ final class State {
   final ColdRecords cold;
   final Leases leases;
   final Contracts contracts;
+  final Issuers issuers;
   private final Payouts payouts;
   private final Scheme scheme;
   private final RuleBook rules;
 
-  State(Params params, Scheme scheme, RuleBook rules, ColdStore store) {
+  State(Params params, Scheme scheme, RuleBook rules, ColdStore store, long centsAtGenesis) {
     this.params = params;
     this.scheme = scheme;
     this.rules = rules;
@@ -50,6 +52,7 @@ final class State {
     cold = new ColdRecords(store);
     leases = new Leases(params, accounts, channels, disputes, changes, cold);
     contracts = new Contracts(params, accounts, disputes, changes, cold);
+    issuers = new Issuers(params, accounts, cold, centsAtGenesis);
     payouts = new Payouts(rules, accounts, channels, leases, contracts);
   }
 
@@ -73,6 +76,8 @@ final class State {
       issued = issue(issue(issued, channel.deposits().first()), channel.deposits().second());
       channels.create(channel.first(), channel.second(), 0, channel.deposits());
     }
+    Malformed.unless(
+        edition().suits(genesis.accounts().size()), "too many issuers, or one with no account");
     changes.drain();
   }
 
@@ -132,7 +137,14 @@ final class State {
     return switch (item) {
       case Item.Register register -> accounts.register(sender, register);
       case Item.Publish publish -> accounts.publish(sender, publish, height);
-      case Item.Transfer transfer -> accounts.transfer(sender, transfer);
+      case Item.Transfer transfer ->
+          accounts.inSequence(sender, transfer, () -> accounts.transfer(sender, transfer));
+      case Item.Redeem redeem ->
+          accounts.inSequence(
+              sender, redeem, () -> issuers.redemptions.ask(sender, redeem, height));
+      case Item.Endorse endorse ->
+          accounts.inSequence(
+              sender, endorse, () -> issuers.endorse(sender, endorse.order(), height));
       case Item.PostFixing fixing -> accounts.postFixing(sender, fixing, height);
       case Item.OpenChannel open -> channels.open(sender, open);
       case Item.Deposit deposit -> channels.deposit(sender, deposit);
@@ -163,7 +175,13 @@ final class State {
     return held == null ? null : held.status();
   }
 
-  void endWindows(long height) {
+  void endBlock(long height) {
+    endWindows(height);
+    issuers.endBlock(height);
+    accounts.endBlock();
+  }
+
+  private void endWindows(long height) {
     for (Dispute dispute : disputes.endingAt(height)) {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
@@ -208,7 +226,10 @@ final class State {
           Stream.<Status>concat(
               ownLeases.stream().map(row -> leases.table().decode(row).status()),
               ownContracts.stream().map(row -> contracts.table().decode(row).status())),
-          finished.get().filter(row -> !onHeap.contains(row.address())).map(this::coldStatus));
+          finished
+              .get()
+              .filter(row -> row.concerns(wanted) && !onHeap.contains(row.address()))
+              .map(this::coldStatus));
     };
   }
 
@@ -227,7 +248,8 @@ final class State {
         channels.all().stream().mapToLong(held -> held.status().holds()).sum(),
         leases.table().inPots(),
         balances.stream().mapToLong(Status.Balance::feesPaid).sum(),
-        balances.stream().mapToLong(Status.Balance::bondsLost).sum());
+        balances.stream().mapToLong(Status.Balance::bondsLost).sum(),
+        balances.stream().map(Status.Balance::banked).reduce(Banked.NONE, Banked::plus));
   }
 
   /** With all money bounded, no balance or sum of balances can overflow. */

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -17,14 +16,15 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
- * Leases or contracts by address. They are kept encoded, and the finished ones only until {@link
- * ColdRecords} takes them. One that changes after that is on the heap again, and hides its old
- * copy.
+ * Leases, contracts or used bank references by address. They are kept encoded, and the finished
+ * ones only until {@link ColdRecords} takes them. One that changes after that is on the heap again,
+ * and hides its old copy.
  */
 final class Table<H extends Table.Value> {
-  /** A lease or a contract. */
+  /** What a table holds. */
   interface Value extends Writable {
-    Status status();
+    /** Those whose snapshots show it. */
+    List<Integer> accounts();
 
     /** Whether it has no open window and holds no money. It may still change. */
     boolean isFinished();
@@ -40,7 +40,8 @@ final class Table<H extends Table.Value> {
   /** The first byte of a value in the cold store. A sender can name either kind as the other. */
   enum Kind {
     LEASE("the lease is not on the ledger"),
-    CONTRACT("the contract has not been claimed");
+    CONTRACT("the contract has not been claimed"),
+    BANK_REFERENCE("the bank reference has not been used");
 
     private final String whyMissing;
 
@@ -83,7 +84,7 @@ final class Table<H extends Table.Value> {
   }
 
   void put(Hash address, H held) {
-    int[] accounts = new IntArrayList(held.status().accounts()).toIntArray();
+    int[] accounts = new IntArrayList(held.accounts()).toIntArray();
     var row = new ColdStore.Row(address, accounts, held.encode());
     Slot old = byAddress.put(address, new Slot(row, held.inPot()));
     inPots += held.inPot() - (old == null ? 0 : old.inPot);

@@ -79,7 +79,10 @@ final class Commands {
           onLedger(
               id,
               transfer,
-              () -> account.onTransfer(id, transfer.to(), positive(transfer.amount())));
+              () ->
+                  account.onTransfer(
+                      id, transfer.to(), positive(transfer.amount()), transfer.reference()));
+      case Command.ToIssuer ask -> onLedger(id, ask, () -> account.onIssuerCommand(id, ask));
       case Command.PostFixings post -> onLedger(id, post, () -> account.onPostFixings(id, post));
       case Command.CheckFixings check ->
           c.requests.atOnce(id, check, () -> Reply.Done.with(account.onCheckFixings(check)));

@@ -78,6 +78,7 @@ final class MissedBlocks {
     if (posting.balance() != null) {
       machines.account.onStatus(posting.balance(), List.copyOf(pots));
     }
+    posting.payments().forEach(payment -> machines.account.onPayment(posting.height(), payment));
     posting.channels().forEach(machines.channels::onMissed);
     machines.account.takeStatus();
     posting.payouts().forEach(machines.leases::book);

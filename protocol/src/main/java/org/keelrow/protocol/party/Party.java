@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -130,6 +131,7 @@ public final class Party {
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> machines.account.onStatus(balance, statuses);
+        case Payment payment -> machines.account.onPayment(height, payment);
         case Status.Channel channel -> machines.channels.onStatus(channel, missed != null);
         default -> {}
       }

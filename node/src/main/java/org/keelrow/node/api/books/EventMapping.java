@@ -4,6 +4,7 @@ import org.keelrow.api.v1.LeaseTerm;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -35,11 +36,30 @@ public final class EventMapping {
             .setAmount(event.amount())
             .setText(event.text())
             .setOrEarlier(event.orEarlier());
+    if (event.payment() instanceof Payment payment) {
+      shown.setPayment(show(payment));
+    }
     Booking booking = event.booking();
     if (booking != null) {
       shown.setTrade(show(booking));
     }
     return (event.channel() == Event.LEDGER ? shown : shown.setChannel(event.channel())).build();
+  }
+
+  private PartyEvent.Payment.Builder show(Payment payment) {
+    var shown =
+        PartyEvent.Payment.newBuilder()
+            .setFrom(names.ref(payment.from()))
+            .setTo(names.ref(payment.to()))
+            .setNumber(payment.number())
+            .setAmount(payment.amount())
+            .setReference(payment.reference());
+    return switch (payment.kind()) {
+      case TRANSFER, REDEMPTION_ASKED -> shown;
+      case ISSUED -> shown.clearReference().setBankReference(payment.reference());
+      case REDEEMED -> shown.setBankReference(payment.note());
+      case REDEMPTION_RETURNED -> shown.setReason(payment.note());
+    };
   }
 
   private PartyEvent.Trade.Builder show(Booking booking) {

@@ -43,6 +43,11 @@ public final class MoneyReport {
             .setWhy("bonds posted with fast hand-offs")
             .setWaitingFor("their unjudged pots to be judged"),
         views.judgedBy(clock.height()));
+    add(
+        lock(Lock.Kind.REDEMPTIONS, totals.getLedger().getRedeeming())
+            .setWhy("asked to be redeemed")
+            .setWaitingFor("the issuer to redeem or return it"),
+        clock.height() + params.issuerPatience());
     views.channels(0, this::addChannel);
     return this;
   }

@@ -203,7 +203,7 @@ public final class Statement {
   }
 
   private StatementRows rows(int lines) {
-    return new StatementRows(clock, names, this::neighbour, lines);
+    return new StatementRows(account, clock, names, this::neighbour, lines);
   }
 
   private String neighbour(int channel) {

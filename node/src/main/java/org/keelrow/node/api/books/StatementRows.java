@@ -5,9 +5,11 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 
 /**
  * Some of a statement's lines. A hub has a million, so fields go straight into the text: only an
@@ -22,15 +24,18 @@ final class StatementRows {
   private static final int USUAL_LINE = 224;
   private static final HexFormat HEX = HexFormat.of();
 
+  private final int account;
   private final EventTimes times;
   private final Names names;
   private final IntFunction<String> neighbour;
   private final StringBuilder csv;
 
   /** The function names the other party of a channel. */
-  StatementRows(BlockClock clock, Names names, IntFunction<String> neighbour, int lines) {
+  StatementRows(
+      int account, BlockClock clock, Names names, IntFunction<String> neighbour, int lines) {
     this.times = new EventTimes(clock);
     this.names = names;
+    this.account = account;
     this.neighbour = neighbour;
     this.csv = new StringBuilder(lines * USUAL_LINE);
   }
@@ -46,19 +51,33 @@ final class StatementRows {
     boolean paidToLedger =
         event.kind() == Event.Kind.PROXY_PAID || event.kind() == Event.Kind.POT_PAID;
     RowParts parts = RowParts.of(event);
-    if (event.change() == 0 && event.interest() == 0 && parts.isNothing() && !paidToLedger) {
+    Payment payment = event.payment();
+    if (event.change() == 0
+        && payment == null
+        && event.interest() == 0
+        && parts.isNothing()
+        && !paidToLedger) {
       return;
     }
     csv.append(event.number()).append(',').append(event.height()).append(',');
     csv.append(times.of(event)).append(',');
-    addAccount(event.channel());
+    if (payment == null) {
+      addAccount(event.channel());
+    } else {
+      csv.append("ledger,").append(names.nameOf(payment.counterpartyOf(account))).append(',');
+    }
     csv.append(event.kind().name()).append(',');
     addId(event.subject());
     addDollars(event.change());
     addDollars(event.interest());
     addDollars(balance);
-    csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(',');
-    addTrade(event.booking());
+    if (payment == null) {
+      csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(',');
+      addTrade(event.booking());
+    } else {
+      csv.append(asText(textOf(payment, event.text()))).append(",,");
+      csv.append(asText(payment.reference())).append(",,");
+    }
     addDollars(parts.principal());
     addDollars(parts.gain());
     addDollars(parts.reserve());
@@ -78,6 +97,19 @@ final class StatementRows {
 
   String text() {
     return csv.toString();
+  }
+
+  private static String textOf(Payment payment, String charges) {
+    String dollars = Amounts.dollars(payment.amount());
+    String what =
+        switch (payment.kind()) {
+          case TRANSFER -> "transfer " + payment.number();
+          case ISSUED -> "issue of " + dollars;
+          default -> "redemption " + payment.number() + " of " + dollars;
+        };
+    return what
+        + (payment.note().isEmpty() ? "" : ": " + payment.note())
+        + (charges.isEmpty() ? "" : "; " + charges);
   }
 
   private void addTrade(@Nullable Booking booking) {

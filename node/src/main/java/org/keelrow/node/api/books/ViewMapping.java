@@ -218,6 +218,9 @@ public record ViewMapping(Host host, Names names) {
         .setFree(summary.balance().free())
         .setBonded(summary.balance().bonded())
         .setFeesPaid(summary.balance().feesPaid())
+        .setRedeeming(summary.balance().banked().redeeming())
+        .setIssued(summary.balance().banked().issued())
+        .setRedeemed(summary.balance().banked().redeemed())
         .setBondsLost(summary.balance().bondsLost());
     Profile.Offer offer = host.directory().offer(account);
     if (offer != null) {

@@ -23,12 +23,14 @@ import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.SponsorParty;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PolicyMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -57,6 +59,7 @@ final class CommandMapping {
       case FREEZE, HAND_OFF -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS, CHECK_FIXINGS -> Role.ADMIN;
+      case REDEEM, SIGN_ORDER -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
@@ -117,7 +120,10 @@ final class CommandMapping {
       case TRANSFER ->
           new Command.Transfer(
               other("to", request.getTransfer().getTo(), account, names),
-              Inputs.positive("amount", request.getTransfer().getAmount()));
+              Inputs.positive("amount", request.getTransfer().getAmount()),
+              Inputs.text("reference", request.getTransfer().getReference(), Payment.MAX_TEXT));
+      case REDEEM -> IssuerMapping.read(request.getRedeem(), names);
+      case SIGN_ORDER -> IssuerMapping.read(request.getSignOrder(), names);
       case SPONSOR -> sponsor(request.getSponsor());
       case POST_FIXINGS -> fixings(request.getPostFixings(), Command.PostFixings.MAX_VALUES);
       case CHECK_FIXINGS ->

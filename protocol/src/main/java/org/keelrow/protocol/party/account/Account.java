@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.account;
 
 import java.util.List;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -27,6 +28,11 @@ public final class Account {
     rows.onStatus(balance, block);
   }
 
+  /** Likewise for a payment in the block at that height. */
+  public void onPayment(long height, Payment payment) {
+    rows.onPayment(height, payment);
+  }
+
   /** Books the balance. The channels must have taken all of their statuses. */
   public void takeStatus() {
     rows.book();
@@ -40,8 +46,12 @@ public final class Account {
     LedgerRequests.deposit(c, channel, id, amount);
   }
 
-  public void onTransfer(long id, int to, long amount) {
-    LedgerRequests.transfer(c, id, to, amount);
+  public void onTransfer(long id, int to, long amount, String reference) {
+    LedgerRequests.transfer(c, id, to, amount, reference);
+  }
+
+  public void onIssuerCommand(long id, Command.ToIssuer command) {
+    LedgerRequests.toIssuer(c, id, command);
   }
 
   public void onPostFixings(long id, Command.PostFixings post) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -58,12 +59,39 @@ final class LedgerRequests {
     start(c, id, List.of(new Item.Deposit(channel.id(), total)));
   }
 
-  static void transfer(AccountContext c, long id, int to, long amount) {
+  static void transfer(AccountContext c, long id, int to, long amount, String reference) {
     Refusal.NOT_FOUND.unless(c.directory.listing(to) != null, "no such party");
-    Refusal.OVERLOADED.unless(
-        !any(c, Item.Transfer.class::isInstance), "another transfer is under way");
+    Refusal.WRONG_STATE.unless(
+        reference.isEmpty() || c.directory.edition().hasPayments(),
+        "the ledger takes no reference until its operator upgrades it");
+    long sequence = nextSequence(c);
     afford(c, amount, 0);
-    start(c, id, List.of(new Item.Transfer(c.self.balance().transfers(), to, amount)));
+    start(c, id, List.of(new Item.Transfer(sequence, to, amount, reference)));
+  }
+
+  static void toIssuer(AccountContext c, long id, Command.ToIssuer command) {
+    long sequence = nextSequence(c);
+    if (command.objection() instanceof Reply.Failed(Refusal code, String detail)) {
+      throw code.because(detail);
+    }
+    switch (command.item()) {
+      case Item.Redeem(_, int issuer, long amount, String reference) -> {
+        afford(c, amount, 0);
+        start(c, id, List.of(new Item.Redeem(sequence, issuer, amount, reference)));
+      }
+      case Item.Endorse(_, IssuerOrder order) -> {
+        afford(c, 0, 0);
+        start(c, id, List.of(new Item.Endorse(sequence, order)));
+      }
+      default -> throw Refusal.INVALID.because("not an item for an issuer");
+    }
+  }
+
+  /** Only one item has it at a time, so the balance shows whether that one has acted. */
+  private static long nextSequence(AccountContext c) {
+    Refusal.OVERLOADED.unless(
+        !any(c, Item.Sequenced.class::isInstance), "another transfer is under way");
+    return c.self.balance().transfers();
   }
 
   static void sponsor(AccountContext c, long id, Item.Register registration) {
@@ -73,7 +101,7 @@ final class LedgerRequests {
     String name = registration.profile().name();
     Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
     Refusal.OVERLOADED.unless(
-        !any(c, item -> item instanceof Item.Transfer || item instanceof Item.Register),
+        !any(c, item -> item instanceof Item.Sequenced || item instanceof Item.Register),
         "another transfer or registration is under way");
     List<Item> items = Sponsorships.items(c, registration);
     afford(c, registration.funds(), price(c, items) + (items.size() - 1) * c.params.fee());
@@ -213,6 +241,9 @@ final class LedgerRequests {
   }
 
   private static long numberOf(AccountContext c, List<Item> items) {
+    if (items.getFirst() instanceof Item.Redeem redeem) {
+      return redeem.sequence() + 1;
+    }
     return items.getFirst() instanceof Item.Register registration
         ? outcome(c, registration)
         : items.stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
@@ -283,6 +314,7 @@ final class LedgerRequests {
       case Item.OpenChannel open -> open.deposit();
       case Item.Deposit deposit -> Math.max(0, deposit.total() - deposited(c, deposit));
       case Item.Transfer transfer -> transfer.amount();
+      case Item.Redeem redeem -> redeem.amount();
       case Item.Register registration -> registration.funds();
       default -> 0;
     };
@@ -303,8 +335,7 @@ final class LedgerRequests {
               .orElse(-1);
       case Item.Deposit deposit ->
           deposited(c, deposit) >= deposit.total() ? deposit.channel() : -1;
-      case Item.Transfer transfer ->
-          c.self.balance().transfers() > transfer.sequence() ? c.height() : -1;
+      case Item.Sequenced next -> c.self.balance().transfers() > next.sequence() ? c.height() : -1;
       case Item.Register registration ->
           Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);
       case Item.Publish publish ->

@@ -85,7 +85,8 @@ public final class EventsRecord {
         event.amount(),
         withText,
         event.booking(),
-        event.orEarlier());
+        event.orEarlier(),
+        event.payment());
   }
 
   private String textOf(Event event) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
@@ -208,7 +209,35 @@ public final class Journal {
             amount,
             text,
             booking,
-            orEarlier));
+            orEarlier,
+            null));
+  }
+
+  /** Books a payment in the ledger account. Its block is never in doubt. */
+  public void payment(Payment payment, long change, long balance, String charges) {
+    lastHeight = height();
+    Event.Kind kind =
+        switch (payment.kind()) {
+          case TRANSFER -> Event.Kind.LEDGER_BALANCE;
+          case ISSUED -> Event.Kind.ISSUED;
+          case REDEMPTION_ASKED -> Event.Kind.REDEMPTION_ASKED;
+          case REDEEMED -> Event.Kind.REDEEMED;
+          case REDEMPTION_RETURNED -> Event.Kind.REDEMPTION_RETURNED;
+        };
+    add(
+        new Event(
+            last + 1,
+            lastHeight,
+            kind,
+            Hash.ZERO,
+            Event.LEDGER,
+            change,
+            0,
+            balance,
+            charges,
+            null,
+            false,
+            payment));
   }
 
   public void note(

@@ -30,12 +30,16 @@ public final class PartyState extends Stored {
     }
   }
 
+  /** Stands where a balance's tag would, which is never 0. */
+  private static final int WITH_PAYMENTS = 0;
+
   private Status.Balance balance;
   private @Nullable Policy policy;
   private long eventsNoted;
   private List<LedgerRequest> ledgerRequests = List.of();
   private long cheaperFrom;
   private long trustLost;
+  private long paymentsThrough;
   private Profile.@Nullable Offer withdrawnOffer;
 
   private PartyState(int account) {
@@ -44,6 +48,7 @@ public final class PartyState extends Stored {
 
   private PartyState(In in) {
     Records.answer(in);
+    paymentsThrough = in.skips(WITH_PAYMENTS) ? in.count() : 0;
     balance = Status.read(in, Status.Balance.class);
     policy = in.maybe(Policy::read);
     eventsNoted = in.count();
@@ -91,6 +96,16 @@ public final class PartyState extends Stored {
     save();
   }
 
+  /** The last block whose payments have their events. */
+  public long paymentsThrough() {
+    return paymentsThrough;
+  }
+
+  public void bookedPaymentsThrough(long height) {
+    paymentsThrough = height;
+    save();
+  }
+
   public void setPolicy(Policy next) {
     // What could not be read back must never be saved.
     policy = In.decode(next.encode(), Policy::read);
@@ -128,8 +143,11 @@ public final class PartyState extends Stored {
 
   @Override
   public byte[] encode() {
-    Out out =
-        Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(ledgerRequests);
+    Out out = Records.begin(null);
+    if (paymentsThrough > 0) {
+      out.u8(WITH_PAYMENTS).count(paymentsThrough);
+    }
+    out.put(balance).maybe(policy).count(eventsNoted).list(ledgerRequests);
     out.count(cheaperFrom).count(trustLost);
     return (withdrawnOffer == null ? out : out.put(withdrawnOffer)).toBytes();
   }
