@@ -72,6 +72,9 @@ public final class Party {
   /** Only a block brings statuses, so most flushes need not look for any. */
   private boolean mayHaveStatuses;
 
+  /** The height since which its work has waited for a fresh view, or the greatest number. */
+  private long staleSince = Long.MAX_VALUE;
+
   /** The last batch that may have written a channel or a lease. */
   private long fundingWrittenIn;
 
@@ -300,6 +303,8 @@ public final class Party {
       c.outbox.pack(
           c.height(),
           c.outbox.holdsFastHandOffs() ? machines.leases.hasDue(c.height()) : hasBacklog());
+    } else if (machines.hasReady()) {
+      staleSince = Math.min(staleSince, c.height());
     }
     return effects();
   }
@@ -316,10 +321,12 @@ public final class Party {
 
   private void work(int mostInputs, int mostDue) {
     long longAgo = c.height() - c.params.window() / 3 - 1;
-    if ((!machines.fundingIsIdle && machines.leases.hasDue(longAgo))
+    if (staleSince <= longAgo
+        || (!machines.fundingIsIdle && machines.leases.hasDue(longAgo))
         || machines.contracts.hasDue(longAgo)) {
       time.fellBehind(2L * c.params.window());
     }
+    staleSince = Long.MAX_VALUE;
     if (!machines.fundingIsIdle) {
       machines.leases.limitReady();
       machines.channels.beginFlush();

@@ -89,6 +89,11 @@ public class MachineContext {
     return time.resumedAt();
   }
 
+  /** Since when it has run without being held up. */
+  public final long upToDateSince() {
+    return time.upToDateSince();
+  }
+
   public final Policy policy() {
     return self.policyOr(defaultPolicy);
   }

@@ -105,7 +105,7 @@ public record Margins(Params params) {
     return deadline + window();
   }
 
-  /** How long an end that has woken asks for a lease's term before it believes it has run out. */
+  /** How long an end that has woken waits for a lease's term or payout, however overdue it is. */
   public long wakingWait() {
     return Math.max(4L * window(), params.lease() / 48);
   }

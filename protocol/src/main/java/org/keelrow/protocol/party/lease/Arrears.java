@@ -107,7 +107,7 @@ final class Arrears {
   /** Whether to claim a channel in which a proxy was signed for, but never came to count. */
   static boolean closeForAHalfSignedProxy(LeaseContext c, LeaseState lease, ChannelFacts channel) {
     if (!mayWithdrawAlone(c, lease)) {
-      return true;
+      return c.height() >= caughtUpAt(c, lease);
     }
     c.port.send(new LeaseToChannel.PingWanted(channel.id()));
     return isAwakeOrGoneForGood(c, lease, channel);
@@ -206,9 +206,23 @@ final class Arrears {
    */
   private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
-    boolean mayHaveSlept = !lease.isHub() && c.directory.edition().hasLoneWithdrawals();
-    long least = Math.max(c.margins.leastPatience(), mayHaveSlept ? c.margins.patience() / 2 : 0);
-    return Math.max(from + wait, c.outOfTime(lease.since(), least));
+    long least =
+        Math.max(c.margins.leastPatience(), maySleep(c, lease) ? c.margins.patience() / 2 : 0);
+    return Math.max(Math.max(from + wait, c.outOfTime(lease.since(), least)), caughtUpAt(c, lease));
+  }
+
+  /**
+   * An end's wait may have run out while it slept, when nobody could pay it. So it closes no
+   * channel until it has worked off its backlog, and its hub has had time to end a lone withdrawal.
+   */
+  private static long caughtUpAt(LeaseContext c, LeaseState lease) {
+    return maySleep(c, lease)
+        ? Math.min(c.upToDateSince(), c.resumedAt() + c.margins.patience()) + c.margins.wakingWait()
+        : 0;
+  }
+
+  private static boolean maySleep(LeaseContext c, LeaseState lease) {
+    return !lease.isHub() && c.directory.edition().hasLoneWithdrawals();
   }
 
   private static long owedSince(LeaseState lease, Verdict grounds) {
