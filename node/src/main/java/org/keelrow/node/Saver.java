@@ -133,6 +133,10 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return Objects.requireNonNull(log).isCongested();
   }
 
+  boolean areKeepersFar() {
+    return Objects.requireNonNull(log).areKeepersFar();
+  }
+
   boolean isLatestCopy() throws InterruptedException {
     KeeperLog open = log;
     return open != null && open.isLatestCopy();

@@ -238,6 +238,11 @@ final class Shard {
     }
 
     @Override
+    public boolean areKeepersFar() {
+      return outlets.saver.areKeepersFar() && !isCongested();
+    }
+
+    @Override
     public void wake() {
       seat.ready();
       outlets.saver.expectWrites();

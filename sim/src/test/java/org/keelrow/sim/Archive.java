@@ -149,6 +149,11 @@ final class Archive {
         steps.computeIfAbsent(p.version(), _ -> new LinkedHashSet<>()).add(p.changes());
       }
       case ContractMessage.Accept m -> note(m.version(), m.signature());
+      case ContractMessage.Countersign m -> note(m.version(), m.signature());
+      case ContractMessage.Reminder(var signed) -> {
+        note(signed.body(), signed.first());
+        note(signed.body(), signed.second());
+      }
       case ContractMessage.Thawing m -> note(m.thaw(), m.signature());
       case ContractMessage.Request m -> {
         note(m.terms());

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -159,6 +162,7 @@ final class Clients {
     if (!request.hasEnded()) {
       request.outcome = reply;
       request.endedAt = world.clock.now();
+      checkBothEndsHold(request);
       if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask, _)) {
         request.heldWhenAsked = world.defences.heldWhenAsked(request.account, contract, ask);
       }
@@ -171,6 +175,22 @@ final class Clients {
       if (dice.percent(forgetPercent)) {
         repeatLater(request);
       }
+    }
+  }
+
+  /** A joint version is saved at the other end before it is confirmed, as any other is. */
+  private void checkBothEndsHold(Request request) {
+    if (request.outcome instanceof Reply.Done(Hash contract, long number, ContractVersion version)
+        && version != null
+        && version.joint()
+        && world.archive.contracts.get(contract) instanceof ContractTerms terms
+        && world.plan.isHonest(terms.first())
+        && world.plan.isHonest(terms.second())
+        && world.chain.claimOn(contract) == null) {
+      int other = terms.first() + terms.second() - request.account;
+      ContractView view = world.host(other).views().contract(contract);
+      Check.REPLIES_TRUE.that(
+          view != null && view.version().number() >= number, "the other end lacks %s", request);
     }
   }
 

@@ -36,6 +36,7 @@ final class Host {
   final HeapArchive archive = new HeapArchive();
   Policy policy;
   boolean overQuota;
+  boolean keepersAreFar;
 
   /** How many bytes its keepers say that it may still store. */
   long room = Long.MAX_VALUE;

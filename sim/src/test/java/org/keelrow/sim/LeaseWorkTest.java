@@ -68,6 +68,17 @@ class LeaseWorkTest {
   }
 
   @Test
+  void withFarKeepersAMarkTakesASaveMoreAndARoundTripLess() {
+    Hash contract = openForward();
+    parties.get(0).party().onKeepers(true);
+    parties.get(1).party().onKeepers(true);
+    mark(contract, "mark");
+
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 4, "writes", 4, "saves", 4));
+    assertThat(network.confirmedAfter()).isEqualTo(3);
+  }
+
+  @Test
   void aMarkIsFiledOnlyIfLaterOnesPushItOutWhileItCanBeRepeated() {
     Hash contract = openForward();
     IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i));

@@ -331,6 +331,11 @@ final class PartyProcess {
     }
 
     @Override
+    public boolean areKeepersFar() {
+      return host.keepersAreFar;
+    }
+
+    @Override
     public void wake() {
       give(_ -> {});
     }

@@ -12,6 +12,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.Refusal;
@@ -30,6 +31,8 @@ enum Situation {
                                   .distinct(),
                               List::getFirst)
                           > 1)),
+  A_JOINT_VERSION(
+      run -> run.world.archive.steps.keySet().stream().anyMatch(ContractVersion::joint)),
   THIRTY_LEASES_ON_A_CHANNEL(
       run ->
           mostAlike(

@@ -74,6 +74,7 @@ final class Workload {
       world.clock.at(dice.between(3 * Clock.BLOCK, end - 4 * Clock.BLOCK), this::race);
     }
     publisher.schedule();
+    new FarKeepers(world, this).schedule();
     boolean large = world.plan.seed() / 10 % 3 == 1;
     if (world.plan.isOverworked()) {
       crowd(56);

@@ -108,6 +108,9 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether more waits to be saved than keepers are sent at once. */
   boolean isCongested();
 
+  /** Whether even its quickest saves have lately been slow, as they are if keepers are distant. */
+  boolean areKeepersFar();
+
   /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
   boolean isOverQuota();
 

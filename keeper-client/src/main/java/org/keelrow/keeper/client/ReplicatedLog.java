@@ -71,6 +71,7 @@ final class ReplicatedLog implements KeeperLog {
   private final Ports ports = new Ports();
   private final Listener listener;
   private final GroupCommit commits;
+  private final KeeperDistance distance = new KeeperDistance();
   private final Sealer sealer;
   private final LastSaveWriter lastSave;
   private final Start start;
@@ -184,6 +185,11 @@ final class ReplicatedLog implements KeeperLog {
   @Override
   public boolean isCongested() {
     return unsavedBytes.get() + commits.waitingBytes() > WINDOW_BYTES;
+  }
+
+  @Override
+  public boolean areKeepersFar() {
+    return distance.isFar();
   }
 
   @Override
@@ -399,7 +405,8 @@ final class ReplicatedLog implements KeeperLog {
     Unsaved last = done.getLast();
     savedNanos = System.nanoTime();
     done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
-    commits.onSaved(System.nanoTime() - last.sentNanos());
+    commits.onSaved(savedNanos - last.sentNanos());
+    distance.onSaved(last.sentNanos(), savedNanos);
     lastSave.note(last.after().position());
     if (done.stream().anyMatch(entry -> !entry.group().batches().isEmpty())) {
       confirmed = last.after().position();

@@ -120,6 +120,13 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 3;
   }
 
+  /**
+   * Whether the ends of a contract sign joint versions, which revoke only what is below the base.
+   */
+  public boolean hasJointVersions() {
+    return number >= 3;
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

@@ -12,14 +12,31 @@ import org.keelrow.protocol.crypto.Hash;
  * @param lease the lease that backs it; zero for none, as in version 0, and then every pot refunds
  * @param settled whether it is final
  * @param gain if settled, what the first end gains over its stake; otherwise 0
+ * @param joint whether both ends may have signed it before either held it complete
  */
 public record ContractVersion(
-    Hash contract, long number, long base, Hash lease, boolean settled, long gain, Blob state)
+    Hash contract,
+    long number,
+    long base,
+    Hash lease,
+    boolean settled,
+    long gain,
+    Blob state,
+    boolean joint)
     implements Cosigned.Version {
   public static final int MAX_STATE = 160;
 
+  private static final int SETTLED = 1;
+  private static final int JOINT = 2;
+
   public ContractVersion {
     Malformed.unless(state.size() <= MAX_STATE, "contract state too long");
+    Malformed.unless(!(settled && joint), "a settled version is never joint");
+  }
+
+  public ContractVersion(
+      Hash contract, long number, long base, Hash lease, boolean settled, long gain, Blob state) {
+    this(contract, number, base, lease, settled, gain, state, false);
   }
 
   public static ContractVersion initial(Hash contract) {
@@ -27,32 +44,41 @@ public record ContractVersion(
   }
 
   public static ContractVersion read(In in) {
-    return new ContractVersion(
-        Hash.read(in),
-        in.count(),
-        in.count(),
-        Hash.read(in),
-        in.flag(),
-        in.signedCents(),
-        Blob.read(in, MAX_STATE));
+    return readRest(Hash.read(in), in.count(), in.count(), Hash.read(in), in);
   }
 
   /** Reads what {@link #writeBriefly} wrote. */
   public static ContractVersion readBriefly(In in, Hash contract, Hash knownLease) {
+    return readRest(contract, in.count(), in.count(), in.flag() ? Hash.read(in) : knownLease, in);
+  }
+
+  private static ContractVersion readRest(
+      Hash contract, long number, long base, Hash lease, In in) {
+    long form = in.upTo(JOINT);
     return new ContractVersion(
         contract,
-        in.count(),
-        in.count(),
-        in.flag() ? Hash.read(in) : knownLease,
-        in.flag(),
+        number,
+        base,
+        lease,
+        form == SETTLED,
         in.signedCents(),
-        Blob.read(in, MAX_STATE));
+        Blob.read(in, MAX_STATE),
+        form == JOINT);
+  }
+
+  public ContractVersion asJoint() {
+    return new ContractVersion(contract, number, base, lease, settled, gain, state, true);
+  }
+
+  @Override
+  public boolean revokes(Side signer, long shown) {
+    return joint ? shown < base : Cosigned.Version.super.revokes(signer, shown);
   }
 
   /** Leaves out the contract, and the lease if it is the one that the reader knows. */
   public void writeBriefly(Out out, Hash knownLease) {
     out.count(number).count(base).maybe(lease.equals(knownLease) ? null : lease);
-    out.flag(settled).signed(gain).put(state);
+    writeRest(out);
   }
 
   @Override
@@ -62,6 +88,11 @@ public record ContractVersion(
 
   @Override
   public void write(Out out) {
-    out.put(contract).count(number).count(base).put(lease).flag(settled).signed(gain).put(state);
+    out.put(contract).count(number).count(base).put(lease);
+    writeRest(out);
+  }
+
+  private void writeRest(Out out) {
+    out.u8((settled ? SETTLED : 0) + (joint ? JOINT : 0)).signed(gain).put(state);
   }
 }

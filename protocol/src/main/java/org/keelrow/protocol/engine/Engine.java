@@ -238,6 +238,7 @@ public final class Engine {
     long began = ports.nanos();
     int due = withBacklog ? hosted.backlogStride.steps() : 0;
     hosted.bulk.seekCredit(due, height + params.window() / 3);
+    party.onKeepers(ports.areKeepersFar());
     Effects effects = party.flush(fresh, hosted.inputStride.steps(), due);
     unsaved.onFlush(effects.writes().size(), withBacklog);
     barrier.add(hosted, effects, canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));

@@ -22,6 +22,11 @@ public interface Ports {
     return false;
   }
 
+  /** Whether even the quickest saves take so long that one fewer in a row is worth a write more. */
+  default boolean areKeepersFar() {
+    return false;
+  }
+
   /** Asks for a turn soon. Unlike the other calls, it may come from another engine's thread. */
   void wake();
 

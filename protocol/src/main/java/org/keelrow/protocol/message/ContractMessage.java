@@ -1,6 +1,7 @@
 package org.keelrow.protocol.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -12,6 +13,7 @@ import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Thaw;
 import org.keelrow.protocol.rules.Refusal;
@@ -30,6 +32,9 @@ public sealed interface ContractMessage extends Message {
       case 36 -> new Grant(Hash.read(in), in.i64());
       case 37 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in));
       case 38 -> new Thawing(in.count(), Thaw.read(in), Signature.read(in));
+      case 39 -> new Draft(ContractVersion.read(in), in.list(Proposal.MAX_CHANGES, Step::read));
+      case 40 -> new Countersign(ContractVersion.read(in), Signature.read(in));
+      case 41 -> new Reminder(Cosigned.read(in, ContractVersion::read));
       case 44 -> new Ping(Hash.read(in), in.flag());
       case 47 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in), readReason(in));
       default -> throw new Malformed("unknown contract message");
@@ -55,8 +60,8 @@ public sealed interface ContractMessage extends Message {
     }
 
     @Override
-    public Hash toCountersign(Hash network, int to) {
-      return proposal.version().digest(network);
+    public @Nullable Hash toCountersign(Hash network, int to) {
+      return proposal.version().joint() ? null : proposal.version().digest(network);
     }
 
     @Override
@@ -79,12 +84,65 @@ public sealed interface ContractMessage extends Message {
 
     @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
-      signature.isBy(keys.keyOf(from), version.digest(network));
+      if (!version.joint()) {
+        signature.isBy(keys.keyOf(from), version.digest(network));
+      }
     }
 
     @Override
     public void write(Out out) {
       out.u8(33).put(version).put(signature);
+    }
+  }
+
+  /**
+   * A joint version whose signature will follow, so that the receiver can save its own meanwhile.
+   */
+  record Draft(ContractVersion version, List<Step> steps) implements ContractMessage {
+    @Override
+    public int weight() {
+      return 1 + steps.size() / 4;
+    }
+
+    @Override
+    public Hash contract() {
+      return version.contract();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(39).put(version).list(steps);
+    }
+  }
+
+  /** The second signature on a joint version. Its sender has yet to save that complete. */
+  record Countersign(ContractVersion version, Signature signature) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return version.contract();
+    }
+
+    @Override
+    public void precheck(Hash network, Keyring keys, int from, int to) {
+      signature.isBy(keys.keyOf(from), version.digest(network));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(40).put(version).put(signature);
+    }
+  }
+
+  /** A joint version that the receiver has countersigned, for it to save and accept. */
+  record Reminder(Cosigned<ContractVersion> version) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return version.body().contract();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(41).put(version);
     }
   }
 

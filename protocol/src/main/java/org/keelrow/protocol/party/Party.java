@@ -15,6 +15,7 @@ import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.core.Batches;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.LedgerTime;
@@ -186,6 +187,11 @@ public final class Party {
     }
     machines.contracts.onSaved(batch);
     c.requests.table.saved(batch, _ -> {});
+  }
+
+  /** See {@link Batches#areKeepersFar}. */
+  public void onKeepers(boolean far) {
+    c.batches.onKeepers(far);
   }
 
   /** A record that was refused {@link Credit} may ask again. */

@@ -117,6 +117,9 @@ final class ContractClaims {
     if (signed != null) {
       contract.adopt(stood);
       ContractOutcomes.completed(c, contract, before, signed.changes());
+    } else if (contract.versions.draft() instanceof Proposal<ContractVersion, Step> draft
+        && draft.version().equals(stood)) {
+      contract.adopt(stood);
     }
     boolean neverOpened = !contract.isOpened() || contract.untold.opensAfter(stood.number());
     StepEvents.tell(c, contract);

@@ -29,6 +29,18 @@ final class ContractInFlight {
   /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
 
+  /** The batch that saves this end's signature on a draft. */
+  long draftedIn;
+
+  /** The number of the version to countersign once that batch is saved, or 0. */
+  long toCountersign;
+
+  /** The number of a countersigned version whose acceptance has not come, or 0. */
+  long unaccepted;
+
+  /** When to ask for that acceptance. */
+  long remindAt;
+
   /** The last batch in which a sign of life was read from the other end. */
   long heardIn;
 
@@ -51,6 +63,10 @@ final class ContractInFlight {
   @Nullable ContractRules rules;
 
   boolean isEmpty() {
-    return queue.isEmpty() && unconfirmed.isEmpty() && parked == null && !leasesBehind;
+    return queue.isEmpty()
+        && unconfirmed.isEmpty()
+        && parked == null
+        && !leasesBehind
+        && toCountersign == 0;
   }
 }

@@ -23,6 +23,7 @@ public final class ContractIndex extends RecordIndex<ContractState> {
   static boolean rests(ContractState contract) {
     return contract.isSaved()
         && contract.versions.pending().isEmpty()
+        && contract.versions.draft() == null
         && contract.untold.all().isEmpty()
         && (contract.phase().endedAt().isPresent()
             || (contract.isLive()

@@ -182,6 +182,9 @@ public final class ContractMachine extends Machine<ContractState> {
       case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
       case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());
       case ContractMessage.Accept m -> ContractVersions.onAccept(c, contract, m);
+      case ContractMessage.Draft m -> JointVersions.onDraft(c, contract, m);
+      case ContractMessage.Countersign m -> ContractVersions.onCountersign(c, contract, m);
+      case ContractMessage.Reminder m -> JointVersions.onReminder(c, contract, m.version());
       case ContractMessage.Refuse m -> ContractVersions.onRefuse(c, contract, m);
       case ContractMessage.Grant m -> ContractAsks.onGrant(c, contract, m.id());
       case ContractMessage.Deny m -> ContractAsks.onDeny(c, contract, m);
@@ -224,6 +227,7 @@ public final class ContractMachine extends Machine<ContractState> {
   public void atBlock() {
     for (ContractState contract : c.contracts.inMemory()) {
       if (contract.versions.isOverdue(c.height())
+          || JointVersions.isReminderDue(contract, c.height())
           || (c.height() >= contract.inFlight.nextPing.orElse(Long.MAX_VALUE)
               && !contract.inFlight.queue.isEmpty())) {
         overdue.add(contract.address);

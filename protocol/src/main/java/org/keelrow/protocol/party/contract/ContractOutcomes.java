@@ -123,7 +123,7 @@ final class ContractOutcomes {
     Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
       ContractInFlight.Unconfirmed next = all.next();
-      if (!contract.isSaved(next.held())) {
+      if (!contract.isSaved(next.held()) || JointVersions.isUnaccepted(contract, next.number())) {
         return;
       }
       Reply reply = confirmed(contract, next.number(), next.reply());

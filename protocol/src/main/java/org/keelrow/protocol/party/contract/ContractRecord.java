@@ -17,6 +17,7 @@ import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -192,6 +193,10 @@ public final class ContractRecord {
         in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readUntold);
     Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
     Thaws thaws = in.isDone() ? Thaws.none() : Thaws.read(in);
+    if (!in.isDone()) {
+      versions.restoreDraft(
+          ContractVersion.readBriefly(in, address, knownLease), Signature.read(in));
+    }
 
     // One that comes back from the archive brings its terms, since a start must find those live.
     boolean packed =
@@ -257,7 +262,9 @@ public final class ContractRecord {
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
     out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
-    boolean hasMore = contract.asks.hasConsents() || !contract.thaws.isEmpty();
+    Proposal<ContractVersion, Step> draft = contract.versions.draft();
+    boolean hasThaws = !contract.thaws.isEmpty() || draft != null;
+    boolean hasMore = contract.asks.hasConsents() || hasThaws;
     if (!contract.untold.all().isEmpty() || hasMore) {
       out.count(contract.untold.all().size());
       for (UntoldSteps.Untold one : contract.untold.all()) {
@@ -267,8 +274,12 @@ public final class ContractRecord {
     if (hasMore) {
       contract.asks.writeConsents(out);
     }
-    if (!contract.thaws.isEmpty()) {
+    if (hasThaws) {
       out.put(contract.thaws);
+    }
+    if (draft != null) {
+      draft.version().writeBriefly(out, knownLease);
+      out.put(draft.signature());
     }
     return out.toBytes();
   }

@@ -122,8 +122,10 @@ final class ContractRepeats {
       done = c.requests.filedStep(request, contract.address);
     }
     if (done != null) {
+      JointVersions.onRepeat(c, contract, done.number());
       repeatDone(contract, id, mark, done.number(), done.version());
     } else if (recent != null) {
+      JointVersions.onRepeat(c, contract, recent.number());
       repeatDone(contract, id, mark, recent.number(), null);
     } else if (request != null && request.failed() != null) {
       if (overtaken == null) {

@@ -257,6 +257,12 @@ final class ContractState extends Defended {
     phase = phase.isOver() ? phase : Phase.of(version);
   }
 
+  /** Holds a joint version that it had countersigned before a restart. */
+  void completeDraft(Cosigned<ContractVersion> signed) {
+    completing(true);
+    versions.completeDraft(signed);
+  }
+
   /** Holds a version of its own that stood on the ledger, and that it never got back. */
   void adopt(ContractVersion stood) {
     completed();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Objection;
@@ -24,30 +25,47 @@ final class ContractVersions {
     ContractVersion version = proposal.version();
     Versions.Reception reception = contract.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
-      Unanswered.showItSaves(c, contract);
-      sendAcceptance(c, contract);
+      repeatAcceptance(c, contract);
     } else if (reception == Versions.Reception.KEEP) {
       contract.inFlight.parked = proposal;
-    } else if (reception != Versions.Reception.IGNORE
-        && contract.maySign()
+    } else if (reception == Versions.Reception.IGNORE) {
+      JointVersions.onIgnored(c, contract, version);
+    } else if (contract.maySign()
         && c.isBy(contract.peer(), proposal.signature(), version.digest(c.network))) {
       consider(c, contract, proposal, reception == Versions.Reception.CONSIDER);
     }
   }
 
+  static void repeatAcceptance(ContractContext c, ContractState contract) {
+    Unanswered.showItSaves(c, contract);
+    sendAcceptance(c, contract);
+  }
+
   static void onAccept(ContractContext c, ContractState contract, ContractMessage.Accept accept) {
-    Proposal<ContractVersion, Step> mine = contract.versions.awaited(accept.version().number());
+    completeOwn(c, contract, accept.version().number(), accept.signature());
+    JointVersions.onAccept(contract, accept.version());
+  }
+
+  static void onCountersign(
+      ContractContext c, ContractState contract, ContractMessage.Countersign early) {
+    long before = contract.heldRank();
+    completeOwn(c, contract, early.version().number(), early.signature());
+    if (contract.heldRank() > before && contract.versions.held().joint()) {
+      JointVersions.awaitAcceptance(contract, c.margins.resend(c.height(), c.height()));
+    }
+  }
+
+  private static void completeOwn(
+      ContractContext c, ContractState contract, long number, Signature others) {
+    Proposal<ContractVersion, Step> mine = contract.versions.awaited(number);
     // After a claim it cannot count. Left pending, its steps are decided by the version that
     // stands.
     if (mine != null
         && !contract.isDisputed()
-        && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
+        && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
       contract.complete(
-          mine.version(),
-          mine.signature(),
-          accept.signature(),
-          setNoPayout(c, contract, mine.changes()));
+          mine.version(), mine.signature(), others, setNoPayout(c, contract, mine.changes()));
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
@@ -105,7 +123,7 @@ final class ContractVersions {
             Credit.Subject.contract(contract.address), List.of(c.account, contract.peer()));
   }
 
-  private static void propose(ContractContext c, ContractState contract, boolean nothing) {
+  static void propose(ContractContext c, ContractState contract, boolean nothing) {
     Versions<ContractVersion, Step> versions = contract.versions;
     ContractSteps next = new ContractSteps(c, contract);
     List<Step> steps = new ArrayList<>();
@@ -125,7 +143,12 @@ final class ContractVersions {
       }
     }
     if (!steps.isEmpty() || !versions.pending().isEmpty()) {
-      send(c, contract, versions.propose(c, contract, next.version(versions.nextNumber()), steps));
+      ContractVersion version = next.version(versions.nextNumber());
+      if (JointVersions.suit(c, contract, steps)) {
+        version = version.asJoint();
+        c.outbox.send(contract.peer(), new ContractMessage.Draft(version, steps), true);
+      }
+      send(c, contract, versions.propose(c, contract, version, steps));
 
     } else if (!contract.inFlight.queue.isEmpty()) {
       contract.markReady();
@@ -156,13 +179,14 @@ final class ContractVersions {
       }
     }
     ContractVersion version = proposal.version();
-    if (mayAccept && objections.isEmpty() && version.equals(next.version(version.number()))) {
+    ContractVersion worked = next.version(version.number());
+    boolean paysTheSame = objections.isEmpty() && setNoPayout(c, contract, proposal.changes());
+    if (mayAccept
+        && objections.isEmpty()
+        && version.equals(version.joint() && paysTheSame ? worked.asJoint() : worked)) {
       ContractVersion before = contract.versions.held();
       contract.complete(
-          version,
-          contract.sign(c, version.digest(c.network)),
-          proposal.signature(),
-          setNoPayout(c, contract, proposal.changes()));
+          version, JointVersions.accept(c, contract, version), proposal.signature(), paysTheSame);
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {
@@ -174,7 +198,7 @@ final class ContractVersions {
     }
   }
 
-  private static boolean setNoPayout(ContractContext c, ContractState contract, List<Step> steps) {
+  static boolean setNoPayout(ContractContext c, ContractState contract, List<Step> steps) {
     for (Step step : steps) {
       if (c.rulesOf(contract).marksMaySetPayout() || !ContractRepeats.isMark(c, contract, step)) {
         return false;

@@ -38,6 +38,7 @@ final class Contracts {
       giveUpWaiting(c, contract);
     }
     ContractVersions.advance(c, contract);
+    JointVersions.advance(c, contract, repeat);
     Unanswered.advance(c, contract);
     SpareStakes.watch(c, contract);
     ContractClaims.advance(c, contract, repeat);

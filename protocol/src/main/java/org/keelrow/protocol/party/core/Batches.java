@@ -21,6 +21,17 @@ public final class Batches {
   /** How many channels, changes to proxies and steps of contracts the batch has so far. */
   private int changes;
 
+  private boolean keepersAreFar;
+
+  /** Whether a save takes so long that one fewer in a row is worth a write more. */
+  public boolean areKeepersFar() {
+    return keepersAreFar;
+  }
+
+  public void onKeepers(boolean far) {
+    keepersAreFar = far;
+  }
+
   /** The batch that the next flush writes. */
   public long current() {
     return current;

@@ -54,6 +54,9 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
 
   private long refused;
 
+  /** The other party's next version with this party's signature, made before it had the other's. */
+  private @Nullable Proposal<V, C> draft;
+
   /**
    * Whether the held version beat this party's own. It then skips a number, to win the next
    * crossing; otherwise a busy neighbour would win them all. Not saved.
@@ -112,6 +115,32 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     return pending;
   }
 
+  public @Nullable Proposal<V, C> draft() {
+    return draft;
+  }
+
+  /** For a record that has just been read. */
+  public void restoreDraft(V version, Signature own) {
+    draft = new Proposal<>(version, List.of(), own);
+    save();
+  }
+
+  public void signDraft(MachineContext c, Defended record, V version) {
+    c.batches.count(1);
+    restoreDraft(version, record.sign(c, version.digest(c.network)));
+  }
+
+  /**
+   * Holds its draft complete. What it has proposed since can still stand, as if that were refused.
+   */
+  public void completeDraft(Cosigned<V> signed) {
+    held = signed.body();
+    complete = signed;
+    draft = null;
+    awaiting = false;
+    changed();
+  }
+
   public boolean isAwaiting() {
     return awaiting;
   }
@@ -142,7 +171,7 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     for (Proposal<V, C> own : pending) {
       V version = own.version();
       if (version.number() <= last
-          || version.base() != held.number()
+          || (version.base() != held.number() && !isBesideADraft(version))
           || Side.proposerOf(version.number()) != side) {
         return false;
       }
@@ -215,6 +244,9 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     if (number == refused && number > held.number()) {
       return Reception.REPEAT_REFUSAL;
     }
+    if (draft != null && number == draft.version().number() && number == passed()) {
+      return version.equals(draft.version()) ? Reception.CONSIDER : Reception.REPEAT_REFUSAL;
+    }
     return number > passed() && number <= passed() + LONGEST_JUMP
         ? Reception.CONSIDER
         : Reception.IGNORE;
@@ -265,6 +297,7 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
   /** Only once no proposal of this party's can stand any more. */
   public void dropPending() {
     pending = List.of();
+    draft = null;
     awaiting = false;
     save();
   }
@@ -289,6 +322,13 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
 
   private long passed() {
     long signed = pending.isEmpty() ? held.number() : pending.getLast().version().number();
-    return Math.max(signed, refused);
+    return Math.max(Math.max(signed, refused), draft == null ? 0 : draft.version().number());
+  }
+
+  /** Whether it may have been proposed while the held version was only a draft here. */
+  private boolean isBesideADraft(V own) {
+    return own.base() == held.base()
+        && Side.proposerOf(held.number()) != side
+        && !held.revokes(side, held.base());
   }
 }

@@ -1,0 +1,119 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.rules.ForwardOperation;
+
+/** Alice's keepers are far, and an end dies in the middle of her mark. */
+class JointVersionsTest {
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final Hash contract = scene.openForward(LEASE);
+  private boolean parted;
+
+  JointVersionsTest() {
+    world.run(1);
+    world.host(ALICE).keepersAreFar = true;
+    world.wires.gates.add(letter -> !(parted && letter.message() instanceof ContractMessage));
+  }
+
+  @Test
+  void aMarkIsNotConfirmedUntilTheOtherEndHasSavedItAlsoAfterARestart() {
+    Clients.Request mark = markThatOnlyAliceHolds();
+    world.run(WINDOW);
+    scene.restart(ALICE);
+    world.run(WINDOW);
+    assertThat(mark.outcome).isNull();
+
+    world.host(BOB).start();
+    scene.done(mark);
+    assertThat(held(BOB).state()).isEqualTo(held(ALICE).state());
+    scene.audit();
+  }
+
+  @Test
+  void anEndThatHasLostItMayClaimItsBase() {
+    Clients.Request mark = markThatOnlyAliceHolds();
+    parted = true;
+    world.host(BOB).start();
+    scene.done(scene.clients.ask(BOB, new Command.Freeze(contract)));
+
+    scene.done(mark);
+    world.run(WINDOW + 2);
+    assertThat(held(BOB)).isEqualTo(held(ALICE));
+    parted = false;
+    scene.audit();
+  }
+
+  @Test
+  void whatThatEndProposesMeanwhileComesAfterIt() {
+    Clients.Request mark = markThatOnlyAliceHolds();
+    ContractVersion joint = held(ALICE);
+    parted = true;
+    world.host(BOB).start();
+    Clients.Request other = mark(BOB, PRICE + 2);
+    world.run(2);
+    parted = false;
+
+    scene.done(mark);
+    scene.done(other);
+    assertThat(held(BOB).base()).isGreaterThanOrEqualTo(joint.number());
+    scene.audit();
+  }
+
+  @Test
+  void aProposerThatForgetsItsDraftCanMarkAtAnotherPrice() {
+    ContractVersion base = held(ALICE);
+    killOnSending(ALICE, ContractMessage.Draft.class);
+    world.host(ALICE).receiptsStalledUntil = world.clock.now() + Clock.BLOCK;
+    Clients.Request forgotten = mark(ALICE, PRICE + 1);
+    world.run(2);
+    world.host(ALICE).start();
+    assertThat(held(BOB)).isEqualTo(base);
+
+    scene.done(mark(ALICE, PRICE + 2));
+    scene.done(forgotten);
+    scene.audit();
+  }
+
+  private Clients.Request markThatOnlyAliceHolds() {
+    killOnSending(BOB, ContractMessage.Countersign.class);
+    world.host(ALICE).savesStalledUntil = world.clock.now() + 100;
+    Clients.Request mark = mark(ALICE, PRICE + 1);
+    world.run(1);
+    assertThat(held(ALICE).joint()).isTrue();
+    assertThat(held(BOB).number()).isEqualTo(held(ALICE).base());
+    return mark;
+  }
+
+  private void killOnSending(int end, Class<?> kind) {
+    boolean[] done = {false};
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() == end && kind.isInstance(letter.message()) && !done[0]) {
+            done[0] = true;
+            world.clock.after(0, world.host(end)::kill);
+          }
+          return true;
+        });
+  }
+
+  private Clients.Request mark(int end, long price) {
+    return scene.clients.ask(
+        end, new Command.Update(contract, new ForwardOperation.Mark(price).toBlob()));
+  }
+
+  private ContractVersion held(int end) {
+    return scene.view(end, contract).version();
+  }
+}
