@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.admission.OfferSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -152,6 +153,7 @@ public final class Layout {
               writeNode(siteOf.apply(node.server()), node, ledger, keepers, keys);
             });
     for (Server keeper : blueprint.keepers()) {
+      OfferSettings.OF_A_FOUNDER.writeIn(siteOf.apply(keeper).home(keeper.name()).folder());
       writeConfig(
           siteOf.apply(keeper), Role.KEEPER, keeper, ledger, List.of(), servedBy(keeper), null);
     }

@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.admission.OfferSettings;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +17,15 @@ import org.keelrow.protocol.crypto.Hash;
 
 /** Adds processes to a machine, for a network that already runs. Their keys are made here. */
 public record Newcomers(Site site, Invitation invitation) {
-  /** A keeper that serves nobody yet. */
+  /** A keeper with the default offer. */
   public Endpoint addKeeper(Server server) {
+    return addKeeper(server, OfferSettings.DEFAULT);
+  }
+
+  /** A keeper that serves nobody yet. */
+  public Endpoint addKeeper(Server server, OfferSettings offer) {
     Endpoint keeper = admit(server);
+    offer.writeIn(site.home(server.name()).folder());
     Layout.writeConfig(site, Role.KEEPER, server, invitation.ledger(), List.of(), List.of(), null);
     return keeper;
   }

@@ -1,5 +1,8 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.OfferSettings;
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -150,8 +153,16 @@ public record Rewiring(Site site) {
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
       List<Served> serves = new ArrayList<>(config.serves());
-      if (serves.removeIf(served -> served.fingerprint().equals(node))) {
+            boolean listed = serves.removeIf(served -> served.fingerprint().equals(node));
+      boolean admitted = Guest.allIn(home.folder()).stream().anyMatch(guest -> guest.node().fingerprint().equals(node));
+      // It comes first, or the node would apply and be served again.
+      if (admitted || (listed && OfferSettings.in(home.folder()) != null)) {
+        requireNonNullElse(OfferSettings.in(home.folder()), OfferSettings.NO_PLACES).refusing(node).writeIn(home.folder());
+      }
+      if (listed) {
         save(home, with(config, config.ledger(), config.keepers(), serves));
+      }
+      if (listed || admitted) {
         changed.add(home);
       }
     }

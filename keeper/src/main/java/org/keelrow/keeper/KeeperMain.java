@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.protocol.chain.Genesis;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.keelrow.keeper.damage.Damage;
@@ -21,6 +22,7 @@ public final class KeeperMain implements AutoCloseable {
   private final KeeperServer server;
   private final LedgerClient ledger;
   private final Watch watch;
+ private final OfferCalls offers;
   private final ConfigWatch reloader;
   private final Monitor monitor;
   private final Scrubber scrubber;
@@ -28,24 +30,28 @@ public final class KeeperMain implements AutoCloseable {
 
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
-    Network network = GenesisFile.read(config.genesis()).network();
+    Genesis genesis = GenesisFile.read(config.genesis());
+ Network network = genesis.network();
     Transport transport = Transport.of(config);
     Damage damage = new Damage(config.data());
+    var admissions = new Admissions(configFile.toAbsolutePath().resolveSibling("."), genesis.accounts().size(), config.serves(), config.data().toFile()::getUsableSpace);
+    ledger = new LedgerClient(transport, config.ledger(), network);
+    offers = new OfferCalls(admissions, ledger::lookUp);
     try {
       server =
           new KeeperServer(
-              transport, config.listen(), config.data(), config.serves(), Limits.DEFAULT);
+              transport, config.listen(), config.data(), config.serves(), Limits.DEFAULT.withMostAccounts(admissions::mostAccounts), offers::listen);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
+    admissions.start(server::serve);
     scrubber = new Scrubber(damage, server.vault()::check);
     takeBack = new Scrubber(damage, _ -> server.takeBackReadableFiles());
-    ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.followWithoutDirectory(watch)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
-    reloader = new ConfigWatch(configFile, edited -> server.serve(edited.serves()));
+    reloader = new ConfigWatch(configFile, edited -> admissions.configure(edited.serves()));
     monitor =
         Monitor.start(
             config,
@@ -92,6 +98,7 @@ public final class KeeperMain implements AutoCloseable {
     scrubber.close();
     takeBack.close();
     reloader.close();
+ offers.close();
     watch.close();
     ledger.close();
     server.close();

@@ -1,5 +1,7 @@
 package org.keelrow.keeper;
 
+import org.keelrow.net.FrameHandler;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +16,11 @@ import org.keelrow.net.Transport;
 
 /** A keeper's backup service: holds the logs of the nodes that it serves. */
 public final class KeeperServer implements AutoCloseable {
+  /** How it listens for the nodes and keepers that it knows. */
+  interface Listening {
+    Transport.Listener listen(Transport transport, Address address, Predicate<Fingerprint> known, FrameHandler handler);
+  }
+
   private final Transport transport;
   private final DamagedFiles damaged;
   private final Vault vault;
@@ -36,6 +43,10 @@ public final class KeeperServer implements AutoCloseable {
   public KeeperServer(
       Transport transport, Address listen, Path data, List<Served> nodes, Limits limits)
       throws IOException {
+    this(transport, listen, data, nodes, limits, Transport::listen);
+  }
+
+  KeeperServer(Transport transport, Address listen, Path data, List<Served> nodes, Limits limits, Listening listening) throws IOException {
     Roster roster = Roster.of(nodes);
     this.transport = transport;
     damaged = new DamagedFiles(data);
@@ -48,7 +59,7 @@ public final class KeeperServer implements AutoCloseable {
     quotas = new Quotas(vault, histories::bytes, loop, peers::roster, data);
     refills = new Refills(vault, loop, quotas);
     calls = new HistoryCalls(histories, new Requests(vault, loop, peers, uploads, refills, quotas));
-    listener = loop.transport().listen(listen, peers::admits, calls);
+    listener = listening.listen(loop.transport(), listen, peers::admits, calls);
     loop.start(
         () -> {
           peers.tick();
@@ -64,7 +75,11 @@ public final class KeeperServer implements AutoCloseable {
 
   /** Changes which nodes it serves, or their other keepers. It deletes no records. */
   public void serve(List<Served> nodes) {
-    Roster roster = Roster.of(nodes);
+    serve(nodes, List.of());
+  }
+
+  void serve(List<Served> nodes, List<Served> admitted) {
+    Roster roster = Roster.of(nodes, admitted);
     loop.execute(() -> peers.use(roster));
   }
 

@@ -245,7 +245,7 @@ final class Peers implements AutoCloseable {
   }
 
   private Link connect(Endpoint peer) {
-    return roster.byLog().values().stream().anyMatch(node -> node.keepers().contains(peer))
+    return roster.configured().contains(peer)
         ? transport.connect(peer, this::onFrame)
         : transport.connectToListed(peer, this::onFrame);
   }

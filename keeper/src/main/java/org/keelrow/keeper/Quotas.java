@@ -74,6 +74,11 @@ final class Quotas implements AutoCloseable {
         refused, "its records take " + held / MB + " MB and " + limit + ", so " + outcome);
   }
 
+  /** The most that a node with this quota can have stored before it is refused. */
+  static long mostBytes(int quotaMb) {
+    return QUOTAS_TO_REFUSE * MB * quotaMb;
+  }
+
   /** How much more a node may store before it is over its limit. */
   static long room(long held, @Nullable Integer quotaMb, long free) {
     long onTheDisk = (TIMES_FREE * free - held) / (TIMES_FREE + 1);

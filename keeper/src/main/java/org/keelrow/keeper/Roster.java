@@ -1,5 +1,9 @@
 package org.keelrow.keeper;
 
+import java.util.stream.Stream;
+import org.keelrow.net.Endpoint;
+import java.util.Set;
+import static java.util.stream.Collectors.toSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,20 +17,25 @@ import org.keelrow.net.ProcessConfig.Served;
  * The nodes that a keeper serves.
  *
  * @param logs the log that each node's TLS identity may use
+ * @param configured the other keepers that its own config names
  */
-record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs) {
+record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs, Set<Endpoint> configured) {
   /** Throws {@link IllegalArgumentException} if a node is listed with two logs. */
   static Roster of(List<Served> nodes) {
+    return of(nodes, List.of());
+  }
+
+  static Roster of(List<Served> nodes, List<Served> admitted) {
     Map<Fingerprint, Served> byLog = new HashMap<>();
     Map<Fingerprint, Fingerprint> logs = new HashMap<>();
-    for (Served node : nodes) {
+    for (Served node : Stream.concat(nodes.stream(), admitted.stream()).toList()) {
       byLog.put(node.logId(), node);
       if (!logs.computeIfAbsent(node.fingerprint(), _ -> node.logId()).equals(node.logId())) {
         throw new IllegalArgumentException(
             "serves: node " + node.fingerprint().brief() + " is listed with two logs");
       }
     }
-    return new Roster(Map.copyOf(byLog), Map.copyOf(logs));
+    return new Roster(Map.copyOf(byLog), Map.copyOf(logs), nodes.stream().flatMap(node -> node.keepers().stream()).collect(toSet()));
   }
 
   boolean isNodeOf(Fingerprint log, Fingerprint identity) {

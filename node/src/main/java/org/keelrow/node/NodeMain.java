@@ -40,6 +40,7 @@ public final class NodeMain implements AutoCloseable {
 
   private final Path configFile;
   private final ProcessConfig booted;
+  private final KeeperApplications applications;
 
   /** Only its keepers and its standby are used. */
   private volatile ProcessConfig edited;
@@ -52,6 +53,7 @@ public final class NodeMain implements AutoCloseable {
     this.configFile = configFile;
     this.booted = config;
     this.edited = config;
+    this.applications = new KeeperApplications(config, () -> edited.keepers());
   }
 
   public static void main(String[] args) throws Exception {
@@ -65,6 +67,7 @@ public final class NodeMain implements AutoCloseable {
 
   @Override
   public void close() throws InterruptedException {
+    applications.close();
     if (serving.getAndSet(null) instanceof Parts parts) {
       parts.close();
     }
@@ -74,6 +77,7 @@ public final class NodeMain implements AutoCloseable {
   private NodeMain serve(Tenure tenure, Future<?> portIsFree) throws Exception {
     Node node = new Node(booted.withStandby(edited.standby()), tenure);
     node.useKeepers(edited.keepers());
+    node.problems().watch(applications::problem);
     node.fenced().thenRun(() -> exitUnlessPaired(node));
     var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
     // Both take seconds, and neither needs the other.

@@ -1,5 +1,11 @@
 package org.keelrow.cli.network;
 
+import java.nio.file.Path;
+import org.keelrow.cli.text.Words;
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.cli.text.Table;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.keeper.admission.OfferSettings;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -25,11 +31,38 @@ import picocli.CommandLine.Parameters;
 @Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
   private static final String NODE =
-      "As 'keelrow join' printed it: its fingerprint, a slash, and those of its log's keys";
+      "Its fingerprint and, to serve it, a slash and those of its log's keys";
 
   @Command(description = "Make a keeper on this machine, and print its card")
-  void add(@Mixin NewProcess process, @Mixin Screen screen) {
-    screen.say(Cards.of(process.newcomers().addKeeper(process.server())));
+  void add(@Mixin NewProcess process, @Mixin OfferOptions offer, @Mixin Screen screen) {
+    screen.say(Cards.of(process.newcomers().addKeeper(process.server(), offer.appliedTo(OfferSettings.DEFAULT))));
+  }
+
+  @Command(description = "Show or change whom a keeper admits by itself, and list those that it has")
+  void offer(
+      @Parameters(paramLabel = "KEEPER", description = "As 'keelrow status' names it") String name,
+      @Mixin OfferOptions changes, @Mixin SiteOption folder, @Mixin Screen screen) {
+    Path home = folder.existing().homes().stream()
+            .filter(one -> one.name().equals(name) && one.config().role() == ProcessConfig.Role.KEEPER)
+            .findAny().orElseThrow(() -> Failure.refused("No keeper here is called " + name + ".")).folder();
+    OfferSettings before = requireNonNullElse(OfferSettings.in(home), OfferSettings.NO_PLACES);
+    OfferSettings offer = changes.appliedTo(before);
+    if (!offer.equals(before)) {
+      offer.writeIn(home);
+    }
+    screen.say("%s offers up to %d places of %s MB, as far as its disk has room%s."
+            .formatted(name, offer.places(), Words.number(offer.quotaMb()), offer.founders() ? ", and admits founders with no quota" : ""));
+    screen.say("Its operator is " + requireNonNullElse(offer.operator(), "known by its host") + ".");
+    List<Guest> guests = Guest.allIn(home);
+    if (!guests.isEmpty()) {
+      Table table = Table.of("account", "quota", "node");
+      for (Guest guest : guests) {
+        Served node = guest.node();
+        String quota = node.quotaMb() == null ? "none" : node.quotaMb() + " MB";
+        table.row(String.valueOf(guest.account()), offer.refuses().contains(node.fingerprint()) ? "forgotten" : quota, node.fingerprint().toString());
+      }
+      screen.show(table);
+    }
   }
 
   @Command(description = "Make this machine's keepers serve a node")

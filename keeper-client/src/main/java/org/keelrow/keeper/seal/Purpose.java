@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import org.keelrow.protocol.codec.Out;
 
 /** Starts what is signed, so that it can pass neither for another kind nor for part of TLS. */
-enum Purpose {
+public enum Purpose {
   EPOCH,
-  SEAL;
+  SEAL,
+  ADMISSION;
 
-  byte[] of(byte[] message) {
+  public byte[] of(byte[] message) {
     return new Out()
         .raw(("keelrow keeper log " + name() + ":").getBytes(US_ASCII))
         .raw(message)

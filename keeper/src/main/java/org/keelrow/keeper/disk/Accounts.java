@@ -1,5 +1,7 @@
 package org.keelrow.keeper.disk;
 
+import org.keelrow.net.Fingerprint;
+import java.util.function.ToIntFunction;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +32,12 @@ final class Accounts {
   private final Map<Shelf, BitSet> known = new HashMap<>(); // Guarded by this.
   private final Map<Shelf, Integer> counts = new HashMap<>(); // Guarded by this.
 
+  private final ToIntFunction<Fingerprint> mostAccounts;
+
+  Accounts(ToIntFunction<Fingerprint> mostAccounts) {
+    this.mostAccounts = mostAccounts;
+  }
+
   /** A live view that only grows. */
   Set<Integer> all() {
     return holders.keySet();
@@ -53,16 +61,17 @@ final class Accounts {
   }
 
   synchronized void note(Shelf shelf, int account) {
+    int most = mostAccounts.applyAsInt(shelf.node);
     // The ledger gives no negative id.
     if (account >= 0
         && account != Records.LOG_ACCOUNT
-        && counts.getOrDefault(shelf, 0) < MOST_PER_NODE
+        && counts.getOrDefault(shelf, 0) < most
         && holders.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf)
-        && counts.merge(shelf, 1, Integer::sum) == MOST_PER_NODE) {
+        && counts.merge(shelf, 1, Integer::sum) == most) {
       LOG.error(
           "Log {} has records of {} accounts, and no further one is defended",
           shelf.node.brief(),
-          MOST_PER_NODE);
+most);
     }
   }
 }

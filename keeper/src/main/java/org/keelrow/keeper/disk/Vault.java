@@ -49,7 +49,7 @@ public final class Vault implements AutoCloseable {
 
   private final RandomGenerator random = new SecureRandom();
   private final Map<Fingerprint, Shelf> shelves = new ConcurrentHashMap<>();
-  private final Accounts accounts = new Accounts();
+  private final Accounts accounts;
   private final Set<Integer> spaces = ConcurrentHashMap.newKeySet();
   private final Database database;
   private final AppendLog log;
@@ -80,6 +80,7 @@ public final class Vault implements AutoCloseable {
   public Vault(Path folder, Limits limits) throws IOException {
     this.folder = folder;
     this.limits = limits;
+    this.accounts = new Accounts(limits.mostAccounts());
     new OldFolder(folder, limits).convert();
     held = new HeldLogs(folder);
     intake = new Intake(limits);

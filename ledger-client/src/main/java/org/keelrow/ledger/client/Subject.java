@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -14,6 +15,7 @@ public sealed interface Subject extends Writable {
       case 2 -> new Channel(in.id());
       case 3 -> new Lease(Hash.read(in));
       case 4 -> new Contract(Hash.read(in));
+      case 5 -> new Listing(Blob.read(in, 32));
       default -> throw new Malformed("unknown subject");
     };
   }
@@ -23,6 +25,14 @@ public sealed interface Subject extends Writable {
     @Override
     public void write(Out out) {
       out.u8(1).count(id);
+    }
+  }
+
+  /** The account with this public key. */
+  record Listing(Blob key) implements Subject {
+    @Override
+    public void write(Out out) {
+      out.u8(5).put(key);
     }
   }
 
