@@ -20,6 +20,7 @@ import org.keelrow.cli.client.PolicyCommand;
 import org.keelrow.cli.client.SwitchoverCommand;
 import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.demo.DemoCommand;
+import org.keelrow.cli.network.BackupCommands;
 import org.keelrow.cli.network.JoinCommands;
 import org.keelrow.cli.network.KeeperCommands;
 import org.keelrow.cli.network.KeyCommands;
@@ -73,6 +74,7 @@ public final class Keelrow implements Effects.Owner {
           StandbyCommand.class,
           SwitchoverCommand.class,
           JoinCommands.class,
+          BackupCommands.class,
           KeyCommands.class,
           KeeperCommands.class,
           RecoverCommand.class,

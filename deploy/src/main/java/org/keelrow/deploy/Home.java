@@ -119,6 +119,11 @@ public record Home(Path folder) {
         .orElse(own);
   }
 
+  /** Whether its card names a host. */
+  boolean isDiallable() {
+    return !EVERY_ADDRESS.contains(card().address().host());
+  }
+
   /** Its card, with this host if its own config names none. */
   Endpoint cardOn(String host) {
     Endpoint card = card();

@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.admission.OfferSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;

@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.admission.OfferSettings;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig.Role;

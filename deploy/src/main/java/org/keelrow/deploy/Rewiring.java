@@ -1,9 +1,7 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.admission.Guest;
-import org.keelrow.keeper.admission.OfferSettings;
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -153,11 +153,15 @@ public record Rewiring(Site site) {
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
       List<Served> serves = new ArrayList<>(config.serves());
-            boolean listed = serves.removeIf(served -> served.fingerprint().equals(node));
-      boolean admitted = Guest.allIn(home.folder()).stream().anyMatch(guest -> guest.node().fingerprint().equals(node));
+      boolean listed = serves.removeIf(served -> served.fingerprint().equals(node));
+      boolean admitted =
+          Guest.allIn(home.folder()).stream()
+              .anyMatch(guest -> guest.node().fingerprint().equals(node));
       // It comes first, or the node would apply and be served again.
       if (admitted || (listed && OfferSettings.in(home.folder()) != null)) {
-        requireNonNullElse(OfferSettings.in(home.folder()), OfferSettings.NO_PLACES).refusing(node).writeIn(home.folder());
+        requireNonNullElse(OfferSettings.in(home.folder()), OfferSettings.NO_PLACES)
+            .refusing(node)
+            .writeIn(home.folder());
       }
       if (listed) {
         save(home, with(config, config.ledger(), config.keepers(), serves));

@@ -1,34 +1,36 @@
 package org.keelrow.keeper;
 
-import org.keelrow.api.v1.Request;
-import java.nio.file.Path;
-import org.keelrow.keeper.admission.KeeperOffer;
-import org.slf4j.Logger;
-import org.keelrow.keeper.admission.OfferSettings;
-import org.keelrow.keeper.admission.Application;
-import java.util.TreeMap;
-import java.util.function.LongSupplier;
-import org.keelrow.net.Fingerprint;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.keeper.admission.Guest;
-import org.keelrow.net.ProcessConfig.Served;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.admission.Application;
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.KeeperOffer;
+import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which nodes a keeper serves: those of its config, and those that it admits by itself. */
 final class Admissions {
   private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
 
   /** All places together name half of the accounts that one keeper can follow at the ledger. */
-  private static final int ACCOUNTS_OF_A_PLACE = Request.Follow.MAX_ACCOUNTS / 2 / OfferSettings.MOST_PLACES;
+  private static final int ACCOUNTS_OF_A_PLACE =
+      Request.Follow.MAX_ACCOUNTS / 2 / OfferSettings.MOST_PLACES;
 
   private final Path home;
   private final int founders;
@@ -92,7 +94,12 @@ final class Admissions {
   synchronized KeeperOffer offerTo(Fingerprint node, String refusal) {
     return offer == null
         ? new KeeperOffer("", 0, 0, serves(node), refusal)
-        : new KeeperOffer(requireNonNullElse(offer.operator(), ""), placesLeft(offer), offer.quotaMb(), serves(node), refusal);
+        : new KeeperOffer(
+            requireNonNullElse(offer.operator(), ""),
+            placesLeft(offer),
+            offer.quotaMb(),
+            serves(node),
+            refusal);
   }
 
   /**
@@ -100,7 +107,8 @@ final class Admissions {
    *
    * @param listing what the ledger has for the application's party
    */
-  synchronized String admit(Fingerprint identity, Application application, Status.@Nullable Listing listing) {
+  synchronized String admit(
+      Fingerprint identity, Application application, Status.@Nullable Listing listing) {
     if (serves(identity)) {
       return "";
     }
@@ -121,18 +129,22 @@ final class Admissions {
     if (configured.stream().anyMatch(other -> clash(node, other))) {
       return "the keeper's config has its log under another identity, which 'keelrow keeper serve' changes";
     }
-    if (guests.values().stream().anyMatch(other -> !other.equals(before) && clash(node, other.node()))) {
+    if (guests.values().stream()
+        .anyMatch(other -> !other.equals(before) && clash(node, other.node()))) {
       return "another party has applied for its log or its identity";
     }
     if (before != null) {
-      return node.logId().equals(before.node().logId()) && node.logKeys().containsAll(before.node().logKeys())
+      return node.logId().equals(before.node().logId())
+              && node.logKeys().containsAll(before.node().logKeys())
           ? take(listing, node.withQuota(before.node().quotaMb()))
           : "its party has a place here for a log with other keys";
     }
     if (offer != null && offer.founders() && listing.account() < founders) {
       return take(listing, node);
     }
-    return offer != null && placesLeft(offer) > 0 ? take(listing, node.withQuota(offer.quotaMb())) : "the keeper has no place left";
+    return offer != null && placesLeft(offer) > 0
+        ? take(listing, node.withQuota(offer.quotaMb()))
+        : "the keeper has no place left";
   }
 
   private String take(Status.Listing listing, Served node) {
@@ -151,9 +163,17 @@ final class Admissions {
   }
 
   private void update() {
-    List<Served> admitted = guests.values().stream().map(Guest::node)
-            .filter(node -> !refuses(node) && configured.stream().noneMatch(own -> clash(node, own))).toList();
-    logsInPlaces = admitted.stream().filter(node -> node.quotaMb() != null).map(Served::logId).collect(toSet());
+    List<Served> admitted =
+        guests.values().stream()
+            .map(Guest::node)
+            .filter(
+                node -> !refuses(node) && configured.stream().noneMatch(own -> clash(node, own)))
+            .toList();
+    logsInPlaces =
+        admitted.stream()
+            .filter(node -> node.quotaMb() != null)
+            .map(Served::logId)
+            .collect(toSet());
     served = Stream.concat(configured.stream(), admitted.stream()).toList();
     open = offer != null || !guests.isEmpty();
     server.accept(configured, admitted);

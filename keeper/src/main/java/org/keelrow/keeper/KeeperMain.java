@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.protocol.chain.Genesis;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.keelrow.keeper.damage.Damage;
@@ -15,6 +14,7 @@ import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 
 /** A keeper process: the backup service, the watchtower, and a watch on its own config file. */
@@ -22,7 +22,7 @@ public final class KeeperMain implements AutoCloseable {
   private final KeeperServer server;
   private final LedgerClient ledger;
   private final Watch watch;
- private final OfferCalls offers;
+  private final OfferCalls offers;
   private final ConfigWatch reloader;
   private final Monitor monitor;
   private final Scrubber scrubber;
@@ -31,16 +31,26 @@ public final class KeeperMain implements AutoCloseable {
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
     Genesis genesis = GenesisFile.read(config.genesis());
- Network network = genesis.network();
+    Network network = genesis.network();
     Transport transport = Transport.of(config);
     Damage damage = new Damage(config.data());
-    var admissions = new Admissions(configFile.toAbsolutePath().resolveSibling("."), genesis.accounts().size(), config.serves(), config.data().toFile()::getUsableSpace);
+    var admissions =
+        new Admissions(
+            configFile.toAbsolutePath().resolveSibling("."),
+            genesis.accounts().size(),
+            config.serves(),
+            config.data().toFile()::getUsableSpace);
     ledger = new LedgerClient(transport, config.ledger(), network);
     offers = new OfferCalls(admissions, ledger::lookUp);
     try {
       server =
           new KeeperServer(
-              transport, config.listen(), config.data(), config.serves(), Limits.DEFAULT.withMostAccounts(admissions::mostAccounts), offers::listen);
+              transport,
+              config.listen(),
+              config.data(),
+              config.serves(),
+              Limits.DEFAULT.withMostAccounts(admissions::mostAccounts),
+              offers::listen);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
@@ -98,7 +108,7 @@ public final class KeeperMain implements AutoCloseable {
     scrubber.close();
     takeBack.close();
     reloader.close();
- offers.close();
+    offers.close();
     watch.close();
     ledger.close();
     server.close();

@@ -1,15 +1,15 @@
 package org.keelrow.keeper;
 
-import org.keelrow.net.FrameHandler;
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
@@ -18,7 +18,8 @@ import org.keelrow.net.Transport;
 public final class KeeperServer implements AutoCloseable {
   /** How it listens for the nodes and keepers that it knows. */
   interface Listening {
-    Transport.Listener listen(Transport transport, Address address, Predicate<Fingerprint> known, FrameHandler handler);
+    Transport.Listener listen(
+        Transport transport, Address address, Predicate<Fingerprint> known, FrameHandler handler);
   }
 
   private final Transport transport;
@@ -46,7 +47,14 @@ public final class KeeperServer implements AutoCloseable {
     this(transport, listen, data, nodes, limits, Transport::listen);
   }
 
-  KeeperServer(Transport transport, Address listen, Path data, List<Served> nodes, Limits limits, Listening listening) throws IOException {
+  KeeperServer(
+      Transport transport,
+      Address listen,
+      Path data,
+      List<Served> nodes,
+      Limits limits,
+      Listening listening)
+      throws IOException {
     Roster roster = Roster.of(nodes);
     this.transport = transport;
     damaged = new DamagedFiles(data);

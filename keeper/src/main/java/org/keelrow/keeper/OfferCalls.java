@@ -1,31 +1,32 @@
 package org.keelrow.keeper;
 
-import org.keelrow.net.Warnings;
-import org.keelrow.net.ConfigException;
-import org.keelrow.ledger.client.Subject;
-import java.util.function.Predicate;
-import java.util.Optional;
-import org.keelrow.net.Transport;
-import org.keelrow.keeper.admission.OfferCall;
-import org.keelrow.keeper.admission.Application;
-import org.keelrow.net.FrameHandler;
-import java.util.concurrent.Future;
-import org.keelrow.net.Connection;
-import java.util.concurrent.CompletableFuture;
-import org.keelrow.net.Fingerprint;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import org.keelrow.net.Address;
-import java.util.Map;
-import java.util.Set;
-import org.keelrow.ledger.client.Held;
-import org.slf4j.LoggerFactory;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.admission.Application;
+import org.keelrow.keeper.admission.OfferCall;
+import org.keelrow.ledger.client.Held;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
 import org.keelrow.protocol.chain.Status;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers calls about the keeper's offer on a thread of its own. It passes on the other frames of
@@ -44,7 +45,10 @@ final class OfferCalls implements AutoCloseable {
   private final Function<Subject, CompletableFuture<Optional<Held>>> ledger;
   private final Set<Connection> waiting = ConcurrentHashMap.newKeySet();
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("offers").factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("offers").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   OfferCalls(Admissions admissions, Function<Subject, CompletableFuture<Optional<Held>>> ledger) {
     this.admissions = admissions;
@@ -55,8 +59,10 @@ final class OfferCalls implements AutoCloseable {
   }
 
   /** Listens for the known, and for strangers while the keeper is on offer. */
-  Transport.Listener listen(Transport transport, Address address, Predicate<Fingerprint> known, FrameHandler others) {
-    return transport.listen(address, peer -> admissions.isOpen() || known.test(peer), new Handler(known, others));
+  Transport.Listener listen(
+      Transport transport, Address address, Predicate<Fingerprint> known, FrameHandler others) {
+    return transport.listen(
+        address, peer -> admissions.isOpen() || known.test(peer), new Handler(known, others));
   }
 
   @Override
@@ -76,17 +82,29 @@ final class OfferCalls implements AutoCloseable {
     CompletableFuture<String> refusal =
         application == null
             ? CompletableFuture.completedFuture("")
-            : ledger.apply(new Subject.Listing(application.party()))
-                .thenApplyAsync(held -> admissions.admit(to.peer(), application, (Status.Listing) held.map(Held::status).orElse(null)), thread)
-                .exceptionally(failure -> {
-                      WARNINGS.warn("Could not decide whether to admit {}: {}", to, failure.getMessage());
+            : ledger
+                .apply(new Subject.Listing(application.party()))
+                .thenApplyAsync(
+                    held ->
+                        admissions.admit(
+                            to.peer(),
+                            application,
+                            (Status.Listing) held.map(Held::status).orElse(null)),
+                    thread)
+                .exceptionally(
+                    failure -> {
+                      WARNINGS.warn(
+                          "Could not decide whether to admit {}: {}", to, failure.getMessage());
                       return "the keeper could not ask the ledger, or write to its folder";
                     });
-    var _ = refusal.thenAcceptAsync(why -> {
+    var _ =
+        refusal.thenAcceptAsync(
+            why -> {
               waiting.remove(to);
               to.send(admissions.offerTo(to.peer(), why).encode());
               to.close();
-            }, thread);
+            },
+            thread);
   }
 
   private final class Handler implements FrameHandler {

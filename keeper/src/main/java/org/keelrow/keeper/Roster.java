@@ -1,15 +1,16 @@
 package org.keelrow.keeper;
 
-import java.util.stream.Stream;
-import org.keelrow.net.Endpoint;
-import java.util.Set;
 import static java.util.stream.Collectors.toSet;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.Signatures;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 
@@ -19,7 +20,8 @@ import org.keelrow.net.ProcessConfig.Served;
  * @param logs the log that each node's TLS identity may use
  * @param configured the other keepers that its own config names
  */
-record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs, Set<Endpoint> configured) {
+record Roster(
+    Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs, Set<Endpoint> configured) {
   /** Throws {@link IllegalArgumentException} if a node is listed with two logs. */
   static Roster of(List<Served> nodes) {
     return of(nodes, List.of());
@@ -35,7 +37,10 @@ record Roster(Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs
             "serves: node " + node.fingerprint().brief() + " is listed with two logs");
       }
     }
-    return new Roster(Map.copyOf(byLog), Map.copyOf(logs), nodes.stream().flatMap(node -> node.keepers().stream()).collect(toSet()));
+    return new Roster(
+        Map.copyOf(byLog),
+        Map.copyOf(logs),
+        nodes.stream().flatMap(node -> node.keepers().stream()).collect(toSet()));
   }
 
   boolean isNodeOf(Fingerprint log, Fingerprint identity) {

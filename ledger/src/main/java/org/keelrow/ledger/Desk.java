@@ -195,7 +195,8 @@ final class Desk implements AutoCloseable {
   private static @Nullable Held find(Ledger ledger, Subject subject) {
     return switch (subject) {
       case Subject.Account(int id) -> held(ledger, ledger.balance(id), null, Answer.class::cast);
-      case Subject.Listing(var key) -> held(ledger, ledger.listingWithKey(key), null, Answer.class::cast);
+      case Subject.Listing(var key) ->
+          held(ledger, ledger.listingWithKey(key), null, Answer.class::cast);
       case Subject.Channel(int id) ->
           held(ledger, ledger.channel(id), ledger.signedChannel(id), Answer.OnChannel::new);
       case Subject.Contract(var at) ->

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.function.Supplier;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKeyFactory;
@@ -22,7 +23,7 @@ public final class EncryptedText {
   private static final String HEADER = "keelrow-encrypted";
   private static final String FORMAT = "1";
   private static final int ITERATIONS = 600_000;
-  private static final int SHORTEST_PASSPHRASE = 12;
+  public static final int SHORTEST_PASSPHRASE = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private EncryptedText() {}
@@ -40,15 +41,18 @@ public final class EncryptedText {
       throw new ConfigException(
           passphraseFile, "needs a passphrase of " + SHORTEST_PASSPHRASE + " characters or more");
     }
+    PrivateFiles.write(file, encrypt(text, passphrase));
+    PlainFiles.deleteDrafts(file);
+  }
+
+  /** What a file holds that has this text under this passphrase. */
+  public static String encrypt(String text, String passphrase) {
     byte[] salt = random(16);
     byte[] nonce = random(12);
     try {
       byte[] sealed =
           cipher(Cipher.ENCRYPT_MODE, passphrase, salt, nonce).doFinal(text.getBytes(UTF_8));
-      PrivateFiles.write(
-          file,
-          String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n");
-      PlainFiles.deleteDrafts(file);
+      return String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n";
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -57,7 +61,7 @@ public final class EncryptedText {
   /** Adds a line in one step. The file stays encrypted, or in clear, as it was. */
   public static void append(Path file, String line, @Nullable Path passphraseFile) {
     String text = read(file, passphraseFile).stripTrailing() + "\n" + line + "\n";
-    if (passphraseFile != null && PrivateFiles.read(file).contains(HEADER)) {
+    if (passphraseFile != null && isEncrypted(PrivateFiles.read(file))) {
       write(file, text, passphraseFile);
     } else {
       PrivateFiles.write(file, text);
@@ -67,23 +71,38 @@ public final class EncryptedText {
   /** The text of a private file, which needs the passphrase only if it is encrypted. */
   public static String read(Path file, @Nullable Path passphraseFile) {
     String text = PrivateFiles.read(file);
-    if (!text.contains(HEADER)) {
+    if (!isEncrypted(text)) {
       return text;
     }
+    return decrypt(
+        file,
+        text,
+        () -> {
+          if (passphraseFile == null) {
+            throw new ConfigException(
+                file,
+                "is encrypted: set " + PASSPHRASE_VARIABLE + " to a file with its passphrase");
+          }
+          return passphrase(passphraseFile);
+        });
+  }
+
+  public static boolean isEncrypted(String text) {
+    return text.contains(HEADER);
+  }
+
+  /** Undoes {@link #encrypt}, for the text of this file. */
+  public static String decrypt(Path file, String text, Supplier<String> passphrase) {
     String[] words = text.strip().split("\\s+", -1);
     if (words.length != 5 || !words[0].equals(HEADER) || !words[1].equals(FORMAT)) {
       throw new ConfigException(file, "must be all encrypted, in format 1: decrypt it to edit it");
-    }
-    if (passphraseFile == null) {
-      throw new ConfigException(
-          file, "is encrypted: set " + PASSPHRASE_VARIABLE + " to a file with its passphrase");
     }
     Base64.Decoder base64 = Base64.getDecoder();
     try {
       Cipher cipher =
           cipher(
               Cipher.DECRYPT_MODE,
-              passphrase(passphraseFile),
+              passphrase.get(),
               base64.decode(words[2]),
               base64.decode(words[3]));
       return new String(cipher.doFinal(base64.decode(words[4])), UTF_8);
@@ -95,7 +114,7 @@ public final class EncryptedText {
   }
 
   /** Its mode is not checked, since a service manager's secrets are often readable by a group. */
-  private static String passphrase(Path file) {
+  public static String passphrase(Path file) {
     return PlainFiles.read(file).strip();
   }
 

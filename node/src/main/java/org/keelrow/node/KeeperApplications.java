@@ -1,30 +1,32 @@
 package org.keelrow.node;
 
-import org.keelrow.net.Warnings;
-import org.keelrow.keeper.admission.KeeperOffer;
-import org.keelrow.net.ConfigException;
 import java.time.Duration;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.net.Transport;
-import org.keelrow.keeper.admission.Application;
-import org.keelrow.net.Problem;
-import org.keelrow.net.Endpoint;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.net.Identity;
-import java.util.List;
+import org.keelrow.keeper.admission.Application;
+import org.keelrow.keeper.admission.KeeperOffer;
 import org.keelrow.keeper.admission.KeeperOffers;
-import java.util.Map;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Problem;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
+import org.keelrow.protocol.codec.Blob;
 import org.slf4j.LoggerFactory;
+
 /**
  * Applies to each keeper in a node's config that does not serve it. It has a transport of its own,
  * and only while it has someone to ask, since it must work before the node's log is open.
  */
 final class KeeperApplications implements AutoCloseable {
-  private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(KeeperApplications.class));
+  private static final Warnings WARNINGS =
+      new Warnings(LoggerFactory.getLogger(KeeperApplications.class));
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** A keeper may have lost its whole folder. */
@@ -85,17 +87,27 @@ final class KeeperApplications implements AutoCloseable {
   private void ask(Transport transport, List<Endpoint> keepers) throws InterruptedException {
     Map<Endpoint, KeeperOffer> refusing = notServing(KeeperOffers.ask(transport, keepers));
     if (!refusing.isEmpty() && application() instanceof Application application) {
-      refusing = notServing(KeeperOffers.apply(transport, List.copyOf(refusing.keySet()), application));
+      refusing =
+          notServing(KeeperOffers.apply(transport, List.copyOf(refusing.keySet()), application));
     }
-    problem = refusing.entrySet().stream().findFirst()
-            .map(first -> Problem.warning("not_admitted", "has no place at its keeper at %s: %s"
-                            .formatted(first.getKey().address(), first.getValue().refusal().replaceAll("[^ -~]", "?"))))
+    problem =
+        refusing.entrySet().stream()
+            .findFirst()
+            .map(
+                first ->
+                    Problem.warning(
+                        "not_admitted",
+                        "has no place at its keeper at %s: %s"
+                            .formatted(
+                                first.getKey().address(),
+                                first.getValue().refusal().replaceAll("[^ -~]", "?"))))
             .orElse(null);
   }
 
   private Map<Endpoint, KeeperOffer> notServing(Map<Endpoint, KeeperOffer> offers) {
     Map<Endpoint, KeeperOffer> rest = new LinkedHashMap<>();
-    offers.forEach((keeper, offer) -> {
+    offers.forEach(
+        (keeper, offer) -> {
           if (offer.serves()) {
             serving.put(keeper, System.nanoTime());
           } else {
@@ -110,8 +122,13 @@ final class KeeperApplications implements AutoCloseable {
     try {
       keys = keys == null ? PartyKeys.read(config.nodeSettings().keys()) : keys;
       List<Blob> parties = List.copyOf(keys.signers().keySet());
-      return parties.isEmpty() ? null
-          : Application.sign(identity.fingerprint(), parties.get(Math.floorMod(applications++, parties.size())), keys.logKeysUnder(identity), wanted.get());
+      return parties.isEmpty()
+          ? null
+          : Application.sign(
+              identity.fingerprint(),
+              parties.get(Math.floorMod(applications++, parties.size())),
+              keys.logKeysUnder(identity),
+              wanted.get());
     } catch (ConfigException e) {
       WARNINGS.warn("Cannot apply to a keeper: {}", e.getMessage());
       return null;

@@ -261,8 +261,8 @@ class ProceduresTest extends OnAMachineTestBase {
         "join alice-2 --listen %s --api-port %d --heap-mb 256 --keepers %s"
             .formatted(ports.next(), ports.next().port(), cards);
     List<String> steps = commandsIn(keelrow(join).done());
-    keelrow(steps.get(0)).done();
-    keelrow(steps.get(1).replace("DOLLARS", "9,000") + " --as alice").done();
+    keelrow(steps.get(2)).done();
+    keelrow(steps.get(0).replace("DOLLARS", "9,000") + " --as alice").done();
 
     keelrow("policy --cap alice=0 --as hub").done();
     assertThat(run("alice", deposit(1_000_000)).getOutcome()).isEqualTo(Result.Outcome.FAILED);

@@ -34,19 +34,34 @@ public final class Background {
    * Starts the supervisor unless there is one, and waits until every process serves or has a fault.
    */
   public static void start(Site site) {
+    Runnable check = launch(site);
+    for (Home home : site.homes()) {
+      awaitSettled(site, home, check);
+    }
+  }
+
+  /** The same, but waits only until one process says how it is. */
+  static void startUntilItAnswers(Site site, Home home) {
+    Runnable check = launch(site);
+    await(
+        () -> {
+          check.run();
+          return !Condition.of(site, home).version().isEmpty();
+        },
+        START_PATIENCE,
+        home.name() + " has not started yet. See " + home.log() + ".");
+  }
+
+  /** Gives a check that throws once the supervisor has failed. */
+  private static Runnable launch(Site site) {
     Path log = site.folder().resolve("run.log");
     Optional<ProcessHandle> started =
         RunLock.isHeld(site) ? Optional.empty() : detach(log, "run", site.folder().toString());
-    for (Home home : site.homes()) {
-      awaitSettled(
-          site,
-          home,
-          () -> {
-            if (started.filter(ProcessHandle::isAlive).isEmpty() && !RunLock.isHeld(site)) {
-              throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
-            }
-          });
-    }
+    return () -> {
+      if (started.filter(ProcessHandle::isAlive).isEmpty() && !RunLock.isHeld(site)) {
+        throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
+      }
+    };
   }
 
   /**

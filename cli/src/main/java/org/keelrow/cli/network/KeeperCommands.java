@@ -1,26 +1,26 @@
 package org.keelrow.cli.network;
 
-import java.nio.file.Path;
-import org.keelrow.cli.text.Words;
-import org.keelrow.keeper.admission.Guest;
-import org.keelrow.cli.text.Table;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.keeper.admission.OfferSettings;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,31 +35,51 @@ public final class KeeperCommands {
 
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin OfferOptions offer, @Mixin Screen screen) {
-    screen.say(Cards.of(process.newcomers().addKeeper(process.server(), offer.appliedTo(OfferSettings.DEFAULT))));
+    screen.say(
+        Cards.of(
+            process
+                .newcomers()
+                .addKeeper(process.server(), offer.appliedTo(OfferSettings.DEFAULT))));
   }
 
-  @Command(description = "Show or change whom a keeper admits by itself, and list those that it has")
+  @Command(
+      description = "Show or change whom a keeper admits by itself, and list those that it has")
   void offer(
       @Parameters(paramLabel = "KEEPER", description = "As 'keelrow status' names it") String name,
-      @Mixin OfferOptions changes, @Mixin SiteOption folder, @Mixin Screen screen) {
-    Path home = folder.existing().homes().stream()
-            .filter(one -> one.name().equals(name) && one.config().role() == ProcessConfig.Role.KEEPER)
-            .findAny().orElseThrow(() -> Failure.refused("No keeper here is called " + name + ".")).folder();
+      @Mixin OfferOptions changes,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    Path home =
+        folder.existing().homes().stream()
+            .filter(
+                one -> one.name().equals(name) && one.config().role() == ProcessConfig.Role.KEEPER)
+            .findAny()
+            .orElseThrow(() -> Failure.refused("No keeper here is called " + name + "."))
+            .folder();
     OfferSettings before = requireNonNullElse(OfferSettings.in(home), OfferSettings.NO_PLACES);
     OfferSettings offer = changes.appliedTo(before);
     if (!offer.equals(before)) {
       offer.writeIn(home);
     }
-    screen.say("%s offers up to %d places of %s MB, as far as its disk has room%s."
-            .formatted(name, offer.places(), Words.number(offer.quotaMb()), offer.founders() ? ", and admits founders with no quota" : ""));
-    screen.say("Its operator is " + requireNonNullElse(offer.operator(), "known by its host") + ".");
+    screen.say(
+        "%s offers up to %d places of %s MB, as far as its disk has room%s."
+            .formatted(
+                name,
+                offer.places(),
+                Words.number(offer.quotaMb()),
+                offer.founders() ? ", and admits founders with no quota" : ""));
+    screen.say(
+        "Its operator is " + requireNonNullElse(offer.operator(), "known by its host") + ".");
     List<Guest> guests = Guest.allIn(home);
     if (!guests.isEmpty()) {
       Table table = Table.of("account", "quota", "node");
       for (Guest guest : guests) {
         Served node = guest.node();
         String quota = node.quotaMb() == null ? "none" : node.quotaMb() + " MB";
-        table.row(String.valueOf(guest.account()), offer.refuses().contains(node.fingerprint()) ? "forgotten" : quota, node.fingerprint().toString());
+        table.row(
+            String.valueOf(guest.account()),
+            offer.refuses().contains(node.fingerprint()) ? "forgotten" : quota,
+            node.fingerprint().toString());
       }
       screen.show(table);
     }

@@ -21,9 +21,8 @@ final class NewProcess {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      required = true,
-      description = "The address by which the others reach it")
-  private Address address;
+      description = "The address by which the others reach it. Only a member's node needs none")
+  private @Nullable Address address;
 
   @Option(
       names = "--invitation",
@@ -50,8 +49,20 @@ final class NewProcess {
   @Mixin private SiteOption folder;
 
   Server server() {
+    if (address == null) {
+      throw Failure.usage("Give --listen, since others must be able to dial it.");
+    }
+    return serverAt(address);
+  }
+
+  /** With no address it takes no calls, and is reached through relays. */
+  Server node() {
+    return serverAt(address == null ? Address.loopback(0) : address);
+  }
+
+  private Server serverAt(Address listen) {
     try {
-      return new Server(name, address, null, Resources.of(threads, heapMb));
+      return new Server(name, listen, null, Resources.of(threads, heapMb));
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
@@ -64,6 +75,8 @@ final class NewProcess {
     }
     return new Newcomers(
         site,
-        invitation == null ? Invitation.of(site) : Invitation.read(invitation).upToDateFor(site));
+        invitation == null
+            ? Invitation.withKeepersOf(site)
+            : Invitation.read(invitation).upToDateFor(site));
   }
 }

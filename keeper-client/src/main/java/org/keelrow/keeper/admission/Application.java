@@ -1,21 +1,22 @@
 package org.keelrow.keeper.admission;
 
 import java.security.cert.CertificateException;
-import java.util.List;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.net.Endpoint;
-import org.keelrow.protocol.codec.Out;
-import org.keelrow.keeper.quorum.Membership;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.Purpose;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.keeper.seal.Signatures;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+
 /**
  * A node's request for a place. It holds only for the TLS identity that its proofs name.
  *
@@ -23,7 +24,8 @@ import org.keelrow.net.Identity;
  * @param keepers all that the node is to have
  * @param proofs one by each key of its log, so that nobody can take another's log
  */
-public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs) implements Writable {
+public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs)
+    implements Writable {
   private static final int MAX_CERTIFICATE = 1024;
 
   /** A signature on the node's identity. */
@@ -34,11 +36,15 @@ public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs
     }
   }
 
-  public static Application sign(Fingerprint node, Blob party, List<Identity> logKeys, List<Endpoint> keepers) {
+  public static Application sign(
+      Fingerprint node, Blob party, List<Identity> logKeys, List<Endpoint> keepers) {
     List<Proof> proofs = new ArrayList<>();
     for (Identity key : logKeys) {
       try {
-        proofs.add(new Proof(new Blob(key.certificate().getEncoded()), Signatures.ECDSA.signing(key).apply(messageOf(node))));
+        proofs.add(
+            new Proof(
+                new Blob(key.certificate().getEncoded()),
+                Signatures.ECDSA.signing(key).apply(messageOf(node))));
       } catch (CertificateException e) {
         throw new IllegalArgumentException("the certificate cannot be encoded", e);
       }
@@ -47,8 +53,11 @@ public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs
   }
 
   static Application parse(In in) {
-    return new Application(Blob.read(in, 32), Membership.readList(in),
-        in.list(2, i -> new Proof(Blob.read(i, MAX_CERTIFICATE), Blob.read(i, Signatures.MAX_BYTES))));
+    return new Application(
+        Blob.read(in, 32),
+        Membership.readList(in),
+        in.list(
+            2, i -> new Proof(Blob.read(i, MAX_CERTIFICATE), Blob.read(i, Signatures.MAX_BYTES))));
   }
 
   /** What a keeper would serve, or null unless each of the log's keys has signed for this node. */

@@ -1,21 +1,23 @@
 package org.keelrow.keeper.admission;
 
-import java.util.List;
-import java.nio.file.Path;
-import org.keelrow.net.TomlFiles;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.TomlFiles;
+
 /**
  * A node that a keeper has admitted by itself. Each has a file beside the keeper's config, so that
  * a keeper on an empty disk copies the log of a node that is switched off.
  *
  * @param account the party whose listing vouched for the node
  */
-public record Guest(@JsonProperty(required = true) int account, @JsonProperty(required = true) Served node) {
+public record Guest(
+    @JsonProperty(required = true) int account, @JsonProperty(required = true) Served node) {
   private static final String FOLDER = "admitted";
 
   /** Those of the keeper in this folder, also any that it now refuses. */
@@ -24,8 +26,11 @@ public record Guest(@JsonProperty(required = true) int account, @JsonProperty(re
       return List.of();
     }
     try (Stream<Path> files = Files.list(home.resolve(FOLDER))) {
-      return files.filter(file -> file.toString().endsWith(".toml")).sorted()
-          .map(file -> TomlFiles.read(file, Guest.class)).toList();
+      return files
+          .filter(file -> file.toString().endsWith(".toml"))
+          .sorted()
+          .map(file -> TomlFiles.read(file, Guest.class))
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list " + home.resolve(FOLDER), e);
     }

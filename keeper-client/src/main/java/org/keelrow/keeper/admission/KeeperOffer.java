@@ -1,11 +1,12 @@
 package org.keelrow.keeper.admission;
 
-import org.keelrow.protocol.codec.In;
+import java.util.Locale;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
-import java.util.Locale;
+
 /**
  * What a keeper answers to anyone who asks, or applies.
  *
@@ -14,17 +15,17 @@ import java.util.Locale;
  * @param serves whether it serves the caller
  * @param refusal why it did not admit the caller, if that applied
  */
-public record KeeperOffer(String operator, int places, int quotaMb, boolean serves, String refusal) implements Writable {
+public record KeeperOffer(String operator, int places, int quotaMb, boolean serves, String refusal)
+    implements Writable {
   public static KeeperOffer read(In in) {
     return new KeeperOffer(in.text(40), in.id(), in.id(), in.flag(), in.text(400));
   }
 
-  /**
-   * Who runs the keeper with this card. On loopback, as in a trial, each port counts as a host.
-   */
+  /** Who runs the keeper with this card. On loopback, as in a trial, each port counts as a host. */
   public String operatorAt(Endpoint keeper) {
     Address address = keeper.address();
-    String host = address.equals(Address.loopback(address.port())) ? address.toString() : address.host();
+    String host =
+        address.equals(Address.loopback(address.port())) ? address.toString() : address.host();
     return (isOperator(operator) ? operator : host).toLowerCase(Locale.ROOT);
   }
 

@@ -1,21 +1,22 @@
 package org.keelrow.keeper.admission;
 
-import java.util.Comparator;
 import java.time.Duration;
-import org.keelrow.net.Transport;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.FrameHandler;
 import java.util.ArrayList;
-import org.keelrow.net.Connection;
-import org.keelrow.net.Fingerprint;
-import java.util.LinkedHashMap;
-import org.keelrow.net.Link;
-import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.keelrow.protocol.codec.In;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.In;
+
 /** Asks keepers what they offer, all at once, and chooses among them. */
 public final class KeeperOffers {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -24,12 +25,15 @@ public final class KeeperOffers {
   private KeeperOffers() {}
 
   /** The offers of those that answer, in the order given. */
-  public static Map<Endpoint, KeeperOffer> ask(Transport transport, List<Endpoint> keepers) throws InterruptedException {
+  public static Map<Endpoint, KeeperOffer> ask(Transport transport, List<Endpoint> keepers)
+      throws InterruptedException {
     return call(transport, keepers, new OfferCall(null));
   }
 
   /** The same, once each has decided on the application. */
-  public static Map<Endpoint, KeeperOffer> apply(Transport transport, List<Endpoint> keepers, Application application) throws InterruptedException {
+  public static Map<Endpoint, KeeperOffer> apply(
+      Transport transport, List<Endpoint> keepers, Application application)
+      throws InterruptedException {
     return call(transport, keepers, new OfferCall(application));
   }
 
@@ -42,15 +46,19 @@ public final class KeeperOffers {
     roomiest.sort(Comparator.comparingInt(offer -> -offer.getValue().places()));
     for (var offer : roomiest) {
       Endpoint keeper = offer.getKey();
-      if (offer.getValue().places() > 0 && identities.add(keeper.fingerprint()) && operators.add(offer.getValue().operatorAt(keeper))) {
+      if (offer.getValue().places() > 0
+          && identities.add(keeper.fingerprint())
+          && operators.add(offer.getValue().operatorAt(keeper))) {
         chosen.add(keeper);
       }
     }
     return chosen;
   }
 
-  private static Map<Endpoint, KeeperOffer> call(Transport transport, List<Endpoint> keepers, OfferCall call) throws InterruptedException {
-    List<Exchange> exchanges = keepers.stream().map(keeper -> new Exchange(transport, keeper)).toList();
+  private static Map<Endpoint, KeeperOffer> call(
+      Transport transport, List<Endpoint> keepers, OfferCall call) throws InterruptedException {
+    List<Exchange> exchanges =
+        keepers.stream().map(keeper -> new Exchange(transport, keeper)).toList();
     try {
       exchanges.forEach(exchange -> exchange.link.send(call.encode()));
       long giveUp = System.nanoTime() + PATIENCE.toNanos();

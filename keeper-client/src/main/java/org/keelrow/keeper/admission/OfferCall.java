@@ -1,8 +1,9 @@
 package org.keelrow.keeper.admission;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.jspecify.annotations.Nullable;
+
 /** The one frame that a stranger may send a keeper. The reply is a {@link KeeperOffer}. */
 public record OfferCall(@Nullable Application application) {
   public static final int MAX_BYTES = 8 << 10;

@@ -1,13 +1,14 @@
 package org.keelrow.keeper.admission;
 
-import java.util.List;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.keelrow.net.TomlFiles;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.TomlFiles;
+
 /**
  * A keeper's {@code offer.toml}: whom it admits by itself. With no such file it admits nobody.
  *
@@ -25,7 +26,8 @@ public record OfferSettings(
     List<Fingerprint> refuses) {
   public static final int MOST_PLACES = 1000;
   public static final OfferSettings DEFAULT = new OfferSettings(null, 100, 600, false, List.of());
-  public static final OfferSettings NO_PLACES = new OfferSettings(null, 0, DEFAULT.quotaMb, false, List.of());
+  public static final OfferSettings NO_PLACES =
+      new OfferSettings(null, 0, DEFAULT.quotaMb, false, List.of());
 
   /** Founders' keepers serve founders' nodes with no quota from the start. */
   public static final OfferSettings OF_A_FOUNDER =
@@ -33,7 +35,8 @@ public record OfferSettings(
 
   public OfferSettings {
     if (operator != null && !KeeperOffer.isOperator(operator)) {
-      throw new IllegalArgumentException("an operator is up to 40 letters, digits, dots or hyphens");
+      throw new IllegalArgumentException(
+          "an operator is up to 40 letters, digits, dots or hyphens");
     }
     if (places < 0 || places > MOST_PLACES) {
       throw new IllegalArgumentException("places must be from 0 to " + MOST_PLACES);
@@ -58,7 +61,11 @@ public record OfferSettings(
   }
 
   public OfferSettings refusing(Fingerprint node) {
-    return new OfferSettings(operator, places, quotaMb, founders,
+    return new OfferSettings(
+        operator,
+        places,
+        quotaMb,
+        founders,
         Stream.concat(refuses.stream(), Stream.of(node)).distinct().toList());
   }
 

@@ -1,16 +1,16 @@
 package org.keelrow.keeper.disk;
 
-import org.keelrow.net.Fingerprint;
-import java.util.function.ToIntFunction;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.ToIntFunction;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Records;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +71,7 @@ final class Accounts {
       LOG.error(
           "Log {} has records of {} accounts, and no further one is defended",
           shelf.node.brief(),
-most);
+          most);
     }
   }
 }

@@ -1,7 +1,8 @@
 package org.keelrow.keeper.disk;
 
-import org.keelrow.net.Fingerprint;
 import java.util.function.ToIntFunction;
+import org.keelrow.net.Fingerprint;
+
 /**
  * How much a keeper retains and gathers. A node or keeper that is behind by more than the retained
  * log needs a full copy.
@@ -12,7 +13,8 @@ import java.util.function.ToIntFunction;
  *     held. The more it is, the fewer old values and files the database gets
  * @param mostAccounts how many accounts it defends for each log
  */
-public record Limits(int segmentBytes, int segments, long stageBytes, ToIntFunction<Fingerprint> mostAccounts) {
+public record Limits(
+    int segmentBytes, int segments, long stageBytes, ToIntFunction<Fingerprint> mostAccounts) {
   public static final Limits DEFAULT =
       new Limits(16 << 20, 64, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 6));
 

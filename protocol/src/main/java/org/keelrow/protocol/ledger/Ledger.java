@@ -22,6 +22,7 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Scheme;
@@ -297,6 +298,11 @@ public final class Ledger {
 
   public @Nullable Integer accountNamed(String name) {
     return state.accounts.directory().accountNamed(name);
+  }
+
+  public Status.@Nullable Listing listingWithKey(Blob key) {
+    Integer account = state.accounts.directory().accountWithKey(key);
+    return account == null ? null : listing(account);
   }
 
   public Status.@Nullable Balance balance(int account) {
