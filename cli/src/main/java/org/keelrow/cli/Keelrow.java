@@ -27,6 +27,7 @@ import org.keelrow.cli.network.KeyCommands;
 import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
 import org.keelrow.cli.network.RecoverCommand;
+import org.keelrow.cli.network.ReplanCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.network.StandbyCommand;
@@ -70,6 +71,7 @@ public final class Keelrow implements Effects.Owner {
           LedgerCommands.class,
           TokenCommands.class,
           PlanCommand.class,
+          ReplanCommand.class,
           RunCommands.class,
           StandbyCommand.class,
           SwitchoverCommand.class,

@@ -17,6 +17,8 @@ import org.keelrow.net.PlainFiles;
  */
 public record Machine(String name, Address first, int cores, int memoryMb, String site) {
   public static final int USUAL_FIRST_PORT = 7400;
+  public static final int USUAL_CORES = 1;
+  public static final int USUAL_GIB = 4;
 
   private static final Pattern LINE =
       Pattern.compile(
@@ -72,6 +74,22 @@ public record Machine(String name, Address first, int cores, int memoryMb, Strin
         number(parts, "cores", usualCores),
         1024 * number(parts, "gib", usualGib),
         Objects.requireNonNullElse(parts.group("site"), ""));
+  }
+
+  /** Whether this is its site, its host, its host and first port, or its folder. */
+  public boolean isNamedBy(String word) {
+    return !word.isEmpty() && List.of(site, first.host(), first.toString(), name).contains(word);
+  }
+
+  /** As {@link #parse} reads it. */
+  String line() {
+    boolean hasPort = !parse(first.host(), cores, USUAL_GIB).name.equals(name);
+    return (hasPort ? first : first.host())
+        + " "
+        + cores
+        + " "
+        + memoryMb / 1024
+        + (site.isEmpty() ? "" : " site=" + site);
   }
 
   private static int number(Matcher parts, String group, int usual) {

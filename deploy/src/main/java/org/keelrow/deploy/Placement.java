@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
@@ -56,6 +58,7 @@ public final class Placement {
   private static final int MACHINE_MB_PER_NODE = STANDBY_MACHINE_MB / 2;
   private static final int LEAST_HEAP_MB = 96;
   private static final int MOST_HEAP_MB = 16 * 1024;
+  private static final int KEEPER_THREADS = 2;
   private static final int MOST_THREADS = 8;
 
   private enum Kind {
@@ -283,6 +286,34 @@ public final class Placement {
     return machine.first().port() + 2 * sharing.size() + sharing.indexOf(process);
   }
 
+  /** For each machine's agent, the first port after its processes' that its host has free. */
+  public Map<Machine, Address> agents() {
+    Set<Address> taken = new HashSet<>();
+    seats.forEach(
+        (machine, its) ->
+            IntStream.range(0, 2 * its.size()).forEach(i -> taken.add(port(machine, i))));
+    Map<Machine, Address> agents = new LinkedHashMap<>();
+    for (Machine machine : domains.machines().stream().filter(seats::containsKey).toList()) {
+      int offset = 0;
+      while (!taken.add(port(machine, offset))) {
+        offset++;
+      }
+      agents.put(machine, port(machine, offset));
+    }
+    return agents;
+  }
+
+  /** For a keeper that a machine gets after it was planned. */
+  static Resources laterKeeperOn(Machine machine) {
+    return Resources.of(
+        Math.min(machine.cores(), KEEPER_THREADS),
+        Math.min(KEEPER_HEAP_MB, machine.memoryMb() / 5));
+  }
+
+  private static Address port(Machine machine, int offset) {
+    return new Address(machine.first().host(), machine.first().port() + offset);
+  }
+
   /**
    * Keepers' machines that can all be lost at once: none has a replica, and no two have keepers of
    * one node. They come in a mixed order, which is the same each time.
@@ -345,10 +376,10 @@ public final class Placement {
           "%s has too little memory for %d processes. Add machines, or put more parties in a process."
               .formatted(machine.name(), sharing.size()));
     }
-    int threads = Math.min(machine.cores(), kind == Kind.KEEPER ? 2 : MOST_THREADS);
+    int threads = Math.min(machine.cores(), kind == Kind.KEEPER ? KEEPER_THREADS : MOST_THREADS);
     return new Server(
         name,
-        new Address(machine.first().host(), machine.first().port() + 2 * index),
+        port(machine, 2 * index),
         null,
         Resources.of(threads, Math.min(heapMb, MOST_HEAP_MB)));
   }

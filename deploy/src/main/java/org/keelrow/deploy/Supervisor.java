@@ -45,6 +45,7 @@ public final class Supervisor {
 
   private final Warnings complaints = new Warnings(LOG);
   private long ticks;
+  private @Nullable Agent agent;
 
   private final HeadStart headStart = new HeadStart();
   private boolean nodesOnly = Runtime.getRuntime().availableProcessors() == 1;
@@ -61,6 +62,9 @@ public final class Supervisor {
           tick();
         } while (!stopping.await(TICK.toMillis(), MILLISECONDS) && !RunLock.isAskedToStop(site));
       } finally {
+        if (agent != null) {
+          agent.close();
+        }
         slots.values().parallelStream().forEach(Slot::stop);
       }
     } finally {
@@ -89,9 +93,21 @@ public final class Supervisor {
     }
   }
 
+  /** It comes after the processes, whose start is more urgent. */
+  private void startAgent() {
+    if (agent == null && !slots.isEmpty() && !nodesOnly && Agent.isSetUp(site)) {
+      try {
+        agent = new Agent(site);
+      } catch (RuntimeException e) {
+        complaints.warn("The operator cannot reach this machine: {}", e.getMessage());
+      }
+    }
+  }
+
   private void tick() {
     if (ticks++ % TICKS_BETWEEN_CHECKS == 0) {
       checkThatItCanStart();
+      startAgent();
     }
     List<Home> homes = site.homes();
     for (Slot slot : List.copyOf(slots.values())) {

@@ -159,12 +159,17 @@ public record Upgrade(Site site, Consumer<String> report) {
   }
 
   private Home newKeeperBeside(Home node) {
-    ProcessConfig config = node.config();
     Resources resources =
         node.resources().equals(Resources.LIGHT)
             ? Resources.LIGHT
             : Resources.of(1, Math.min(node.resources().heapMb(), Placement.KEEPER_HEAP_MB));
-    Server server = new Server(freeName(), freeAddress(config.listen()), config.proxy(), resources);
+    return addKeeper(node, node.config().listen(), resources);
+  }
+
+  /** With the ledger and proxy of another process, on the first free port above an address. */
+  Home addKeeper(Home like, Address above, Resources resources) {
+    ProcessConfig config = like.config();
+    Server server = new Server(freeName(), freeAddress(above), config.proxy(), resources);
     Layout.writeIdentity(site, server);
     Layout.writeConfig(site, Role.KEEPER, server, config.ledger(), List.of(), List.of(), null);
     return site.home(server.name());

@@ -23,6 +23,8 @@ class MachineTest {
   void aHostIsANameOrAnAddressOfEitherFamily(String line, String name, String first, int cores) {
     assertThat(Machine.parse(line, 1, 4))
         .isEqualTo(new Machine(name, Address.parse(first), cores, 4096));
+    Machine placed = Machine.parse(line + " site=east", 1, 4);
+    assertThat(Machine.parse(placed.line(), 9, 9)).isEqualTo(placed);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,13 @@ import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.FailureDomains;
+import org.keelrow.deploy.Inventory;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Market;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.Address;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,6 +50,12 @@ public final class PlanCommand implements Runnable {
       required = true,
       description = "Where the folders go")
   private Path out;
+
+  @Option(
+      names = "--operator",
+      paramLabel = "DIR",
+      description = "Where the folder for 'keelrow replan' goes. Default: beside --out")
+  private @Nullable Path operator;
 
   @Option(names = "--hubs", paramLabel = "N", required = true, description = "How many hubs")
   private int hubs;
@@ -90,14 +99,14 @@ public final class PlanCommand implements Runnable {
   @Option(
       names = "--cores",
       paramLabel = "N",
-      defaultValue = "1",
+      defaultValue = "" + Machine.USUAL_CORES,
       description = "Of a machine whose line has none. Default: ${DEFAULT-VALUE}")
   private int cores;
 
   @Option(
       names = "--gib",
       paramLabel = "N",
-      defaultValue = "4",
+      defaultValue = "" + Machine.USUAL_GIB,
       description = "Its memory. Default: ${DEFAULT-VALUE}")
   private int gib;
 
@@ -180,9 +189,15 @@ public final class PlanCommand implements Runnable {
               placement.nodes(Map.of()),
               market.parties(),
               market.channels());
+      Inventory inventory = new Inventory(operatorsFolder());
       Layout.write(
           blueprint, server -> new Site(out.resolve(placement.machineOf(server.name()).name())));
+      inventory.create(placement.agents(), keepers, out);
       report(machines, blueprint, placement);
+      screen.say(
+          "Keep "
+              + inventory.folder()
+              + " as a secret. With it, 'keelrow replan' moves the keepers of lost hosts.");
       long without =
           market.nodesOfHubs().size()
               - blueprint.nodes().stream().filter(node -> node.standby() != null).count();
@@ -195,6 +210,22 @@ public final class PlanCommand implements Runnable {
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** It is never that of an earlier plan, whose network may still run. */
+  private Path operatorsFolder() {
+    if (operator != null && Files.exists(operator)) {
+      throw Failure.refused(operator + " exists already.");
+    }
+    Path folder = operator;
+    for (int n = 1; folder == null || Files.exists(folder); n++) {
+      folder = Path.of(out.toAbsolutePath().normalize() + ".operator" + (n == 1 ? "" : "-" + n));
+    }
+    Path parent = folder.toAbsolutePath().resolveSibling(".");
+    if (Files.exists(parent) && !Files.isWritable(parent)) {
+      throw Failure.refused(folder + " cannot be written. Name another with --operator.");
+    }
+    return folder;
   }
 
   private Market market(int machines) {
@@ -225,13 +256,15 @@ public final class PlanCommand implements Runnable {
     Map<Machine, List<Server>> shares =
         blueprint.servers().stream()
             .collect(groupingBy(server -> placement.machineOf(server.name())));
-    Table table = Table.of("folder", "processes, with their ports");
+    Table table = Table.of("folder", "processes, with their ports", "agent's port");
+    Map<Machine, Address> agents = placement.agents();
     for (Machine machine : machines) {
       table.row(
           out.resolve(machine.name()),
           shares.getOrDefault(machine, List.of()).stream()
               .map(server -> server.name() + " " + server.address().port())
-              .collect(joining(", ")));
+              .collect(joining(", ")),
+          agents.get(machine) instanceof Address agent ? agent.port() : "");
     }
     screen.show(table);
     screen.blank();
