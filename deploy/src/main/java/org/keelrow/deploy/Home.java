@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
@@ -113,7 +114,7 @@ public record Home(Path folder) {
     if (!EVERY_ADDRESS.contains(config.listen().host())) {
       return own;
     }
-    return config.ledger().stream()
+    return KnownSeats.of(config).seats().replicas().stream()
         .filter(listed -> listed.fingerprint().equals(own.fingerprint()))
         .findFirst()
         .orElse(own);

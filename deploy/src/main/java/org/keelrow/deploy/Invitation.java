@@ -10,13 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 import org.keelrow.keeper.admission.KeeperOffer;
 import org.keelrow.keeper.admission.KeeperOffers;
 import org.keelrow.keeper.quorum.Membership;
-import org.keelrow.ledger.client.GenesisFile;
-import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
@@ -57,7 +54,8 @@ public record Invitation(Path genesis, List<Endpoint> ledger, List<Endpoint> kee
     if (homes.isEmpty()) {
       throw new DeployException(site.folder() + " holds no process.");
     }
-    return new Invitation(site.genesisFile(), homes.getFirst().config().ledger());
+    return new Invitation(
+        site.genesisFile(), KnownSeats.of(homes.getFirst().config()).seats().replicas());
   }
 
   public static Invitation read(Path folder) {
@@ -70,16 +68,7 @@ public record Invitation(Path genesis, List<Endpoint> ledger, List<Endpoint> kee
    * edits.
    */
   public Invitation upToDateFor(Site site) {
-    boolean isMember = site.exists() && !site.homes().isEmpty();
-    List<Endpoint> known = isMember ? of(site).ledger() : ledger;
-    List<Endpoint> asked = Stream.concat(known.stream(), ledger.stream()).distinct().toList();
-    try (var transport = new Transport(Identity.generate(), null, 1);
-        var client = new LedgerClient(transport, asked, GenesisFile.read(genesis).network())) {
-      return new Invitation(
-          genesis,
-          client.seats().thenApply(Seats::replicas).exceptionally(_ -> known).join(),
-          keepers);
-    }
+    return new Invitation(genesis, new LedgerSeats(site).ask(this).replicas(), keepers);
   }
 
   /** Asks its keepers for their offers, and chooses four of different operators. */

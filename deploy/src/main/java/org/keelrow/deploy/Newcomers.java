@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
@@ -30,14 +32,24 @@ public record Newcomers(Site site, Invitation invitation) {
     return keeper;
   }
 
-  /** An empty replica, in the seat of an old one. */
-  public Endpoint addReplica(Server server, Endpoint old) {
-    if (!invitation.ledger().contains(old)) {
+  /** An empty replica, in the seat of an old one, or else one that waits to be admitted. */
+  public Endpoint addReplica(Server server, @Nullable Endpoint old) {
+    Seats seats = new LedgerSeats(site).ask(invitation);
+    if (old != null && seats.of(old.fingerprint()).isEmpty()) {
       throw new DeployException("The ledger has no replica " + old + ".");
     }
     Endpoint replica = admit(server);
-    List<Endpoint> ledger = Rewiring.swapped(invitation.ledger(), old, replica);
-    Layout.writeConfig(site, Role.LEDGER, server, ledger, List.of(), List.of(), null);
+    List<Endpoint> ledger =
+        old == null ? seats.replicas() : Rewiring.swapped(seats.replicas(), old, replica);
+    Seats.Seat seat =
+        old == null
+            ? Seats.Seat.forNewcomer(replica, 0)
+            : seats.of(old.fingerprint()).orElseThrow();
+    Home home = site.home(server.name());
+    TomlFiles.write(home.resourcesFile(), server.resources());
+    Layout.configOf(site, Role.LEDGER, server, ledger, List.of(), List.of(), null)
+        .withLedger(ledger, old != null && seats.version() == 0 ? null : seat.number())
+        .write(home.configFile());
     return replica;
   }
 

@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -37,8 +38,9 @@ public final class Readiness implements AutoCloseable {
   }
 
   /**
-   * Whether a start is over: a replica has caught up or halted, a keeper answers, or a node can
-   * carry out commands. A keeper may still wait for its peers, and any process may have a fault.
+   * Whether a start is over: a replica has caught up, halted or found that it has no seat, a keeper
+   * answers, or a node can carry out commands. A keeper may still wait for its peers, and any
+   * process may have a fault.
    */
   public boolean hasStarted(ProcessConfig process) {
     return switch (process.role()) {
@@ -46,7 +48,10 @@ public final class Readiness implements AutoCloseable {
           describe(process).filter(state -> state.role() != ReplicaState.Role.STARTING).isPresent()
               || Monitor.ask(process).stream()
                   .flatMap(report -> report.problems().stream())
-                  .anyMatch(problem -> problem.kind() == Problem.Kind.FAULT);
+                  .anyMatch(
+                      problem ->
+                          problem.kind() == Problem.Kind.FAULT
+                              || problem.cause().equals(Seats.NO_SEAT));
       case KEEPER -> Monitor.ask(process).isPresent();
       case NODE ->
           Monitor.ask(process)

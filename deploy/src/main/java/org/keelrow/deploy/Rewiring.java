@@ -181,7 +181,7 @@ public record Rewiring(Site site) {
   private List<Home> swapEverywhere(Endpoint old, Endpoint next) {
     Map<Home, ProcessConfig> edits = new LinkedHashMap<>();
     for (Home home : site.homes()) {
-      ProcessConfig config = home.config();
+      ProcessConfig config = new LedgerSeats(site).listedInFull(home, old);
       List<Served> serves =
           config.serves().stream()
               .map(node -> node.withKeepers(swapped(node.keepers(), old, next)))
@@ -261,6 +261,7 @@ public record Rewiring(Site site) {
         serves,
         config.node(),
         config.monitor(),
+        config.seat(),
         config.archiveDays(),
         config.standby());
   }

@@ -6,6 +6,7 @@ import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
@@ -40,7 +41,7 @@ public final class KeeperMain implements AutoCloseable {
             genesis.accounts().size(),
             config.serves(),
             config.data().toFile()::getUsableSpace);
-    ledger = new LedgerClient(transport, config.ledger(), network);
+    ledger = new LedgerClient(transport, KnownSeats.of(config), network);
     offers = new OfferCalls(admissions, ledger::lookUp);
     try {
       server =
@@ -61,7 +62,13 @@ public final class KeeperMain implements AutoCloseable {
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.followWithoutDirectory(watch)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
-    reloader = new ConfigWatch(configFile, edited -> admissions.configure(edited.serves()));
+    reloader =
+        new ConfigWatch(
+            configFile,
+            edited -> {
+              ledger.configure(edited.ledger());
+              admissions.configure(edited.serves());
+            });
     monitor =
         Monitor.start(
             config,

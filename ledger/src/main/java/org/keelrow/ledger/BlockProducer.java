@@ -3,6 +3,7 @@ package org.keelrow.ledger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -88,17 +89,18 @@ final class BlockProducer {
   }
 
   private boolean majorityServes() throws InterruptedException {
-    int needed = links.count() / 2 + 1;
+    List<Integer> members = links.members();
+    int needed = members.size() / 2 + 1;
     var verdict = new CompletableFuture<Boolean>();
     var served = new AtomicInteger();
     var failed = new AtomicInteger();
-    for (int seat = 0; seat < links.count(); seat++) {
+    for (int seat : members) {
       (seat == links.self() ? desk.probe() : links.probe(seat, probeLimit))
           .whenComplete(
               (_, thrown) -> {
                 if (thrown == null
                     ? served.incrementAndGet() >= needed
-                    : failed.incrementAndGet() > links.count() - needed) {
+                    : failed.incrementAndGet() > members.size() - needed) {
                   verdict.complete(thrown == null);
                 }
               });

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.archive.Archive;
@@ -24,6 +23,7 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.feed.Snapshots;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.raft.Call;
+import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.ArchiveQuery;
@@ -51,7 +51,7 @@ final class Desk implements AutoCloseable {
   private final DiskColdStore cold;
   private final Feed feed;
   private final Upgrades upgrades;
-  private final Supplier<Seats> seats;
+  private final SeatChanges seats;
   private final Snapshots snapshots;
   private final Duration probePace;
   private final ExecutorService reader =
@@ -70,7 +70,7 @@ final class Desk implements AutoCloseable {
       DiskColdStore cold,
       Feed feed,
       Upgrades upgrades,
-      Supplier<Seats> seats) {
+      SeatChanges seats) {
     this.seats = seats;
     this.upgrades = upgrades;
     this.log = log;
@@ -93,7 +93,11 @@ final class Desk implements AutoCloseable {
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
-      case Request.AskSeats _ -> probe().thenApply(_ -> seats.get());
+      case Request.AskSeats _ -> confirmedSeats();
+      case Request.ChangeSeats(Seats next) ->
+          probe().thenCompose(_ -> seats.begin(next)).<Writable>thenApply(_ -> _ -> {});
+      case Request.AskWhole _ ->
+          probe().<Writable>thenApply(_ -> out -> out.flag(archive.isWhole()));
       case Request.Upgrade _ -> upgrades.upgrade();
       case Request.Probe _ -> probe();
       case Request.AskTime _ ->
@@ -113,7 +117,7 @@ final class Desk implements AutoCloseable {
                 return out -> out.maybe(held);
               });
 
-      case Request.Follow _, Request.Collect _, Request.Return _ ->
+      case Request.Follow _, Request.WatchSeats _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }
@@ -125,6 +129,19 @@ final class Desk implements AutoCloseable {
           cold.piece((ArchiveQuery.Finished) In.decode(Call.body(call), ArchiveQuery::read), true);
       default -> log.serve(call);
     };
+  }
+
+  /** With no quorum, but nothing while only its own config vouches for them. */
+  @Nullable Seats seats() {
+    Seats settled = seats.membership().settled();
+    return settled.version() > 0 || log.caughtUp() ? settled : null;
+  }
+
+  private CompletableFuture<Seats> confirmedSeats() {
+    Membership membership = seats.membership();
+    return membership.wasRemoved()
+        ? CompletableFuture.completedFuture(membership.settled())
+        : probe().thenApply(_ -> membership.settled());
   }
 
   CompletableFuture<ReplicaState> probe() {

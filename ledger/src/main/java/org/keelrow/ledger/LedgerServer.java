@@ -5,16 +5,19 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.cold.DiskColdStore;
 import org.keelrow.ledger.cold.SegmentSource;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.raft.Loops;
+import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.SenderQuotas;
 import org.keelrow.net.Endpoint;
@@ -44,7 +47,9 @@ public final class LedgerServer implements AutoCloseable {
 
   private final Loops loops = new Loops();
   private final Transport transport;
+  private final Membership membership;
   private final ReplicaLinks links;
+  private final Port port;
   private final Feed feed = new Feed();
   private final Archive archive;
   private final DiskColdStore cold;
@@ -55,6 +60,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Monitor monitor;
   private final Duration longestGap;
   private boolean led;
+  private @Nullable Seats told;
 
   /** Starts serving at once. Requests are answered when the replica has caught up. */
   public LedgerServer(ProcessConfig config) {
@@ -75,7 +81,10 @@ public final class LedgerServer implements AutoCloseable {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
-    this.links = new ReplicaLinks(transport, network, config.ledger());
+    this.membership =
+        new Membership(
+            config.data(), config.ledger(), transport.identity().fingerprint(), config.seat());
+    this.links = new ReplicaLinks(transport, network, membership);
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     var attestor = new Attestor(network, transport.identity());
     var quotas = new SenderQuotas(genesis.params().fee());
@@ -83,7 +92,8 @@ public final class LedgerServer implements AutoCloseable {
     try {
       Path archived = config.data().resolve("archive");
       FileAccess.require(config.data(), archived);
-      this.cold = new DiskColdStore(config.data().resolve("finished"), SegmentSource.among(links));
+      this.cold =
+          new DiskColdStore(config.data().resolve("finished"), () -> SegmentSource.among(links));
       this.archive = new Archive(archived, archiving, links, attestor);
       this.chain =
           new Chain(
@@ -96,12 +106,13 @@ public final class LedgerServer implements AutoCloseable {
               archiving.coldSegmentRows(),
               quotas::onBlock);
       var group = new UUID(network.w0(), network.w1());
-      this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
+      this.log =
+          new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, membership, links, chain);
     } catch (IOException e) {
       transport.close();
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
-    var signer = new BlockSigner(attestor, links.self(), archive);
+    var signer = new BlockSigner(attestor, links, archive);
     var batcher = new Batcher(log, signer, chain.applying::nanos);
     var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
     this.desk =
@@ -115,7 +126,7 @@ public final class LedgerServer implements AutoCloseable {
             cold,
             feed,
             new Upgrades(links, log, chain),
-            links::seats);
+            new SeatChanges(membership, links, log, archive::isWhole));
     var figures = new Figures(chain, intake, archive);
     problems
         .watch(this::problem)
@@ -125,10 +136,8 @@ public final class LedgerServer implements AutoCloseable {
         .watch(archive::problem);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     var allowances = new Allowances(Runtime.getRuntime().maxMemory());
-    transport.listen(
-        config.listen(),
-        _ -> true,
-        new Port(links, from -> new Session(from, network, links, desk, allowances)));
+    this.port = new Port(links, from -> new Session(from, network, links, desk, allowances));
+    transport.listen(config.listen(), _ -> true, port);
     loops.repeat("batches", batcher::appendNext);
     for (int i = 0; i < config.threads(); i++) {
       loops.repeat("intake-" + i, intake::checkNext);
@@ -136,9 +145,7 @@ public final class LedgerServer implements AutoCloseable {
     loops.repeat("deferred-answers", intake::replicateDeferred);
     var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
     loops.repeat("blocks", producer::makeNext);
-    for (int seat : links.others()) {
-      loops.repeat("relay-" + seat, () -> links.collectFrom(seat, desk::serveReplica));
-    }
+    loops.repeat("relays", () -> links.collectFromAll(desk::serveReplica));
     loops.repeat("health", this::checkHealth);
     loops.repeat("cold-scrub", cold::scrubNext);
     archive.start();
@@ -158,7 +165,9 @@ public final class LedgerServer implements AutoCloseable {
 
   private @Nullable Problem oldEdition() {
     Editions editions = chain.editions();
-    return !log.caughtUp() || editions.inForce().includes(editions.supported())
+    return !log.caughtUp()
+            || !membership.isSeated()
+            || editions.inForce().includes(editions.supported())
         ? null
         : Problem.warning(
             "old_edition",
@@ -174,6 +183,11 @@ public final class LedgerServer implements AutoCloseable {
     archive.checkHealth();
     cold.checkHealth();
     links.logChanges();
+    Seats seats = desk.seats();
+    if (!Objects.equals(told, seats)) {
+      told = seats;
+      port.tellSeats();
+    }
     if (led != log.leads()) {
       led = !led;
       LOG.info("{} at height {}", led ? "Leading" : "No longer leading", feed.height());
@@ -189,9 +203,9 @@ public final class LedgerServer implements AutoCloseable {
     return chain;
   }
 
-  /** Takes a new list of replicas, of the same length and with this one in the same place. */
+  /** Takes the replicas of a config that has been edited. */
   public void reseat(List<Endpoint> replicas) {
-    links.reseat(replicas);
+    membership.configure(replicas);
   }
 
   @Override

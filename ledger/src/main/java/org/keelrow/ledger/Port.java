@@ -20,6 +20,10 @@ final class Port implements FrameHandler {
     this.opener = opener;
   }
 
+  void tellSeats() {
+    sessions.forEach((connection, session) -> connection.execute(session::tellSeats));
+  }
+
   @Override
   public void onOpen(Connection connection) {
     sessions.put(connection, opener.apply(connection));

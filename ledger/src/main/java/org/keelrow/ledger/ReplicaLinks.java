@@ -1,18 +1,17 @@
 package org.keelrow.ledger;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.ReplicaState;
-import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
@@ -26,57 +25,41 @@ import org.keelrow.protocol.crypto.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Who holds each other seat of the ledger, and the connections to them. */
+/** The connections to the other replicas, and to any that are joining. */
 final class ReplicaLinks implements Peers {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLinks.class);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
-  private static final Duration COLLECT_AGAIN = Duration.ofMillis(500);
+  private static final Duration COLLECT_AGAIN = Duration.ofMillis(250);
 
   private final Transport transport;
   private final Hash network;
-  private final int self;
-  private final int count;
+  private final Membership membership;
   private final Map<Integer, Caller> others = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
-  private volatile List<Endpoint> seats = List.of();
+  private final Set<Caller> collecting = ConcurrentHashMap.newKeySet();
 
-  ReplicaLinks(Transport transport, Hash network, List<Endpoint> seats) {
+  ReplicaLinks(Transport transport, Hash network, Membership membership) {
     this.transport = transport;
     this.network = network;
-    this.self = seatIn(seats);
-    this.count = seats.size();
-    reseat(seats);
+    this.membership = membership;
+    membership.onChange(this::reconnect);
+    reconnect();
   }
 
-  private int seatIn(List<Endpoint> seats) {
-    List<Fingerprint> holders = seats.stream().map(Endpoint::fingerprint).toList();
-    if (holders.stream().distinct().count() != holders.size()) {
-      throw new IllegalArgumentException("two [[ledger]] entries have the same fingerprint");
-    }
-    int seat = holders.indexOf(transport.identity().fingerprint());
-    if (seat < 0) {
-      throw new IllegalArgumentException("no [[ledger]] entry has this replica's fingerprint");
-    }
-    return seat;
-  }
-
-  /** Lets other machines take over seats. To the log, each is a replica that lost its disk. */
-  synchronized void reseat(List<Endpoint> seats) {
-    if (seats.size() != count || seatIn(seats) != self) {
-      throw new IllegalArgumentException("the number and order of [[ledger]] entries are fixed");
-    }
-    this.seats = List.copyOf(seats);
-    for (int seat = 0; seat < count; seat++) {
-      Caller holder = others.get(seat);
-      if (seat != self && (holder == null || !holder.endpoint().equals(seats.get(seat)))) {
-        others.put(seat, new Caller(transport, seats.get(seat), network));
-        if (holder != null) {
-          holder.close();
-          LOG.info("Replica {} is now {}", seat, seats.get(seat));
-        }
-      }
-    }
+  private synchronized void reconnect() {
+    Map<Integer, Endpoint> wanted = membership.contacts();
+    others.forEach(
+        (seat, holder) -> {
+          if (!holder.endpoint().equals(wanted.get(seat))) {
+            others.remove(seat);
+            relays.remove(holder.endpoint().fingerprint());
+            wasConnected.remove(seat);
+            holder.close();
+          }
+        });
+    wanted.forEach(
+        (seat, card) -> others.computeIfAbsent(seat, _ -> new Caller(transport, card, network)));
   }
 
   boolean isReplica(Fingerprint peer) {
@@ -88,24 +71,29 @@ final class ReplicaLinks implements Peers {
     return peer.equals(transport.identity().fingerprint());
   }
 
+  <T> CompletableFuture<T> ask(int seat, Request request, Function<In, T> reader) {
+    return ask(seat, request, reader, CALL_LIMIT);
+  }
+
+  private <T> CompletableFuture<T> ask(
+      int seat, Request request, Function<In, T> reader, Duration limit) {
+    Caller holder = others.get(seat);
+    return holder == null
+        ? CompletableFuture.failedFuture(new IOException("nobody has seat " + seat))
+        : holder.call(request, reader, limit);
+  }
+
   CompletableFuture<Editions> editionsAt(int seat) {
-    return Objects.requireNonNull(others.get(seat))
-        .call(new Request.AskEditions(), Editions::read, CALL_LIMIT);
+    return ask(seat, new Request.AskEditions(), Editions::read);
   }
 
   /** Asks what a client asks to learn whether a replica can serve it. */
   CompletableFuture<ReplicaState> probe(int seat, Duration limit) {
-    return Objects.requireNonNull(others.get(seat))
-        .call(new Request.Probe(), ReplicaState::read, limit);
+    return ask(seat, new Request.Probe(), ReplicaState::read, limit);
   }
 
   CompletableFuture<Long> timeAt(int seat) {
-    return Objects.requireNonNull(others.get(seat))
-        .call(new Request.AskTime(), In::i64, CALL_LIMIT);
-  }
-
-  Seats seats() {
-    return new Seats(seats);
+    return ask(seat, new Request.AskTime(), In::i64);
   }
 
   List<Endpoint> outOfReach() {
@@ -115,38 +103,38 @@ final class ReplicaLinks implements Peers {
         .toList();
   }
 
-  Set<Integer> others() {
-    return others.keySet();
-  }
-
   /** Logs which replicas have come or gone since the last call. */
   void logChanges() {
     others.forEach(
         (seat, holder) -> {
           Boolean connected = holder.isConnected();
           if (!connected.equals(wasConnected.put(seat, connected))) {
-            LOG.info("Replica {} is {}", seat, connected ? "connected" : "out of reach");
+            LOG.info(
+                "Replica {}, at {}, is {}",
+                seat,
+                holder.endpoint().address(),
+                connected ? "connected" : "out of reach");
           }
         });
   }
 
   @Override
   public int self() {
-    return self;
+    return membership.self();
   }
 
   @Override
-  public int count() {
-    return count;
+  public List<Integer> members() {
+    return membership.settled().numbers();
   }
 
   @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
-    Caller holder = Objects.requireNonNull(others.get(peer));
-    Relay relay = relays.get(holder.endpoint().fingerprint());
-    return holder.isConnected() || relay == null
-        ? holder.call(
-            new Request.FromReplica(request), in -> in.bytes(Frames.MAX_BYTES), CALL_LIMIT)
+    Caller holder = others.get(peer);
+    Relay relay =
+        holder == null || holder.isConnected() ? null : relays.get(holder.endpoint().fingerprint());
+    return relay == null
+        ? ask(peer, new Request.FromReplica(request), in -> in.bytes(Frames.MAX_BYTES))
         : relay.call(request, CALL_LIMIT);
   }
 
@@ -155,28 +143,41 @@ final class ReplicaLinks implements Peers {
     relays.put(replica, relay);
   }
 
-  /** Waits a while for a call that another replica could not send by dialling, and serves it. */
-  void collectFrom(int seat, Function<byte[], CompletableFuture<byte[]>> server)
+  /** Serves the calls that other replicas cannot send by dialling, from each that it can dial. */
+  void collectFromAll(Function<byte[], CompletableFuture<byte[]>> server)
       throws InterruptedException {
-    Caller holder = Objects.requireNonNull(others.get(seat));
-    try {
-      holder
-          .call(
-              new Request.Collect(),
-              in -> Optional.ofNullable(in.maybe(Relay.Parcel::read)),
-              CALL_LIMIT)
-          .get()
-          .ifPresent(
-              parcel ->
-                  CompletableFuture.completedFuture(parcel.call())
-                      .thenCompose(server)
-                      .handle(
-                          (reply, _) ->
-                              new Request.Return(
-                                  parcel.number(), reply == null ? null : new Blob(reply)))
-                      .thenCompose(reply -> holder.call(reply, In::isDone, CALL_LIMIT)));
-    } catch (ExecutionException outOfReachOrAnOlderRelease) {
-      Thread.sleep(COLLECT_AGAIN);
+    for (Caller holder : others.values()) {
+      if (holder.isConnected() && collecting.add(holder)) {
+        collectFrom(holder, server);
+      }
     }
+    Thread.sleep(COLLECT_AGAIN);
+  }
+
+  private void collectFrom(Caller holder, Function<byte[], CompletableFuture<byte[]>> server) {
+    holder
+        .call(
+            new Request.Collect(),
+            in -> Optional.ofNullable(in.maybe(Relay.Parcel::read)),
+            CALL_LIMIT)
+        .whenComplete(
+            (parcel, outOfReach) -> {
+              if (outOfReach == null) {
+                parcel.ifPresent(collected -> serve(collected, holder, server));
+                collectFrom(holder, server);
+              } else {
+                collecting.remove(holder);
+              }
+            });
+  }
+
+  private static void serve(
+      Relay.Parcel parcel, Caller from, Function<byte[], CompletableFuture<byte[]>> server) {
+    CompletableFuture.completedFuture(parcel.call())
+        .thenCompose(server)
+        .handle(
+            (reply, _) ->
+                new Request.Return(parcel.number(), reply == null ? null : new Blob(reply)))
+        .thenCompose(reply -> from.call(reply, In::isDone, CALL_LIMIT));
   }
 }

@@ -1,11 +1,14 @@
 package org.keelrow.ledger;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.feed.Subscription;
+import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
@@ -39,6 +42,8 @@ final class Session {
   // Used on the connection's thread only.
   private @Nullable Runnable endStream;
   private @Nullable Subscription subscription;
+  private @Nullable Long seatsWatch;
+  private @Nullable Seats seatsTold;
 
   Session(
       Connection connection, Hash network, ReplicaLinks links, Desk desk, Allowances allowances) {
@@ -59,18 +64,36 @@ final class Session {
           replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
       Request request = Frames.readRequest(in, network);
       Refusal.DECLINED.unless(
-          replica || !(request instanceof Request.AmongReplicas), "only replicas may send this");
+          replica || !isOnlyForReplicas(request), "only replicas may send this");
       Refusal.DECLINED.unless(
-          !(request instanceof Request.Upgrade) || links.isOperator(connection.peer()),
-          "only the operator may upgrade the ledger, with this replica's own identity");
+          !(request instanceof Request.FromOperator) || links.isOperator(connection.peer()),
+          "only the operator may do that, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         follow(id, follow, frame.length);
+      } else if (request instanceof Request.WatchSeats) {
+        seatsWatch = id;
+        tellSeats();
       } else {
         answer(id, request, frame.length);
       }
     } catch (Refused | Malformed e) {
       refuse(id, e);
+    }
+  }
+
+  private static boolean isOnlyForReplicas(Request request) {
+    return request instanceof Request.FromReplica(byte[] call)
+        ? !Arrays.equals(call, Call.TERM.with(new byte[0]))
+        : request instanceof Request.AmongReplicas;
+  }
+
+  /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
+  void tellSeats() {
+    Seats seats = desk.seats();
+    if (seatsWatch != null && seats != null && !seats.equals(seatsTold)) {
+      seatsTold = seats;
+      send(Frames.reply(seatsWatch, seats));
     }
   }
 

@@ -1,7 +1,6 @@
 package org.keelrow.ledger;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.raft.ReplicatedLog;
@@ -15,9 +14,8 @@ record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
   CompletableFuture<Status.Rules> upgrade() {
     Edition wanted = chain.editions().supported();
     return CompletableFuture.allOf(
-            IntStream.range(0, links.count())
-                .filter(seat -> seat != links.self())
-                .mapToObj(
+            links.others().stream()
+                .map(
                     seat ->
                         links.editionsAt(seat).handle((theirs, _) -> require(seat, theirs, wanted)))
                 .toArray(CompletableFuture[]::new))

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
  * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
+ * @param seat a replica's number, if that is not its place in {@code ledger}
  * @param archiveDays for how long a replica keeps the ledger's history, if not for good
  * @param standby a node's other copy, whichever of the two serves
  */
@@ -40,6 +41,7 @@ public record ProcessConfig(
     List<Served> serves,
     @Nullable NodeSettings node,
     @Nullable Address monitor,
+    @Nullable Integer seat,
     @JsonProperty("archive_days") @Nullable Integer archiveDays,
     @Nullable OtherCopy standby) {
 
@@ -162,6 +164,9 @@ public record ProcessConfig(
         archiveDays == null || archiveDays > 0,
         "archive_days must be at least 1. Leave it out to keep the archive for good");
     require(archiveDays == null || role == Role.LEDGER, "only a replica takes archive_days");
+    require(
+        seat == null || (seat >= 0 && role == Role.LEDGER),
+        "only a replica takes a seat, from 0 up");
     require(standby == null || role == Role.NODE, "only a node takes a standby");
     require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
     require(role != Role.NODE || node != null, "a node needs a [node] table");
@@ -191,7 +196,7 @@ public record ProcessConfig(
       @Nullable Address monitor) {
     this(
         role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
-        monitor, null, null);
+        monitor, null, null, null);
   }
 
   public ProcessConfig withStandby(@Nullable OtherCopy other) {
@@ -209,8 +214,29 @@ public record ProcessConfig(
         serves,
         node,
         monitor,
+        seat,
         archiveDays,
         other);
+  }
+
+  public ProcessConfig withLedger(List<Endpoint> replicas, @Nullable Integer ownSeat) {
+    return new ProcessConfig(
+        role,
+        name,
+        listen,
+        identity,
+        genesis,
+        data,
+        proxy,
+        threads,
+        replicas,
+        keepers,
+        serves,
+        node,
+        monitor,
+        ownSeat,
+        archiveDays,
+        standby);
   }
 
   /** Reads a file, or throws {@link ConfigException}. */

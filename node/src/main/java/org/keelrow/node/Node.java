@@ -21,6 +21,7 @@ import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.net.Endpoint;
@@ -159,7 +160,7 @@ public final class Node implements Host, AutoCloseable {
     this.books = new WithArchive(store, history.archive(), true);
     Store forParties = new WithArchive(store, history.archive(), false);
     this.crew = new Crew(config.threads(), this::afterTurn);
-    this.ledger = new LedgerClient(transport, config.ledger(), network);
+    this.ledger = new LedgerClient(transport, KnownSeats.of(config), network);
 
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();

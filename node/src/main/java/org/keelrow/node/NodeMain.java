@@ -130,6 +130,7 @@ public final class NodeMain implements AutoCloseable {
   }
 
   private void onEdited(Node node, ProcessConfig config) {
+    node.ledger().configure(config.ledger());
     node.useKeepers(config.keepers());
     node.useStandby(config.standby());
     edited = config;

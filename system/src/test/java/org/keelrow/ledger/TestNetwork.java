@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.ledger.proof.Exporter;
 import org.keelrow.ledger.proof.Verification;
@@ -64,6 +66,7 @@ final class TestNetwork implements AutoCloseable {
   private final Path folder;
   private final List<ServerSocket> guards = new ArrayList<>();
   private int nextPort;
+  private final Map<Integer, Integer> newcomers = new HashMap<>();
 
   TestNetwork(Path folder, int replicas, int accounts, Params params) throws IOException {
     this(folder, replicas, genesis(folder, accounts, params));
@@ -140,25 +143,34 @@ final class TestNetwork implements AutoCloseable {
     seats.set(seat, newMachine(folder, seat));
   }
 
+  /** Makes a machine that has yet to be admitted. The founders' configs never name it. */
+  Endpoint addNewcomer() throws IOException {
+    Endpoint card = newMachine(folder, seats.size());
+    newcomers.put(seats.size(), Seats.Seat.forNewcomer(card, 0).number());
+    seats.add(card);
+    return card;
+  }
+
   Path data(int seat) {
     return folder.resolve("data-" + seat);
   }
 
   ProcessConfig config(int seat) {
     return new ProcessConfig(
-        ProcessConfig.Role.LEDGER,
-        "ledger-" + seat,
-        seats.get(seat).address(),
-        folder.resolve("identity-" + seat),
-        folder.resolve("genesis"),
-        data(seat),
-        null,
-        Math.min(8, Runtime.getRuntime().availableProcessors()),
-        seats,
-        List.of(),
-        List.of(),
-        null,
-        monitors.computeIfAbsent(seat, _ -> Address.loopback(freePort())));
+            ProcessConfig.Role.LEDGER,
+            "ledger-" + seat,
+            seats.get(seat).address(),
+            folder.resolve("identity-" + seat),
+            folder.resolve("genesis"),
+            data(seat),
+            null,
+            Math.min(8, Runtime.getRuntime().availableProcessors()),
+            seats,
+            List.of(),
+            List.of(),
+            null,
+            monitors.computeIfAbsent(seat, _ -> Address.loopback(freePort())))
+        .withLedger(seats.subList(0, seats.size() - newcomers.size()), newcomers.get(seat));
   }
 
   /** A client that knows of one replica only. */

@@ -5,6 +5,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -13,6 +15,7 @@ import org.keelrow.deploy.Invitation;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.proof.Exporter;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
@@ -51,9 +54,8 @@ public final class ExportCommand implements Runnable {
     }
     Invitation network = options.network();
     Genesis genesis = GenesisFile.read(network.genesis());
-    try (var transport = new Transport(Identity.generate(), options.proxy(), 1);
-        var ledger = new LedgerClient(transport, network.ledger(), genesis.network())) {
-      Exporter.Range range = write(new Exporter(ledger, network.ledger(), genesis));
+    try (var transport = new Transport(Identity.generate(), options.proxy(), 1)) {
+      Exporter.Range range = export(transport, network.ledger(), genesis);
       screen.say(
           "Wrote blocks %d to %d to %s, in %s bytes."
               .formatted(range.first(), range.last(), file, Words.number(Files.size(file))));
@@ -68,6 +70,20 @@ public final class ExportCommand implements Runnable {
               ? Failure.Exit.UNAVAILABLE
               : Failure.Exit.REFUSED,
           "Nothing was written, since " + why.detail() + ".");
+    }
+  }
+
+  /** It asks who the replicas are first, since a majority of today's must sign. */
+  private Exporter.Range export(Transport transport, List<Endpoint> known, Genesis genesis)
+      throws IOException {
+    List<Endpoint> replicas;
+    try (var ledger = new LedgerClient(transport, known, genesis.network())) {
+      replicas = ledger.seats().join().dialledAs(known).replicas();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Refused why ? why : e;
+    }
+    try (var ledger = new LedgerClient(transport, replicas, genesis.network())) {
+      return write(new Exporter(ledger, replicas, genesis));
     }
   }
 

@@ -20,6 +20,7 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Problem;
@@ -162,7 +163,8 @@ public final class LocalCommands {
     Optional<ReplicaState> replica = Optional.empty();
     Optional<Edition> edition = Optional.empty();
     if (ready && config.filter(own -> own.role() == Role.LEDGER).isPresent()) {
-      try (Readiness readiness = new Readiness(site, config.get().ledger())) {
+      try (Readiness readiness =
+          new Readiness(site, KnownSeats.of(config.get()).seats().replicas())) {
         replica = readiness.describe(config.get());
         edition = replica.flatMap(_ -> readiness.edition(config.get()));
       }

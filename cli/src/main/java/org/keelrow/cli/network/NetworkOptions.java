@@ -5,6 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
+import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,14 @@ final class NetworkOptions {
 
   Invitation network() {
     return invitation == null ? Invitation.of(folder.existing()) : Invitation.read(invitation);
+  }
+
+  /** The replicas that this machine knew before each change of them. */
+  List<Seats> earlierSeats() {
+    return configs().stream()
+        .flatMap(config -> KnownSeats.of(config).earlier().stream())
+        .distinct()
+        .toList();
   }
 
   List<ProcessConfig> nodes() {

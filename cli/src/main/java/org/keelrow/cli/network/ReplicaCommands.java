@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -23,8 +25,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Replacing a replica, and upgrading the ledger's rules, while the network runs. */
-@Command(name = "replica", description = "Replace a replica of the ledger, or upgrade its rules")
+/** Changing the replicas, and upgrading the ledger's rules, while the network runs. */
+@Command(
+    name = "replica",
+    subcommands = {SeatCommands.Admit.class, SeatCommands.Remove.class},
+    description = "Add, remove or replace replicas of the ledger, or upgrade its rules")
 public final class ReplicaCommands {
   @Command(description = "Make a replica on this machine, and print its card")
   void add(
@@ -32,16 +37,16 @@ public final class ReplicaCommands {
       @Option(
               names = "--replaces",
               paramLabel = "CARD",
-              required = true,
-              description = "The replica whose seat it takes, from 'keelrow cards'")
-          Endpoint old,
+              description =
+                  "The replica whose seat it takes, from 'keelrow cards'. Default: it waits for 'keelrow replica admit'")
+          @Nullable Endpoint old,
       @Mixin Screen screen) {
     screen.say(Cards.of(process.newcomers().addReplica(process.server(), old)));
   }
 
   @Command(
       description =
-          "Swap a replica for a new one in this machine's configs. Run it on every machine")
+          "Swap a replica for a new one in this machine's configs. Run it on every replica's machine")
   void replace(
       @Parameters(paramLabel = "OLD", description = "Its card, from 'keelrow cards'") Endpoint old,
       @Parameters(paramLabel = "NEW", description = "The card that 'keelrow replica add' printed")
@@ -50,7 +55,7 @@ public final class ReplicaCommands {
       @Mixin Screen screen) {
     Site site = folder.existing();
     if (site.homes().stream()
-        .map(home -> home.config().ledger())
+        .map(home -> KnownSeats.of(home.config()).seats().replicas())
         .noneMatch(ledger -> ledger.contains(old) || ledger.contains(next))) {
       throw Failure.refused("The ledger has no such replica. See 'keelrow cards'.");
     }

@@ -15,6 +15,7 @@ import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
 import org.keelrow.deploy.Upgrade;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Version;
@@ -137,7 +138,10 @@ public final class RunCommands {
     List<Home> homes = folder.existing().homes();
     homes.forEach(home -> known.put(home.card(), home.name()));
     for (Home home : homes) {
-      home.config().ledger().forEach(replica -> known.putIfAbsent(replica, "(a replica)"));
+      KnownSeats.of(home.config())
+          .seats()
+          .replicas()
+          .forEach(replica -> known.putIfAbsent(replica, "(a replica)"));
       home.config().keepers().forEach(keeper -> known.putIfAbsent(keeper, "(a keeper)"));
     }
     Table table = Table.facts();

@@ -13,6 +13,7 @@ import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.proof.Verification;
 import org.keelrow.ledger.proof.Witness;
 import org.keelrow.ledger.proof.WrongExport;
@@ -72,7 +73,8 @@ public final class VerifyCommand implements Runnable {
     Invitation network = options.network();
     return new Verification.Trust(
         GenesisFile.read(network.genesis()).network().id(),
-        network.ledger().stream().map(Endpoint::fingerprint).toList());
+        network.ledger().stream().map(Endpoint::fingerprint).toList(),
+        options.earlierSeats().stream().map(Seats::fingerprints).toList());
   }
 
   private void addWitnesses(List<Witness> witnesses) throws IOException {

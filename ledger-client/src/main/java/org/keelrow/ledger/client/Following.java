@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Link;
@@ -32,6 +34,7 @@ public final class Following implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final long PROBE_ID = 1;
   private static final long STREAM_ID = 2;
+  private static final long SEATS_ID = 3;
   private static final long WAKE_MS = 25;
   private static final long RETRY_MS = 50;
   private static final int PROBES_PER_THIRD = 8;
@@ -43,6 +46,7 @@ public final class Following implements AutoCloseable {
   private final Replicas replicas;
   private final Network network;
   private final Follower follower;
+  private final Consumer<Seats> onSeats;
   private final Thread thread = Thread.ofPlatform().daemon().name("ledger").unstarted(this::run);
   private volatile boolean closed;
 
@@ -65,7 +69,9 @@ public final class Following implements AutoCloseable {
       Network network,
       @Nullable Collection<Integer> accounts,
       OptionalLong after,
-      Follower follower) {
+      Follower follower,
+      Consumer<Seats> onSeats) {
+    this.onSeats = onSeats;
     this.transport = transport;
     this.replicas = replicas;
     this.network = network;
@@ -112,7 +118,7 @@ public final class Following implements AutoCloseable {
   private void run() {
     try {
       while (!closed) {
-        int replica = replicas.choice();
+        Caller replica = replicas.choice();
         if (!followAt(replica)) {
           replicas.failed(replica);
           failures++;
@@ -125,16 +131,16 @@ public final class Following implements AutoCloseable {
   }
 
   /** Returns false if the replica failed, and true if there is another reason to start afresh. */
-  private boolean followAt(int replica) throws InterruptedException {
-    if (!replicas.get(replica).isConnected()) {
+  private boolean followAt(Caller replica) throws InterruptedException {
+    if (!replica.isConnected()) {
       return false;
     }
     var inbox = new Inbox();
-    try (Link link = transport.connectOnDemand(replicas.get(replica).endpoint(), inbox)) {
+    try (Link link = transport.connectOnDemand(replica.endpoint(), inbox)) {
       new Session(replica, link, inbox).run();
       return true;
     } catch (IOException e) {
-      LOG.debug("Leaving ledger replica {}: {}", replica, e.getMessage());
+      LOG.debug("Leaving ledger replica {}: {}", replica.endpoint(), e.getMessage());
       return false;
     }
   }
@@ -148,7 +154,7 @@ public final class Following implements AutoCloseable {
 
   /** The stream from one replica, over a connection of its own. */
   private final class Session {
-    private final int replica;
+    private final Caller replica;
     private final Link link;
     private final Inbox inbox;
     private final Freshness freshness;
@@ -163,7 +169,7 @@ public final class Following implements AutoCloseable {
     private long lastPartNanos = ViewClock.now();
     private volatile boolean followerFound;
 
-    Session(int replica, Link link, Inbox inbox) {
+    Session(Caller replica, Link link, Inbox inbox) {
       this.replica = replica;
       this.link = link;
       this.inbox = inbox;
@@ -175,6 +181,8 @@ public final class Following implements AutoCloseable {
         Long after = covering.isDone() ? height : null;
         this.request = new Request.Follow(wanted, after, bookmark);
       }
+      // First, since a replica that has been removed answers this and refuses the rest.
+      link.send(Frames.request(SEATS_ID, network.id(), new Request.WatchSeats()));
       link.send(Frames.request(STREAM_ID, network.id(), request));
     }
 
@@ -205,7 +213,9 @@ public final class Following implements AutoCloseable {
 
     /** A block that has begun to arrive is finished first, or a large one might never be. */
     private boolean shouldMakeWay() {
-      return covering.isDone() && !midBlock && (!covering.equals(covered) || followerFound);
+      return covering.isDone()
+          && !midBlock
+          && (!covering.equals(covered) || followerFound || !replicas.lists(replica));
     }
 
     private void receive(In in) throws IOException {
@@ -213,6 +223,10 @@ public final class Following implements AutoCloseable {
       List<Status> arrived = new ArrayList<>();
       try {
         long id = Frames.readId(in);
+        if (id == SEATS_ID) {
+          onSeats.accept(Frames.readResult(in, Seats::read));
+          return;
+        }
         if (id == PROBE_ID) {
           onProbeAnswered(Frames.readResult(in, ReplicaState::read));
           return;
@@ -233,7 +247,7 @@ public final class Following implements AutoCloseable {
       } catch (Refused | Malformed e) {
         if (!(e instanceof Refused why && why.code() == Refusal.OVERLOADED)
             && failures % 100 == 0) {
-          LOG.warn("Cannot follow ledger replica {}: {}", replica, e.getMessage());
+          LOG.warn("Cannot follow ledger replica {}: {}", replica.endpoint(), e.getMessage());
         }
         throw new IOException(e.getMessage(), e);
       }

@@ -1,5 +1,8 @@
 package org.keelrow.ledger.client;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.ArchiveQuery;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
+import org.keelrow.net.Causes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Network;
@@ -22,6 +26,8 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The ledger, through whichever of its replicas works. Any identity may connect.
@@ -31,6 +37,7 @@ import org.keelrow.protocol.rules.Refused;
  * for 15 seconds, it fails with a {@link Refused} whose code is {@code OVERLOADED}.
  */
 public final class LedgerClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerClient.class);
   private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
 
   /** As objects and then as events, postings take about twenty times their bytes. */
@@ -39,11 +46,23 @@ public final class LedgerClient implements AutoCloseable {
   private final Transport transport;
   private final Network network;
   private final Replicas replicas;
+  private final @Nullable KnownSeats known;
   private final List<Outbox> outboxes;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
 
-  /** Starts to connect. The transport stays the caller's to close. */
+  /** Starts to connect, and keeps to these replicas. The transport stays the caller's to close. */
   public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
+    this(transport, endpoints, null, network);
+  }
+
+  /** The same, but while it follows the ledger, it learns of replicas that come and go. */
+  public LedgerClient(Transport transport, KnownSeats known, Network network) {
+    this(transport, known.seats().replicas(), known, network);
+  }
+
+  private LedgerClient(
+      Transport transport, List<Endpoint> endpoints, @Nullable KnownSeats known, Network network) {
+    this.known = known;
     this.transport = transport;
     this.network = network;
     this.replicas = new Replicas(transport, endpoints, network);
@@ -78,9 +97,27 @@ public final class LedgerClient implements AutoCloseable {
 
   private Following start(
       @Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
-    var following = new Following(transport, replicas, network, accounts, after, follower);
+    var following =
+        new Following(transport, replicas, network, accounts, after, follower, this::learn);
     followings.add(following);
     return following;
+  }
+
+  private synchronized void learn(Seats told) {
+    if (known != null) {
+      try {
+        known.learn(told);
+      } catch (UncheckedIOException e) {
+        LOG.warn("Cannot note the ledger's replicas on disk: {}", Causes.inWords(e));
+      }
+      replicas.use(known.seats().replicas());
+    }
+  }
+
+  /** Takes the replicas of a config that has been edited. */
+  public synchronized void configure(List<Endpoint> listed) {
+    requireNonNull(known).configure(listed);
+    replicas.use(known.seats().replicas());
   }
 
   /**
@@ -149,6 +186,11 @@ public final class LedgerClient implements AutoCloseable {
     return askOne(replica, new Request.AskEditions(), Editions::read, System.nanoTime());
   }
 
+  /** The seats as one replica knows them, unless it is silent for a second. */
+  public CompletableFuture<Optional<Seats>> seats(int replica) {
+    return askOne(replica, new Request.WatchSeats(), Seats::read, System.nanoTime());
+  }
+
   /** Who the replicas are now. */
   public CompletableFuture<Seats> seats() {
     return replicas.call(new Request.AskSeats(), Seats::read);
@@ -160,6 +202,10 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<Status.Rules> upgrade() {
     return replicas.call(new Request.Upgrade(), in -> (Status.Rules) Status.read(in));
+  }
+
+  CompletableFuture<Boolean> changeSeats(Seats next) {
+    return replicas.call(new Request.ChangeSeats(next), In::isDone);
   }
 
   private <T> CompletableFuture<Optional<T>> askOne(

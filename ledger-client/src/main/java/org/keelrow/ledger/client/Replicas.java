@@ -1,13 +1,17 @@
 package org.keelrow.ledger.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.keelrow.ledger.wire.Caller;
@@ -16,6 +20,7 @@ import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -25,15 +30,52 @@ final class Replicas implements AutoCloseable {
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
   private static final long RETRY_MS = 50;
 
-  private final List<Caller> callers;
+  private final Transport transport;
+  private final Hash network;
+  private volatile List<Caller> callers = List.of();
   private final long firstPatienceMs;
-  private final AtomicInteger chosen;
+  private final AtomicReference<Caller> chosen = new AtomicReference<>();
   private volatile boolean closed;
 
   Replicas(Transport transport, List<Endpoint> endpoints, Network network) {
-    this.callers = endpoints.stream().map(to -> new Caller(transport, to, network.id())).toList();
+    this.transport = transport;
+    this.network = network.id();
     this.firstPatienceMs = Math.clamp(network.params().staleAfterMs() / 3, 750, 3000);
-    this.chosen = new AtomicInteger(ThreadLocalRandom.current().nextInt(callers.size()));
+    use(endpoints);
+  }
+
+  /** Goes by these from now on, and keeps its connections to those that stay. */
+  synchronized void use(List<Endpoint> endpoints) {
+    if (closed) {
+      return;
+    }
+    Map<Endpoint, Caller> before = new HashMap<>();
+    callers.forEach(caller -> before.put(caller.endpoint(), caller));
+    callers =
+        endpoints.stream()
+            .map(
+                to ->
+                    Objects.requireNonNullElseGet(
+                        before.remove(to), () -> new Caller(transport, to, network)))
+            .toList();
+    if (chosen.get() == null || !lists(chosen.get())) {
+      chosen.set(any());
+    }
+    before.values().forEach(Caller::close);
+  }
+
+  boolean lists(Caller replica) {
+    return callers.contains(replica);
+  }
+
+  private Caller any() {
+    List<Caller> all = callers;
+    return all.get(ThreadLocalRandom.current().nextInt(all.size()));
+  }
+
+  private Caller after(Caller replica) {
+    List<Caller> all = callers;
+    return all.get((all.indexOf(replica) + 1) % all.size());
   }
 
   /** How long to wait for a replica. It grows, so that slow replicas are not hopped among. */
@@ -47,26 +89,27 @@ final class Replicas implements AutoCloseable {
   }
 
   /** The replica in use, or the next one that is connected. */
-  int choice() {
-    int first = chosen.get();
+  Caller choice() {
+    Caller first = requireNonNull(chosen.get());
+    Caller replica = first;
     for (int i = 0; i < callers.size(); i++) {
-      int replica = (first + i) % callers.size();
-      if (get(replica).isConnected()) {
+      if (replica.isConnected()) {
         chosen.compareAndSet(first, replica);
         return replica;
       }
+      replica = after(replica);
     }
     return first;
   }
 
-  void failed(int replica) {
-    chosen.compareAndSet(replica, (replica + 1) % callers.size());
+  void failed(Caller replica) {
+    chosen.compareAndSet(replica, after(replica));
   }
 
   /** Moves away from the leader, but only to a follower that has just shown that it works. */
-  void spare(int leader, Runnable moved) {
-    int other = ThreadLocalRandom.current().nextInt(callers.size());
-    get(other)
+  void spare(Caller leader, Runnable moved) {
+    Caller other = any();
+    other
         .call(new Request.Probe(), ReplicaState::read, patience(0))
         .thenAccept(
             state -> {
@@ -84,8 +127,8 @@ final class Replicas implements AutoCloseable {
 
   private <T> CompletableFuture<T> attempt(
       Request request, Function<In, T> reader, long started, int failures) {
-    int replica = choice();
-    CompletableFuture<T> reply = get(replica).call(request, reader, GIVE_UP);
+    Caller replica = choice();
+    CompletableFuture<T> reply = replica.call(request, reader, GIVE_UP);
     watch(reply, replica, patience(failures));
     return reply.exceptionallyCompose(
         thrown -> {
@@ -104,11 +147,11 @@ final class Replicas implements AutoCloseable {
    * Gives up on a slow reply only if its replica fails a probe as well. Sending a request elsewhere
    * because the ledger is busy would make it busier.
    */
-  private void watch(CompletableFuture<?> reply, int replica, Duration patience) {
+  private void watch(CompletableFuture<?> reply, Caller replica, Duration patience) {
     Runnable probe =
         () -> {
           if (!reply.isDone()) {
-            get(replica)
+            replica
                 .call(new Request.Probe(), ReplicaState::read, patience)
                 .thenRun(() -> watch(reply, replica, patience))
                 .exceptionally(

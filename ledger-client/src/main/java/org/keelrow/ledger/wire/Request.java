@@ -3,6 +3,7 @@ package org.keelrow.ledger.wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -36,6 +37,9 @@ public sealed interface Request extends Writable {
       case 18 ->
           new AskPostings(
               in.list(AskPostings.MAX_COUNT, AskPostings.After::read), in.maybe(Cursor::read));
+      case 19 -> new WatchSeats();
+      case 20 -> new ChangeSeats(Seats.read(in));
+      case 21 -> new AskWhole();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -137,8 +141,19 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** The rules in force after an upgrade. Only the replica's own identity may send it. */
-  record Upgrade() implements Request {
+  /** Only the replica's own identity may send these. */
+  sealed interface FromOperator extends Request {}
+
+  /** Nothing, once the leader has begun to move to these seats. It may yet fail to. */
+  record ChangeSeats(Seats next) implements FromOperator {
+    @Override
+    public void write(Out out) {
+      out.u8(20).put(next);
+    }
+  }
+
+  /** The rules in force after an upgrade. */
+  record Upgrade() implements FromOperator {
     @Override
     public void write(Out out) {
       out.u8(10);
@@ -161,7 +176,23 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** The seats, from a replica that a quorum has just confirmed. */
+  /** The seats as the replica knows them, with no quorum, and again whenever they change. */
+  record WatchSeats() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(19);
+    }
+  }
+
+  /** Whether the replica holds all of the archive that the others have. It needs a quorum. */
+  record AskWhole() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(21);
+    }
+  }
+
+  /** The seats, from a replica that a quorum has just confirmed or that has been removed. */
   record AskSeats() implements Request {
     @Override
     public void write(Out out) {

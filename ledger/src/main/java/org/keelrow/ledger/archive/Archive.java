@@ -211,6 +211,11 @@ public final class Archive implements Recording.Sink, AutoCloseable {
     return Background.call(forReplicas, () -> copies.serve(call));
   }
 
+  /** Whether it has copied all that the other replicas have. */
+  public boolean isWhole() {
+    return repairs.isWhole();
+  }
+
   public @Nullable Problem problem() {
     return repairs.problem();
   }

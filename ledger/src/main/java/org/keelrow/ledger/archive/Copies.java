@@ -1,11 +1,12 @@
 package org.keelrow.ledger.archive;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Call;
@@ -65,12 +66,9 @@ final class Copies {
   }
 
   List<Integer> others() {
-    int first = lastHelpful;
-    return IntStream.range(first, first + peers.count())
-        .map(seat -> seat % peers.count())
-        .filter(seat -> seat != peers.self())
-        .boxed()
-        .toList();
+    List<Integer> others = new ArrayList<>(peers.others());
+    Collections.rotate(others, -Math.max(0, others.indexOf(lastHelpful)));
+    return others;
   }
 
   /** At least one record of the stream, from this disk or else from another's. */

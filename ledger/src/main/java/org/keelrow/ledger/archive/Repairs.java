@@ -45,6 +45,7 @@ final class Repairs {
   private volatile long start = -1;
 
   private volatile boolean filling;
+  private volatile boolean checked;
   private volatile @Nullable String lost;
   private volatile long lostNanos;
   private long reviewDueNanos = System.nanoTime();
@@ -69,6 +70,11 @@ final class Repairs {
     this.wholeFrom = new Mark(folder.resolve("whole-from"));
     this.wholeTo = new Mark(folder.resolve("whole-to"));
     this.scrubbed = new Mark(folder.resolve("scrubbed"));
+  }
+
+  /** Whether it has found, since it started, that it has all that the others can give it. */
+  boolean isWhole() {
+    return checked && !filling;
   }
 
   @Nullable Problem problem() {
@@ -129,6 +135,7 @@ final class Repairs {
       writer.sync();
       wholeTo.write(at, false);
     }
+    checked |= at >= end;
     if (filling && at >= end) {
       filling = false;
       LOG.info("It has copied all that the others have of its archive");

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
   private int scrubbed;
 
   /** It touches no file until the ledger has a segment. */
-  public DiskColdStore(Path folder, List<SegmentSource> others) {
+  public DiskColdStore(Path folder, Supplier<List<SegmentSource>> others) {
     this.files = new SegmentFiles(folder);
     this.writer = new SegmentWriter(files, others);
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.ArchiveQuery;
@@ -20,10 +19,8 @@ public interface SegmentSource {
 
   /** The other replicas. */
   static List<SegmentSource> among(Peers peers) {
-    return IntStream.range(0, peers.count())
-        .filter(peer -> peer != peers.self())
-        .<SegmentSource>mapToObj(
-            peer -> wanted -> peers.call(peer, Call.FINISHED.with(wanted.encode())))
+    return peers.others().stream()
+        .<SegmentSource>map(peer -> wanted -> peers.call(peer, Call.FINISHED.with(wanted.encode())))
         .toList();
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Background;
@@ -34,7 +35,7 @@ final class SegmentWriter implements AutoCloseable {
 
   private final SegmentFiles files;
   private final Path indexFolder;
-  private final List<SegmentSource> sources;
+  private final Supplier<List<SegmentSource>> sources;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("cold-store").factory());
 
@@ -51,7 +52,7 @@ final class SegmentWriter implements AutoCloseable {
   private volatile @Nullable Hash lacking;
   private volatile boolean closed;
 
-  SegmentWriter(SegmentFiles files, List<SegmentSource> sources) {
+  SegmentWriter(SegmentFiles files, Supplier<List<SegmentSource>> sources) {
     this.files = files;
     this.indexFolder = files.folder().resolve("index-1");
     this.sources = sources;
@@ -156,7 +157,7 @@ final class SegmentWriter implements AutoCloseable {
       return files.readWhole(segment, reads);
     } catch (IOException e) {
       String what = files.path(segment) + " is missing or damaged";
-      if (sources.isEmpty()) {
+      if (sources.get().isEmpty()) {
         throw new IOException(what + ", and no other replica has a copy", e);
       }
       if (files.has(segment)) {
@@ -172,13 +173,14 @@ final class SegmentWriter implements AutoCloseable {
 
   private byte[] fetch(Hash segment) throws InterruptedException {
     while (true) {
-      for (int tried = 0; tried < sources.size(); tried++) {
+      List<SegmentSource> others = sources.get();
+      for (int tried = 0; tried < others.size(); tried++) {
         requireOpen();
         try {
-          return sources.get(preferred).fetch(segment);
+          return others.get(preferred % others.size()).fetch(segment);
         } catch (IOException e) {
           LOG.debug("A replica cannot give segment {}: {}", segment, e.getMessage());
-          preferred = (preferred + 1) % sources.size();
+          preferred = (preferred + 1) % others.size();
         }
       }
       Thread.sleep(RETRY);

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -33,8 +34,16 @@ import org.keelrow.protocol.rules.RuleBook;
 
 /** Checks one export from its start to its end, with no network. */
 public final class Verification {
-  /** What its user knows from elsewhere than the file. */
-  public record Trust(Hash network, List<Fingerprint> replicas) {}
+  /**
+   * What its user knows from elsewhere than the file.
+   *
+   * @param earlier the replicas that the ledger had before each change of them
+   */
+  public record Trust(Hash network, List<Fingerprint> replicas, List<List<Fingerprint>> earlier) {
+    public Trust(Hash network, List<Fingerprint> replicas) {
+      this(network, replicas, List.of());
+    }
+  }
 
   /**
    * What a sound export holds.
@@ -71,7 +80,7 @@ public final class Verification {
     Report report = null;
     Path scratch = scratchFolder();
     try (signatures;
-        var cold = new DiskColdStore(scratch, List.of())) {
+        var cold = new DiskColdStore(scratch, List::of)) {
       report =
           new Verification(new ExportFile.Reader(export), rules, signatures, cold)
               .run(trust, witnesses);
@@ -105,7 +114,7 @@ public final class Verification {
       throws IOException, WrongExport {
     Manifest manifest = In.decode(required(Part.MANIFEST), Manifest::read);
     Attestation.Claim claim = manifest.claim();
-    Trust trust = given == null ? ownTrust(manifest) : given;
+    Trust trust = given == null ? ownTrust(manifest) : ofItsDay(manifest, given);
     List<Fingerprint> signers = signers(manifest, trust);
     Replay replay = start(genesis(claim.network()), claim.state(), witnesses);
     long first = replay.head().height() + 1;
@@ -130,18 +139,38 @@ public final class Verification {
         manifest.replicas().stream().map(each -> Fingerprint.of(each.encode())).toList());
   }
 
+  /**
+   * An export from before a change may lack a majority of today's replicas. One of its own day will
+   * do, but never replicas that have all left, since their keys may be in any hands.
+   */
+  private static Trust ofItsDay(Manifest manifest, Trust given) {
+    return Stream.concat(Stream.of(given.replicas), given.earlier.stream())
+        .filter(
+            replicas -> {
+              List<Fingerprint> signers = signersAmong(replicas, manifest);
+              return signers.size() > replicas.size() / 2
+                  && !Collections.disjoint(signers, given.replicas);
+            })
+        .map(replicas -> new Trust(given.network, replicas))
+        .findFirst()
+        .orElse(given);
+  }
+
+  private static List<Fingerprint> signersAmong(List<Fingerprint> replicas, Manifest manifest) {
+    return manifest.signatures().stream()
+        .filter(each -> replicas.contains(each.signer()) && each.isOf(manifest.claim()))
+        .map(Attestation::signer)
+        .distinct()
+        .toList();
+  }
+
   private static List<Fingerprint> signers(Manifest manifest, Trust trust) throws WrongExport {
     if (!manifest.claim().network().equals(trust.network)) {
       throw new WrongExport(
           "It is of the network %s, and not of %s."
               .formatted(manifest.claim().network(), trust.network));
     }
-    List<Fingerprint> signers =
-        manifest.signatures().stream()
-            .filter(each -> trust.replicas.contains(each.signer()) && each.isOf(manifest.claim()))
-            .map(Attestation::signer)
-            .distinct()
-            .toList();
+    List<Fingerprint> signers = signersAmong(trust.replicas, manifest);
     if (signers.size() <= trust.replicas.size() / 2) {
       throw new WrongExport(
           "It has good signatures of %d of the %d replicas, which is no majority."

@@ -6,10 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class Agreement<R> {
 
   // Guarded by this.
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
-  private final BitSet differing = new BitSet();
+  private final Set<Integer> differing = new TreeSet<>();
   private @Nullable Applied<R> latest;
   private long agreed = -1;
   private int roundsSinceAgreed;
@@ -114,14 +115,13 @@ final class Agreement<R> {
     Applied<R> entry = awaitNews();
     var round = new Round(entry);
     byte[] request = Call.DIGEST.with(new Out().count(entry.index).toBytes());
-    for (int peer = 0; peer < peers.count(); peer++) {
-      int asked = peer;
+    for (int peer : round.members) {
       if (peer == peers.self()) {
         round.hear(peer, round.own);
       } else {
         peers
             .call(peer, request)
-            .thenAccept(reply -> round.hear(asked, In.decode(reply, Digests.Report::read)));
+            .thenAccept(reply -> round.hear(peer, In.decode(reply, Digests.Report::read)));
       }
     }
     var _ = round.decided.await(ROUND_MS, MILLISECONDS);
@@ -169,9 +169,10 @@ final class Agreement<R> {
   private final class Round {
     final Applied<R> entry;
     final Digests.Report own;
+    final List<Integer> members = peers.members();
     final CountDownLatch decided = new CountDownLatch(1);
     private final List<Digests.Report> same = new ArrayList<>();
-    private final BitSet others = new BitSet();
+    private final Set<Integer> others = new TreeSet<>();
 
     Round(Applied<R> entry) {
       this.entry = entry;
@@ -197,8 +198,8 @@ final class Agreement<R> {
     }
 
     private void differ(int peer) {
-      others.set(peer);
-      if (isMajority(others.cardinality())) {
+      others.add(peer);
+      if (isMajority(others.size())) {
         standing.halt(
             "its state at entry "
                 + entry.index
@@ -207,13 +208,13 @@ final class Agreement<R> {
                 + ". Give it their release and start it again; if it still differs, empty its data");
       } else if (!isMajority(same.size())) {
         synchronized (Agreement.this) {
-          differing.set(peer);
+          differing.add(peer);
         }
       }
     }
 
     private boolean isMajority(long replicas) {
-      return replicas > peers.count() / 2;
+      return replicas > members.size() / 2;
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -42,6 +43,7 @@ final class Applier<R> extends BaseStateMachine {
 
   private final Machine<R> machine;
   private final Standing standing;
+  private final Membership membership;
   private final Digests digests;
   private final Eras eras;
   private final Checkpoints checkpoints;
@@ -62,6 +64,7 @@ final class Applier<R> extends BaseStateMachine {
   Applier(
       Machine<R> machine,
       Standing standing,
+      Membership membership,
       Digests digests,
       Eras eras,
       Checkpoints checkpoints,
@@ -69,6 +72,7 @@ final class Applier<R> extends BaseStateMachine {
       LongConsumer onCommitted) {
     this.machine = eras.keptWith(machine);
     this.eras = eras;
+    this.membership = membership;
     this.standing = standing;
     this.digests = digests;
     this.checkpoints = checkpoints;
@@ -139,6 +143,17 @@ final class Applier<R> extends BaseStateMachine {
   public void notifyTermIndexUpdated(long term, long index) {
     super.notifyTermIndexUpdated(term, index);
     onCommitted.accept(index);
+  }
+
+  /** The new seats stand once the joint entry is committed, so a snapshot need hold no group. */
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
+    try {
+      Groups.seatsOf(entry).ifPresent(membership::settle);
+    } catch (UncheckedIOException e) {
+      standing.halt("it cannot save the new list of replicas");
+      standing.diskFailed(e);
+    }
   }
 
   private void halt(String what, RuntimeException cause) {

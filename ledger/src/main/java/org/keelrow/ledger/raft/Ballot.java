@@ -1,6 +1,9 @@
 package org.keelrow.ledger.raft;
 
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * One round of asking for votes, which must be won without the help of a bad disk.
@@ -8,7 +11,7 @@ import java.util.BitSet;
  * <p>A replica that has not caught up since it started is in doubt: its disk may be old. Only one
  * disk is bad at a time, so striking out a single vote from among those in doubt leaves no more
  * votes than the sound replicas gave. After a full stop it thus takes three of three, or four of
- * five, to elect a leader.
+ * five, to elect a leader. During a change of replicas, that holds for the old group and the new.
  */
 final class Ballot {
   /** What a voter knows of its disk. */
@@ -22,11 +25,15 @@ final class Ballot {
   private final long term;
   private final boolean preVote;
   private final boolean candidateInDoubt;
-  private final BitSet asked = new BitSet();
-  private boolean struck;
+  private final Set<Integer> asked = new HashSet<>();
+
+  /** The groups in which no vote has been struck out yet. */
+  private final List<List<Integer>> unstruck;
+
   private boolean heardDamaged;
 
-  Ballot(long term, boolean preVote, boolean candidateInDoubt) {
+  Ballot(long term, boolean preVote, boolean candidateInDoubt, List<List<Integer>> groups) {
+    this.unstruck = new ArrayList<>(groups);
     this.term = term;
     this.preVote = preVote;
     this.candidateInDoubt = candidateInDoubt;
@@ -34,26 +41,19 @@ final class Ballot {
 
   /** Adds a request to this round, or returns false if it belongs to another. */
   synchronized boolean admit(long requestTerm, boolean requestIsPreVote, int voter) {
-    if (requestTerm != term || requestIsPreVote != preVote || asked.get(voter)) {
-      return false;
-    }
-    asked.set(voter);
-    return true;
+    return requestTerm == term && requestIsPreVote == preVote && asked.add(voter);
   }
 
   /** A damaged voter can be the one that is struck out, but no second one stands in for it. */
-  synchronized boolean countsDamaged() {
+  synchronized boolean countsDamaged(int voter) {
     boolean first = !heardDamaged;
     heardDamaged = true;
-    return first && counts(true);
+    return first && counts(voter, true);
   }
 
   /** Whether a granted vote counts. Ratis always counts the candidate's own, so another pays. */
-  synchronized boolean counts(boolean voterInDoubt) {
-    if (struck || !(voterInDoubt || candidateInDoubt)) {
-      return true;
-    }
-    struck = true;
-    return false;
+  synchronized boolean counts(int voter, boolean voterInDoubt) {
+    return !(voterInDoubt || candidateInDoubt)
+        || !unstruck.removeIf(group -> group.contains(voter));
   }
 }

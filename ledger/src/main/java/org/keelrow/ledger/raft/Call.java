@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** What one replica asks of another. On the wire: this kind's number, then the body. */
 public enum Call {
-  /** No body; the reply is the replica's current term, and its number of seats. */
+  /** No body; the reply is a {@link Greeting}. Anyone may ask, since a newcomer must. */
   TERM,
   /** Ratis's request; the reply is Ratis's, after one byte for the {@link Ballot.Voter}. */
   VOTE,
@@ -17,7 +17,9 @@ public enum Call {
   /** A read of the ledger's archive, which the log does not serve. */
   ARCHIVE,
   /** The same, for a piece of the cold store. */
-  FINISHED;
+  FINISHED,
+  /** Seats for the leader to move to; the reply is empty, and does not wait for that. */
+  CHANGE;
 
   public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);

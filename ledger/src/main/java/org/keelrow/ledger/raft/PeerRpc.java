@@ -1,9 +1,12 @@
 package org.keelrow.ledger.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -37,12 +40,37 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private final Standing standing;
   private final Delays delays;
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final Membership membership;
   private @Nullable Ballot ballot;
+  private volatile RaftServer.@Nullable Division division;
 
-  PeerRpc(Peers peers, Standing standing, Delays delays) {
+  PeerRpc(Peers peers, Standing standing, Delays delays, Membership membership) {
+    this.membership = membership;
     this.delays = delays;
     this.peers = peers;
     this.standing = standing;
+  }
+
+  /** Ratis has read its log. */
+  void started(RaftServer.Division started) {
+    division = started;
+    addRaftPeers(List.of());
+  }
+
+  /** Ratis calls this whenever it takes another group. */
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {
+    RaftServer.Division started = division;
+    if (started != null) {
+      membership.noteLogged(peers.self(), Groups.seatsIn(started.getRaftConf()));
+    }
+  }
+
+  boolean feedsEveryFollower() {
+    return Groups.votersIn(requireNonNull(division).getRaftConf()).getFirst().stream()
+        .filter(seat -> seat != peers.self())
+        .map(appenders::get)
+        .allMatch(appender -> appender != null && appender.isRunning());
   }
 
   static RaftPeerId id(int replica) {
@@ -56,6 +84,12 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     standing.checkMayStand();
+    RaftServer.Division started = division;
+    if (started == null
+        || !standing.knowsTerms()
+        || !Groups.isUpToDate(started.getRaftConf(), membership.settled())) {
+      throw new IOException("does not know yet who votes");
+    }
     int voter = target(request.getServerRequest());
     Ballot round = roundOf(request, voter);
     if (!request.getPreVote()) {
@@ -66,9 +100,12 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     Ballot.Voter disk = Ballot.Voter.values()[answer[0]];
     boolean counts =
         disk == Ballot.Voter.DAMAGED
-            ? round.countsDamaged()
-            : reply.getServerReply().getSuccess() && round.counts(disk == Ballot.Voter.IN_DOUBT);
+            ? round.countsDamaged(voter)
+            : reply.getServerReply().getSuccess()
+                && round.counts(voter, disk == Ballot.Voter.IN_DOUBT);
     reply.getServerReplyBuilder().setSuccess(counts);
+    // A replica that was removed stays up, to tell clients who the replicas are now.
+    reply.setShouldShutdown(false);
     // Shown an empty log, Ratis would strike that vote too, and one bad disk would cost two.
     return reply.clearLastEntry().build();
   }
@@ -76,7 +113,12 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private synchronized Ballot roundOf(RequestVoteRequestProto request, int voter) {
     long term = request.getCandidateTerm();
     while (ballot == null || !ballot.admit(term, request.getPreVote(), voter)) {
-      ballot = new Ballot(term, request.getPreVote(), standing.inDoubt());
+      ballot =
+          new Ballot(
+              term,
+              request.getPreVote(),
+              standing.asVoter() != Ballot.Voter.SOUND,
+              Groups.votersIn(requireNonNull(division).getRaftConf()));
     }
     return ballot;
   }
@@ -94,6 +136,9 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     if (appender != null
         && reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
+      if (requireNonNull(division).getRaftConf().getPeer(id(follower)) == null) {
+        throw new IOException("a newcomer has lost entries, so the change must begin again");
+      }
       appender.getLeaderState().restart(appender);
     }
     return reply;
@@ -102,8 +147,14 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
+    var withSeats = request.toBuilder();
+    withSeats
+        .getLastRaftConfigurationLogEntryProtoBuilder()
+        .setConfigurationEntry(Groups.entryOf(membership.settled()));
     return InstallSnapshotReplyProto.parseFrom(
-        call(target(request.getServerRequest()), Call.SNAPSHOT.with(request.toByteArray())));
+        call(
+            target(request.getServerRequest()),
+            Call.SNAPSHOT.with(withSeats.build().toByteArray())));
   }
 
   /** Followers must apply an entry before it is agreed, so they hear of its commit at once. */
@@ -167,9 +218,6 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public void start() {}
-
-  @Override
-  public void addRaftPeers(Collection<RaftPeer> added) {}
 
   @Override
   public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}

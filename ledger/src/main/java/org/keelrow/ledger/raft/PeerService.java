@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -18,10 +21,10 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
-import org.keelrow.protocol.codec.Out;
 
 /** Hands other replicas' calls to Ratis, as far as this replica's {@link Standing} allows. */
 final class PeerService {
@@ -35,6 +38,8 @@ final class PeerService {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Standing standing;
+  private final Membership membership;
+  private final Regrouping regrouping;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
 
@@ -44,7 +49,13 @@ final class PeerService {
    */
   private final ReentrantLock writing = new ReentrantLock(true);
 
-  PeerService(RaftServer.Division division, Standing standing) {
+  PeerService(
+      RaftServer.Division division,
+      Standing standing,
+      Membership membership,
+      Regrouping regrouping) {
+    this.membership = membership;
+    this.regrouping = regrouping;
     this.server = division.getRaftServer();
     this.division = division;
     this.standing = standing;
@@ -55,17 +66,13 @@ final class PeerService {
     Call call = Call.of(request);
     byte[] body = Call.body(request);
     return switch (call) {
-      case TERM ->
-          new Out()
-              .i64(division.getInfo().getCurrentTerm())
-              .count(division.getRaftConf().getCurrentPeers().size())
-              .toBytes();
+      case TERM -> membership.greeting(division.getInfo().getCurrentTerm()).encode();
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(body));
       case APPEND -> inTurn(() -> append(AppendEntriesRequestProto.parseFrom(body)).toByteArray());
       case SNAPSHOT ->
           inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
-      case DIGEST, ARCHIVE, FINISHED ->
+      case DIGEST, ARCHIVE, FINISHED, CHANGE ->
           throw new IllegalArgumentException("that is no business of Ratis");
     };
   }
@@ -81,23 +88,62 @@ final class PeerService {
     }
   }
 
-  private byte[] vote(RequestVoteRequestProto request) throws IOException {
+  private byte[] vote(RequestVoteRequestProto request) throws IOException, InterruptedException {
     // Read before the vote is decided: catching up in between must not vouch for it.
-    boolean damaged = standing.isDamaged();
-    Ballot.Voter disk = standing.inDoubt() ? Ballot.Voter.IN_DOUBT : Ballot.Voter.SOUND;
+    Ballot.Voter disk = standing.asVoter();
     standing.checkMayVoteIn(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
-    var reply = server.requestVote(request).toBuilder();
-    if (damaged && reply.getServerReply().getSuccess()) {
-      disk = Ballot.Voter.DAMAGED;
+    var reply =
+        (isOutsider()
+                ? RequestVoteReplyProto.parseFrom(
+                    inTurn(() -> voteAsOutsider(request).toByteArray()))
+                : server.requestVote(request))
+            .toBuilder();
+    if (disk == Ballot.Voter.DAMAGED) {
+      disk = reply.getServerReply().getSuccess() ? disk : Ballot.Voter.IN_DOUBT;
       reply.getServerReplyBuilder().setSuccess(false);
     }
     return Call.prefixed(disk.ordinal(), reply.build().toByteArray());
   }
 
+  /** Ratis began in a group without this replica, and no leader has told it of another since. */
+  private boolean isOutsider() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+  }
+
+  /** Ratis would refuse, though a change whose leader has died may need this vote to go on. */
+  private RequestVoteReplyProto voteAsOutsider(RequestVoteRequestProto request) throws IOException {
+    if (!isOutsider()) {
+      return server.requestVote(request);
+    }
+    long term = division.getInfo().getCurrentTerm();
+    TermIndex theirs = TermIndex.valueOf(request.getCandidateLastEntry());
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    boolean granted =
+        (request.getPreVote() || request.getCandidateTerm() > term)
+            && division.getStateMachine().getLifeCycleState() == LifeCycle.State.RUNNING
+            && Stream.of(
+                    division.getRaftLog().getLastEntryTermIndex(),
+                    snapshot == null ? null : snapshot.getTermIndex())
+                .allMatch(ours -> ours == null || ours.compareTo(theirs) <= 0);
+    if (granted && !request.getPreVote()) {
+      standing.voteIn(request.getCandidateTerm());
+    }
+    var reply = RequestVoteReplyProto.newBuilder().setTerm(term);
+    RaftRpcRequestProto asked = request.getServerRequest();
+    reply
+        .getServerReplyBuilder()
+        .setRequestorId(asked.getRequestorId())
+        .setReplyId(asked.getReplyId())
+        .setRaftGroupId(asked.getRaftGroupId())
+        .setSuccess(granted);
+    return reply.build();
+  }
+
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     long term = standing.floor();
     if (request.getLeaderTerm() >= term) {
-      AppendEntriesReplyProto reply = server.appendEntries(committingOnlyWhatItChecks(request));
+      AppendEntriesReplyProto reply =
+          server.appendEntries(timingOnlyAMember(committingOnlyWhatItChecks(request)));
       // Ratis checks the term before it adds the entries, and a vote in between overlooks them.
       term = division.getInfo().getCurrentTerm();
       if (request.getLeaderTerm() >= term) {
@@ -108,6 +154,20 @@ final class PeerService {
         .setResult(AppendResult.NOT_LEADER)
         .setTerm(term)
         .build();
+  }
+
+  /**
+   * Ratis starts its election timer when the leader says so, and shuts down if that ends while its
+   * group lacks it. A leader never says so to a follower that has lost its disk.
+   */
+  private AppendEntriesRequestProto timingOnlyAMember(AppendEntriesRequestProto request) {
+    return isOutsider()
+        ? request.toBuilder()
+            .setInitializing(
+                division.getRaftConf().getCurrentPeers().stream()
+                    .noneMatch(peer -> peer.getId().equals(division.getId())))
+            .build()
+        : request;
   }
 
   /** With no previous entry, Ratis commits one entry more than it has compared with the leader. */
@@ -139,8 +199,15 @@ final class PeerService {
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       new ReceivedSnapshots(division.getRaftStorage().getStorageDir()).deleteEarlier();
     }
+    // The snapshot takes the place of any change of replicas in the log, so that is saved first.
+    Groups.seatsOf(request.getLastRaftConfigurationLogEntryProto().getConfigurationEntry())
+        .ifPresent(membership::settle);
     dropEntriesOverruledBy(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
-    return server.installSnapshot(request);
+    var reply =
+        server.installSnapshot(
+            request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    regrouping.align();
+    return reply;
   }
 
   /**

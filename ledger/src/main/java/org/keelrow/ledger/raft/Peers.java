@@ -1,14 +1,19 @@
 package org.keelrow.ledger.raft;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The way to the other replicas, which are numbered from zero. */
+/** The way to the other replicas, by the numbers of their seats. */
 public interface Peers {
   /** This replica's number. */
   int self();
 
-  /** How many replicas there are, this one included. */
-  int count();
+  /** The seats now, in order. This replica's is among them unless it is joining or has left. */
+  List<Integer> members();
+
+  default List<Integer> others() {
+    return members().stream().filter(seat -> seat != self()).toList();
+  }
 
   /**
    * Hands a request to that replica's {@link ReplicatedLog#serve}. The call fails if no reply comes

@@ -43,6 +43,8 @@ final class RatisSettings {
     // log can win.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         settings, millis(ELECTION_MAX_MS));
+    // A newcomer starts in no group, so however many there are, they elect nobody.
+    RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(settings, true);
     // Nothing is ever retried under the same id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
 

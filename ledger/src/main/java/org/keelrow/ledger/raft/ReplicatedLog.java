@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -13,17 +14,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Writable;
@@ -44,6 +44,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private static final Duration STALL_LIMIT = Duration.ofSeconds(3);
 
   private final Peers peers;
+  private final Membership membership;
+  private final Regrouping regrouping;
   private final SeatCount seats;
   private final LogFolder data;
   private final Standing standing;
@@ -69,34 +71,46 @@ public final class ReplicatedLog<R> implements AutoCloseable {
    * @param network tells this log from any other: replicas that differ refuse each other
    */
   public ReplicatedLog(
-      UUID network, Path folder, int entriesPerSnapshot, Peers peers, Machine<R> machine)
+      UUID network,
+      Path folder,
+      int entriesPerSnapshot,
+      Membership membership,
+      Peers peers,
+      Machine<R> machine)
       throws IOException {
     long started = System.nanoTime();
     this.peers = peers;
-    this.seats = new SeatCount(folder, network, peers.count());
-    this.data = new LogFolder(folder, network, peers.count() == 1);
-    this.standing = new Standing(peers.count());
+    this.membership = membership;
+    this.seats = new SeatCount(folder, network, membership);
+    this.data = new LogFolder(folder, network, peers.others().isEmpty());
+    this.standing =
+        new Standing(peers.self(), () -> membership.groups().stream().map(Seats::numbers).toList());
     if (data.isMending()) {
       standing.damaged();
     }
     if (data.isBlank()) {
       standing.blank();
     }
-    var rpc = new PeerRpc(peers, standing, delays);
+    var rpc = new PeerRpc(peers, standing, delays, membership);
     var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests, standing);
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
     this.applier =
         new Applier<>(
-            machine, standing, digests, eras, checkpoints, agreement, rpc::announceCommit);
+            machine,
+            standing,
+            membership,
+            digests,
+            eras,
+            checkpoints,
+            agreement,
+            rpc::announceCommit);
     var parameters = new Parameters();
     parameters.put(PeerRpcType.PARAMETER, rpc, PeerRpc.class);
     RaftGroup group =
         RaftGroup.valueOf(
             RaftGroupId.valueOf(network),
-            IntStream.range(0, peers.count())
-                .mapToObj(replica -> RaftPeer.newBuilder().setId(PeerRpc.id(replica)).build())
-                .toList());
+            membership.isSeated() ? Groups.peersOf(membership.settled()) : List.of());
     this.server =
         RaftServer.newBuilder()
             .setServerId(PeerRpc.id(peers.self()))
@@ -109,20 +123,59 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     server.start();
     this.division = server.getDivision(group.getGroupId());
     try {
-      seats.require(division.getRaftConf().getCurrentPeers().size());
+      if (Groups.seatsIn(division.getRaftConf()).isEmpty()) {
+        seats.require(division.getRaftConf().getCurrentPeers().size());
+      }
     } catch (IOException inItsLog) {
       server.close();
       throw inItsLog;
     }
     this.info = division.getInfo();
-    this.service = new PeerService(division, standing);
+    rpc.started(division);
+    this.regrouping = new Regrouping(division, membership, standing, rpc);
+    this.service = new PeerService(division, standing, membership, regrouping);
     Background.call(threads, () -> learnTerms(started));
     var watch = new Watch(division, standing, peers, delays, data.storage());
     var scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
-    loops.repeat("disk", watch::glance);
-    loops.repeat("pulse", watch::takePulse);
-    loops.repeat("scrub", scrubber::scrub);
+    loops.repeat("disk", whileOpen(watch::glance));
+    loops.repeat("pulse", whileOpen(watch::takePulse));
+    loops.repeat("scrub", whileOpen(scrubber::scrub));
+    loops.repeat("greetings", this::greetAll);
+  }
+
+  /** Ratis closes the log of a replica that has been removed, and that replica stays up. */
+  private Loops.Step whileOpen(Loops.Step step) {
+    return () -> {
+      try {
+        if (info.isAlive()) {
+          step.run();
+        } else {
+          Thread.sleep(Watch.PULSE);
+        }
+      } catch (IllegalStateException | IllegalArgumentException e) {
+        if (info.isAlive()) {
+          throw e;
+        }
+      }
+    };
+  }
+
+  /** Times a round trip to each replica, and hears of any change that this one has missed. */
+  private void greetAll() throws InterruptedException {
+    for (int peer : membership.contacts().keySet()) {
+      var _ =
+          delays
+              .timed(peers, peer, Call.TERM.with(new byte[0]))
+              .thenApplyAsync(this::hear, threads);
+    }
+    Thread.sleep(Watch.PULSE);
+  }
+
+  private Greeting hear(byte[] reply) {
+    Greeting greeting = In.decode(reply, Greeting::read);
+    regrouping.hear(greeting);
+    return greeting;
   }
 
   private boolean learnTerms(long started) throws InterruptedException {
@@ -131,8 +184,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     while (!standing.knowsTerms()) {
       // An election that holds a vote from before this start is over after the longest timeout.
       boolean early = System.nanoTime() - started < ElectionTimeout.LONGEST.toNanos();
-      IntStream.range(0, peers.count())
-          .filter(peer -> peer != peers.self())
+      membership
+          .contacts()
+          .keySet()
           .forEach(peer -> askTerm(peer, early ? standing::heardEarly : standing::heard));
       Thread.sleep(RETRY_MS);
     }
@@ -145,14 +199,37 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private void askTerm(int peer, BiConsumer<Integer, Long> heard) {
     peers
         .call(peer, Call.TERM.with(new byte[0]))
+        .thenApplyAsync(this::hear, threads)
         .thenAccept(
-            reply -> {
-              In in = new In(reply);
-              long term = in.i64();
-              if (seats.agrees(peer, in.id())) {
-                heard.accept(peer, term);
+            greeting -> {
+              Seats theirs = greeting.settled();
+              if (theirs != null
+                  && seats.agrees(peer, theirs)
+                  && greeting.seat() == peer
+                  && !membership.isOustedIn(theirs)) {
+                heard.accept(peer, greeting.term());
               }
             });
+  }
+
+  /** The seat that a replica takes for its own. */
+  public CompletableFuture<Integer> seatClaimedBy(int peer) {
+    return peers
+        .call(peer, Call.TERM.with(new byte[0]))
+        .thenApply(reply -> In.decode(reply, Greeting::read).seat());
+  }
+
+  /** Asks the leader to move to these seats, and does not wait for that. A repeat does no harm. */
+  public CompletableFuture<byte[]> propose(Seats next) {
+    RaftPeerId leader = info.getLeaderId();
+    return leader == null
+        ? CompletableFuture.failedFuture(new IOException("there is no leader"))
+        : callOrServe(leader, Call.CHANGE.with(next.encode()));
+  }
+
+  private CompletableFuture<byte[]> callOrServe(RaftPeerId replica, byte[] request) {
+    int number = PeerRpc.number(replica);
+    return number == peers.self() ? serve(request) : peers.call(number, request);
   }
 
   /** How long the log may stand still before something is wrong. It is longer on slow disks. */
@@ -182,7 +259,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     Proposal last = null;
     try {
       while (System.nanoTime() - progressed < patience().toNanos()) {
-        if (standing.halted() != null) {
+        if (standing.halted() != null || !membership.isSeated()) {
           Thread.sleep(RETRY_MS); // Callers try again at once.
           break;
         }
@@ -245,15 +322,18 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (leader == null || underWay) {
       return last;
     }
-    int number = PeerRpc.number(leader);
-    return new Proposal(
-        term, number == peers.self() ? serve(request) : peers.call(number, request));
+    return new Proposal(term, callOrServe(leader, request));
   }
 
   /** Answers another replica's {@link Peers#call}. */
   public CompletableFuture<byte[]> serve(byte[] request) {
     if (Call.of(request) == Call.DIGEST) {
       return digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
+    }
+    if (Call.of(request) == Call.CHANGE) {
+      Seats next = In.decode(Call.body(request), Seats::read);
+      var _ = Background.call(threads, () -> regrouping.change(next));
+      return CompletableFuture.completedFuture(new byte[0]);
     }
     return Background.call(threads, () -> service.serve(request));
   }
@@ -285,6 +365,14 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** What keeps this replica from serving, as far as it knows. */
   public @Nullable Problem problem() {
+    if (membership.wasRemoved()) {
+      return Problem.warning(
+          Seats.NO_SEAT,
+          "was removed from the ledger, and only tells clients who its replicas are now");
+    }
+    if (!membership.isSeated() && standing.knowsTerms()) {
+      return Problem.warning(Seats.NO_SEAT, "waits for 'keelrow replica admit' to give it a seat");
+    }
     if (standing.halted() != null) {
       return Problem.fault("halted", "has halted, since " + standing.halted());
     }
@@ -318,7 +406,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** False once the disk has failed, or Ratis has shut itself down after another error. */
   public boolean alive() {
-    return info.isAlive() && !standing.hasDiskFailed();
+    return (info.isAlive() || !membership.isSeated()) && !standing.hasDiskFailed();
   }
 
   @Override

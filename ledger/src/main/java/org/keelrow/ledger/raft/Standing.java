@@ -2,7 +2,10 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,10 +31,12 @@ final class Standing {
   /** Time for the others to elect one of themselves. */
   private static final Duration ABSTAIN = Duration.ofSeconds(5);
 
-  private final int others;
-  private final int othersNeeded;
-  private final BitSet heard = new BitSet();
-  private final BitSet heardEarly = new BitSet();
+  private final int self;
+  private final Supplier<List<List<Integer>>> groups;
+  private final Set<Integer> heard = new HashSet<>();
+  private final Set<Integer> heardEarly = new HashSet<>();
+  private boolean knowsTerms;
+  private volatile boolean newcomer;
   private long highestTerm;
   private boolean blank;
   private volatile long abstainsUntilNanos = System.nanoTime();
@@ -42,14 +47,17 @@ final class Standing {
   private volatile long haltedNanos;
   private volatile @Nullable String halted;
 
-  Standing(int replicas) {
-    this.others = replicas - 1;
-    this.othersNeeded = Math.min(replicas / 2 + 1, replicas - 1);
+  /**
+   * @param groups gives the seats, and any others to which the ledger may be moving
+   */
+  Standing(int self, Supplier<List<List<Integer>>> groups) {
+    this.self = self;
+    this.groups = groups;
   }
 
   synchronized void heard(int peer, long term) {
     if (!knowsTerms()) {
-      heard.set(peer);
+      heard.add(peer);
       note(term);
     }
   }
@@ -60,7 +68,7 @@ final class Standing {
    */
   synchronized void heardEarly(int peer, long term) {
     if (!knowsTerms()) {
-      heardEarly.set(peer);
+      heardEarly.add(peer);
       note(term);
     }
   }
@@ -78,7 +86,33 @@ final class Standing {
   }
 
   synchronized boolean knowsTerms() {
-    return heard.cardinality() >= othersNeeded || heardEarly.cardinality() == others;
+    if (!knowsTerms) {
+      List<List<Integer>> all = groups.get();
+      knowsTerms = all.stream().allMatch(this::hasHeard);
+      newcomer = knowsTerms && all.stream().noneMatch(group -> group.contains(self));
+    }
+    return knowsTerms;
+  }
+
+  private boolean hasHeard(List<Integer> group) {
+    List<Integer> others = group.stream().filter(seat -> seat != self).toList();
+    return heardEarly.containsAll(others)
+        || heard.containsAll(others)
+        || others.stream().filter(heard::contains).count() > group.size() / 2;
+  }
+
+  /** Nothing that counts was ever on the disk of a replica that started with no seat. */
+  Ballot.Voter asVoter() {
+    if (newcomer) {
+      return Ballot.Voter.SOUND;
+    }
+    return damaged ? Ballot.Voter.DAMAGED : caughtUp ? Ballot.Voter.SOUND : Ballot.Voter.IN_DOUBT;
+  }
+
+  /** Notes a vote in memory alone, which is enough since every start distrusts the disk. */
+  synchronized void voteIn(long term) throws IOException {
+    checkMayVoteIn(term);
+    highestTerm = term;
   }
 
   /** Follows no leader of this term any more, which makes that leader step down. */
@@ -88,7 +122,7 @@ final class Standing {
 
   /** Gives up the lead, if there is another replica to take it. */
   void resign(String cause) {
-    if (others > 0) {
+    if (groups.get().getFirst().size() > 1) {
       abstainsUntilNanos = System.nanoTime() + ABSTAIN.toNanos();
       LOG.warn("This replica gives up the lead, since {}", cause);
     }
@@ -101,7 +135,7 @@ final class Standing {
   /** The highest term that this replica can have taken part in before it started. */
   synchronized long floor() throws IOException {
     if (!knowsTerms()) {
-      throw new IOException("starting: has not heard from " + othersNeeded + " other replicas yet");
+      throw new IOException("starting: has not heard from enough other replicas yet");
     }
     return highestTerm;
   }

@@ -109,7 +109,7 @@ record StoredLog(Path storage) {
       checkTermAndVote();
     }
     notes.forEach(note -> LOG.warn("{}, but the other files hold the same", note));
-    // The list of replicas has no checksum there, and is fixed anyway.
+    // The list of replicas has no checksum there, and Membership keeps its own.
     needless.add(current("raft-meta.conf"));
     for (Path file : needless) {
       Files.deleteIfExists(file);

@@ -11,7 +11,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /** Looks for disks and links with which Ratis runs on without being able to do its work. */
 final class Watch {
   private static final Duration GLANCE = Duration.ofMillis(250);
-  private static final Duration PULSE = Duration.ofSeconds(1);
+  static final Duration PULSE = Duration.ofSeconds(1);
 
   /** Five seconds. Glances are counted, so that a process that was frozen blames no disk. */
   private static final int STALLED_GLANCES = 20;
@@ -81,19 +81,14 @@ final class Watch {
   /** The last entry that a majority without this replica holds, if it leads. */
   private long syncedByEnoughOthers() {
     long[] held = division.getInfo().getFollowerMatchIndices();
-    int majority = peers.count() / 2 + 1;
+    int majority = peers.members().size() / 2 + 1;
     return held == null || held.length < majority
         ? -1
         : Arrays.stream(held).sorted().toArray()[held.length - majority];
   }
 
-  /** Times a sync and a round trip to each replica, whether or not there is a leader. */
+  /** Times a sync, whether or not there is a leader. */
   void takePulse() throws InterruptedException {
-    for (int peer = 0; peer < peers.count(); peer++) {
-      if (peer != peers.self()) {
-        var _ = delays.timed(peers, peer, Call.TERM.with(new byte[0]));
-      }
-    }
     try (var file = new RandomAccessFile(pulse.toFile(), "rw")) {
       long started = System.nanoTime();
       file.write(0);

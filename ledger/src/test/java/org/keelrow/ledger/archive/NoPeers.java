@@ -1,5 +1,6 @@
 package org.keelrow.ledger.archive;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.keelrow.ledger.raft.Peers;
 
@@ -11,8 +12,8 @@ final class NoPeers implements Peers {
   }
 
   @Override
-  public int count() {
-    return 1;
+  public List<Integer> members() {
+    return List.of(0);
   }
 
   @Override

@@ -22,7 +22,7 @@ class DiskColdStoreTest {
     var row = new ColdStore.Row(new Hash(1, 0, 0, 0), new int[] {1}, new byte[] {1});
     var other = new ColdStore.Row(new Hash(2, 0, 0, 0), new int[] {2}, new byte[] {2});
     SegmentSource peer = _ -> CompletableFuture.completedFuture(Segment.encode(List.of(row)));
-    try (var store = new DiskColdStore(folder, List.of(peer))) {
+    try (var store = new DiskColdStore(folder, () -> List.of(peer))) {
       List<Hash> segments = List.of(store.add(List.of(), List.of(row)));
       assertThat(store.latestIn(segments, 0, null)).hasSize(1);
       store.sync();

@@ -14,10 +14,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.keelrow.ledger.Await;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Problem;
+import org.keelrow.protocol.crypto.Hash;
 
 /** Real Ratis replicas on real disks, joined by calls that a test can cut. They log words. */
 final class LogGroup implements AutoCloseable {
@@ -30,6 +36,8 @@ final class LogGroup implements AutoCloseable {
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
   private final Map<Integer, Words> machines = new ConcurrentHashMap<>();
+  private final Map<Integer, Membership> memberships = new ConcurrentHashMap<>();
+  private volatile BiConsumer<Integer, byte[]> tap = (_, _) -> {};
   private volatile int longestDelayMs;
   private volatile int lagMs;
 
@@ -57,10 +65,57 @@ final class LogGroup implements AutoCloseable {
 
   void start(int replica, Words machine) throws IOException {
     machines.put(replica, machine);
+    Membership membership = membership(data(replica), size, replica);
+    memberships.put(replica, membership);
     running.put(
         replica,
         new ReplicatedLog<>(
-            network, data(replica), entriesPerSnapshot, new Wires(replica), machine));
+            network,
+            data(replica),
+            entriesPerSnapshot,
+            membership,
+            new Wires(membership),
+            machine));
+  }
+
+  /** A replica beyond the founders is a newcomer. */
+  static Membership membership(Path data, int founders, int replica) {
+    return new Membership(
+        data,
+        IntStream.range(0, founders).mapToObj(LogGroup::card).toList(),
+        card(replica).fingerprint(),
+        replica < founders ? null : replica);
+  }
+
+  private static Endpoint card(int replica) {
+    return new Endpoint(
+        Address.loopback(1 + replica),
+        Fingerprint.of(new Hash((long) replica << 40, 0, 0, 0).encode()));
+  }
+
+  static Seats seats(long version, int... replicas) {
+    return new Seats(
+        version,
+        IntStream.of(replicas).mapToObj(each -> new Seats.Seat(each, card(each), 0)).toList());
+  }
+
+  Seats seatsAt(int replica) {
+    return Objects.requireNonNull(memberships.get(replica)).settled();
+  }
+
+  /** Asks at a replica until it has those seats. */
+  void change(int replica, Seats next) throws Exception {
+    Await.until(
+        "the seats " + next.numbers(),
+        () -> {
+          var _ = log(replica).propose(next);
+          return seatsAt(replica).equals(next);
+        });
+  }
+
+  /** Shows it each request with its receiver. If it throws, the request is lost. */
+  void tap(BiConsumer<Integer, byte[]> next) {
+    tap = next;
   }
 
   Words machine(int replica) {
@@ -173,8 +228,11 @@ final class LogGroup implements AutoCloseable {
   private final class Wires implements Peers {
     private final int self;
 
-    Wires(int self) {
-      this.self = self;
+    private final Membership membership;
+
+    Wires(Membership membership) {
+      this.self = membership.self();
+      this.membership = membership;
     }
 
     @Override
@@ -183,14 +241,20 @@ final class LogGroup implements AutoCloseable {
     }
 
     @Override
-    public int count() {
-      return size;
+    public List<Integer> members() {
+      return membership.settled().numbers();
     }
 
     @Override
-    public CompletableFuture<byte[]> call(int peer, byte[] request) {
+    public CompletableFuture<byte[]> call(int seat, byte[] request) {
+      Endpoint card = membership.contacts().get(seat);
+      int peer = card == null ? -1 : card.address().port() - 1;
       return carry(self, peer, request)
-          .thenCompose(arrived -> log(peer).serve(arrived))
+          .thenCompose(
+              arrived -> {
+                tap.accept(peer, arrived);
+                return log(peer).serve(arrived);
+              })
           .thenCompose(reply -> carry(peer, self, reply))
           .orTimeout(5, TimeUnit.SECONDS);
     }

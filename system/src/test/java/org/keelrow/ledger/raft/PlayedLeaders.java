@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -19,7 +20,6 @@ import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.Await;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /** One real follower, to which a test speaks in the place of the two other replicas. */
@@ -39,7 +39,9 @@ final class PlayedLeaders implements Peers, AutoCloseable {
   PlayedLeaders(Path folder) throws Exception {
     SlowDisk.install();
     this.folder = folder;
-    this.follower = new ReplicatedLog<>(network, folder, 1_000_000, this, new Words());
+    this.follower =
+        new ReplicatedLog<>(
+            network, folder, 1_000_000, LogGroup.membership(folder, 3, 0), this, new Words());
     Await.until("it follows", () -> append(FIRST.getTerm(), null, 1).join());
   }
 
@@ -97,7 +99,9 @@ final class PlayedLeaders implements Peers, AutoCloseable {
 
   void restartFollower() throws IOException {
     follower.close();
-    follower = new ReplicatedLog<>(network, folder, 1_000_000, this, new Words());
+    follower =
+        new ReplicatedLog<>(
+            network, folder, 1_000_000, LogGroup.membership(folder, 3, 0), this, new Words());
   }
 
   /** Whether it holds the entry, by its answer to a heartbeat. */
@@ -137,14 +141,15 @@ final class PlayedLeaders implements Peers, AutoCloseable {
   }
 
   @Override
-  public int count() {
-    return 3;
+  public List<Integer> members() {
+    return List.of(0, 1, 2);
   }
 
   @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
     return Call.of(request) == Call.TERM
-        ? CompletableFuture.completedFuture(new Out().i64(0).count(count()).toBytes())
+        ? CompletableFuture.completedFuture(
+            new Greeting(0, peer, LogGroup.seats(0, 0, 1, 2), List.of()).encode())
         : CompletableFuture.failedFuture(new IOException("no answer"));
   }
 

@@ -1,0 +1,84 @@
+package org.keelrow.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.raft.Membership;
+import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * Checks that the ledger can do without those that an operator removes, and with those admitted.
+ */
+record SeatChanges(
+    Membership membership, ReplicaLinks links, ReplicatedLog<?> log, BooleanSupplier isWhole) {
+  /**
+   * Completes once the leader has been asked. It refuses with {@code NOT_READY} until it can be.
+   */
+  CompletableFuture<byte[]> begin(Seats next) {
+    Seats now = membership.settled();
+    Refusal.NOT_READY.unless(next.version() == now.version() + 1, "the replicas have just changed");
+    membership.invite(next);
+    List<CompletableFuture<?>> checks = new ArrayList<>();
+    List<Seats.Seat> staying = new ArrayList<>();
+    for (Seats.Seat seat : next.seats()) {
+      if (now.numbers().contains(seat.number())) {
+        staying.add(seat);
+      } else {
+        checks.add(requireWaiting(seat));
+      }
+    }
+    if (staying.size() < now.seats().size()) {
+      checks.add(requireMajorityWhole(staying, next.seats().size()));
+    }
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> log.propose(next));
+  }
+
+  private CompletableFuture<Integer> requireWaiting(Seats.Seat newcomer) {
+    return log.seatClaimedBy(newcomer.number())
+        .handle(
+            (claimed, _) -> {
+              Refusal.NOT_READY.unless(
+                  claimed != null,
+                  newcomer.holder() + " does not answer as a replica of this ledger");
+              Refusal.WRONG_STATE.unless(
+                  Objects.equals(claimed, newcomer.number()),
+                  newcomer.holder()
+                      + " was made for another seat. Make one with 'keelrow replica add', without --replaces");
+              return claimed;
+            });
+  }
+
+  /** Or the ledger would stop in mid-change, or its history would leave with the leavers. */
+  private CompletableFuture<Void> requireMajorityWhole(List<Seats.Seat> staying, int of) {
+    Set<Endpoint> unready = ConcurrentHashMap.newKeySet();
+    return CompletableFuture.allOf(
+            staying.stream()
+                .map(
+                    seat ->
+                        isWholeAt(seat.number())
+                            .thenApply(whole -> whole || unready.add(seat.holder())))
+                .toArray(CompletableFuture[]::new))
+        .thenRun(
+            () ->
+                Refusal.NOT_READY.unless(
+                    staying.size() - unready.size() > of / 2,
+                    "too many of the replicas that would stay are down or still copying the archive: "
+                        + unready));
+  }
+
+  private CompletableFuture<Boolean> isWholeAt(int seat) {
+    return seat == links.self()
+        ? CompletableFuture.completedFuture(isWhole.getAsBoolean())
+        : links.ask(seat, new Request.AskWhole(), In::flag).exceptionally(_ -> false);
+  }
+}
