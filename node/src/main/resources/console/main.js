@@ -13,6 +13,7 @@ import { moneyView } from './money.js';
 import { clearNotices } from './notices.js';
 import { abandonOrders, resumeOrders } from './orders.js';
 import { repeat } from './panels.js';
+import { vitalsView } from './vitals.js';
 import { address, button, note, warning } from './widgets.js';
 
 const MOST_PARTIES = 1000;
@@ -23,6 +24,7 @@ const VIEWS = {
   hub: { tab: 'Hub', draw: hubView },
   money: { tab: 'Money', draw: moneyView },
   ledger: { tab: 'Ledger', draw: ledgerView },
+  vitals: { tab: 'Vitals', draw: vitalsView },
   contract: { under: 'desk', draw: contractView },
   lease: { under: 'hub', draw: leaseView },
 };
@@ -128,8 +130,9 @@ function start() {
       clock.leaseBlocks = node.params.lease_blocks;
       caller.role = node.caller.role;
       const state = node.waiting_for || `${node.keepers_in_step} of ${node.keepers} keepers`;
-      const tone = !node.ready ? 'bad' : node.keepers_in_step < node.keepers ? 'warn' : 'good';
-      say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
+      const warnings = node.problems.filter(({ kind }) => kind === 'warning').map(({ cause }) => ` · ${words(cause)}`);
+      const tone = !node.ready ? 'bad' : node.keepers_in_step < node.keepers || warnings.length > 0 ? 'warn' : 'good';
+      say(tone, `${node.name} · block ${count(node.height)} · ${state}${warnings.join('')}`);
       if (caller.role === 'MONITOR') {
         signIn("A monitor's token is only for the node's metrics. The console needs a read-only token at least.");
         return false;

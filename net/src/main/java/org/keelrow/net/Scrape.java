@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
 
 /** The figures of one Prometheus scrape. A name such as {@code a.b} becomes {@code keelrow_a_b}. */
 public final class Scrape {
@@ -23,6 +24,13 @@ public final class Scrape {
         .description(help)
         .tags(labels)
         .register(registry);
+  }
+
+  /** Adds times since the start of the process. */
+  public void histogram(String name, String help, Timings timings) {
+    var snapshot = timings.snapshot("keelrow_" + name.replace('.', '_'), help);
+    Collector collector = () -> snapshot;
+    registry.getPrometheusRegistry().register(collector);
   }
 
   public String text() {

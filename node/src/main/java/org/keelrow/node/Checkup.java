@@ -14,14 +14,16 @@ final class Checkup implements AutoCloseable {
   private final PartyChecks parties;
   private final OwnAddress address;
   private final Peers peers;
+  private final NodeVitals vitals;
   private final KeysCheck keysCheck;
   private final PartiesFile partiesFile;
   private final Thread thread = Thread.ofPlatform().name("checkup").daemon().unstarted(this::run);
 
-  Checkup(Host host, Submitter submitter, KeepersCheck keepers, Peers peers, int keys) {
+  Checkup(Host host, Submitter submitter, KeepersCheck keepers, NodeVitals vitals, int keys) {
     this.host = host;
     this.keepers = keepers;
-    this.peers = peers;
+    this.vitals = vitals;
+    this.peers = vitals.peers();
     this.parties = new PartyChecks(host, submitter, peers.self(), keys);
     this.address = new OwnAddress(host, submitter, peers);
     this.keysCheck = new KeysCheck(host.config().nodeSettings().keys());
@@ -34,7 +36,10 @@ final class Checkup implements AutoCloseable {
     address.start();
     OwnRelays relays = new OwnRelays(host, peers);
     peers.everySecond(relays::turn);
-    host.problems().watch(relays::problem);
+    host.problems()
+        .watch(relays::problem)
+        .watch(vitals.saves()::problem)
+        .watch(vitals.silences()::problem);
     keysCheck.turn();
     partiesFile.update();
     host.problems().watch(keysCheck::problem);
@@ -57,6 +62,9 @@ final class Checkup implements AutoCloseable {
         parties.turn();
         keysCheck.turn();
         partiesFile.update();
+        if (host.health().state() == Host.State.SERVING) {
+          vitals.silences().turn(host.accounts());
+        }
         address.turn();
         Thread.sleep(TURN);
       }

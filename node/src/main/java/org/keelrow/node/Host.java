@@ -110,6 +110,8 @@ public interface Host {
 
   Counters counters();
 
+  Vitals vitals();
+
   enum State {
     /** Standing by, or fencing its earlier self and catching up from its keepers. */
     RESTORING,

@@ -108,6 +108,7 @@ public final class Node implements Host, AutoCloseable {
   private final Peers peers;
   private final Crew crew;
   private final Checkup checkup;
+  private final NodeVitals vitals;
   private final StandbyView standbyView;
   private final StandingBy standingBy;
   private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
@@ -169,13 +170,16 @@ public final class Node implements Host, AutoCloseable {
     this.peers =
         new Peers(transport, config.proxy() == null, RelayChoice.from(directory)::of, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
+    Silences silences = new Silences(directory, outbound::ping, System::nanoTime);
+    peers.tellOfMail(silences::onHeard);
+    this.vitals = new NodeVitals(tally.saves, silences, peers);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
     this.checkup =
         new Checkup(
-            this, this::submitOwn, new KeepersCheck(saver, () -> keepers), peers, signers.size());
+            this, this::submitOwn, new KeepersCheck(saver, () -> keepers), vitals, signers.size());
     this.bookmarks = new Bookmarks(config.data(), saver::append);
     problems.watch(cache.damage()::problem).watch(bookmarks::problem).watch(history::problem);
 
@@ -458,6 +462,11 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Problems problems() {
     return problems;
+  }
+
+  @Override
+  public Vitals vitals() {
+    return vitals;
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.engine.Ports;
+import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 
@@ -34,6 +35,13 @@ final class Outbound {
     this.peers = peers;
     this.directory = directory;
     this.tally = tally;
+  }
+
+  /** The other node answers for its party, if it can save and sees the ledger. */
+  void ping(int from, int to) {
+    Parcel parcel = new Parcel();
+    parcel.add(from, List.of(new Effects.Send(to, new CreditMessage.Ping(true))));
+    parcel.send();
   }
 
   /** Mail that leaves together, encoded into frames for each node. One thread at a time. */

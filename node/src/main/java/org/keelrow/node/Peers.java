@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ final class Peers {
   private final RelayServer relayServer = new RelayServer();
   private volatile Predicate<Fingerprint> admits = _ -> false;
   private volatile @Nullable Link loopback;
+  private volatile Consumer<Fingerprint> onHeard = _ -> {};
 
   /** The probes under way, by their random frames. */
   private final Map<Blob, CountDownLatch> probes = new ConcurrentHashMap<>();
@@ -92,6 +94,11 @@ final class Peers {
     Endpoint bound = transport.listen(address, listed, new Side(null)).endpoint();
     loopback = direct ? linkTo(bound, dialler(() -> false)) : null;
     return bound;
+  }
+
+  /** Gives a listener the sender of each frame of mail. */
+  void tellOfMail(Consumer<Fingerprint> listener) {
+    onHeard = listener;
   }
 
   void attachToRelays(long epoch) {
@@ -253,6 +260,7 @@ final class Peers {
         }
       } else if (serving && !PairedPeer.isGreeting(frame)) {
         recent.onHeard(connection.peer());
+        onHeard.accept(connection.peer());
         inbound.onFrame(connection, frame);
       }
     }

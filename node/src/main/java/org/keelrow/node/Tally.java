@@ -15,6 +15,7 @@ final class Tally {
   final LongAdder submissions = new LongAdder();
   final LongAdder submissionsRefused = new LongAdder();
   final LongAdder renewals = new LongAdder();
+  final SaveTimes saves = new SaveTimes(System::nanoTime);
 
   Host.Counters read(long commandsWaiting) {
     return new Host.Counters(

@@ -49,6 +49,7 @@ import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.PartyVitals;
 import org.keelrow.api.v1.Positions;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
@@ -191,6 +192,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
           int account = access.reader(call.caller(), query.getParty(), Role.READ_ONLY);
           return mapping.show(account, summary(account));
         });
+  }
+
+  @Override
+  public void getVitals(PartyQuery query, StreamObserver<PartyVitals> out) {
+    read(out, query.getParty(), false, new VitalsReport(host, commands)::of);
   }
 
   @Override

@@ -27,6 +27,7 @@ final class Metrics {
     metrics.gauge("parties", "Parties that the token covers", asked.size());
     metrics.gauge("parties.silent", "Those missing from the sums", asked.size() - summaries.size());
     metrics.addParties(summaries, host.network().params());
+    new VitalsReport(host, commands).addTo(metrics.scrape, summaries);
     return metrics.scrape.text();
   }
 

@@ -1,10 +1,12 @@
 package org.keelrow.node.api;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Caller;
@@ -36,6 +38,14 @@ final class NodeReport {
     return before;
   }
 
+  private static NodeStatus.Problem show(Problem problem) {
+    return NodeStatus.Problem.newBuilder()
+        .setKind(problem.kind().name().toLowerCase(Locale.ROOT))
+        .setCause(problem.cause())
+        .setDetail(problem.detail())
+        .build();
+  }
+
   NodeStatus status(Caller caller) {
     Host.Health health = host.health();
     Host.Counters counters = host.counters();
@@ -44,6 +54,7 @@ final class NodeReport {
         .setName(host.config().name())
         .setReady(health.isReady())
         .setWaitingFor(why)
+        .addAllProblems(host.problems().now().stream().map(NodeReport::show).toList())
         .setHeight(health.height())
         .setLedgerLagMs(health.ledgerLag().toMillis())
         .setKeepersInStep(health.keepers().inStep())

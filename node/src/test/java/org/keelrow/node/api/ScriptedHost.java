@@ -25,8 +25,10 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Scrape;
 import org.keelrow.node.AuditTrail;
 import org.keelrow.node.Host;
+import org.keelrow.node.Vitals;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.protocol.chain.Block;
@@ -39,6 +41,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubFigures;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Stall;
@@ -151,8 +154,30 @@ public final class ScriptedHost implements Host {
             0,
             0,
             null,
-            stalls)
+            stalls,
+            HubFigures.NONE)
         : Reply.Done.with(1);
+  }
+
+  @Override
+  public Vitals vitals() {
+    return new Vitals() {
+      @Override
+      public Duration unsavedFor() {
+        return Duration.ZERO;
+      }
+
+      @Override
+      public void ping(int account, int other) {}
+
+      @Override
+      public Duration silenceOf(int other) {
+        return Duration.ZERO;
+      }
+
+      @Override
+      public void addTo(Scrape scrape) {}
+    };
   }
 
   public String operatorToken() {

@@ -57,7 +57,8 @@ public record Summary(
     int unjudgedPots,
     long potBonds,
     Profile.@Nullable Offer withdrawnOffer,
-    Map<Integer, Stall> stalls)
+    Map<Integer, Stall> stalls,
+    HubFigures lending)
     implements Reply {
   /** Whether its opens with this other end now prefer to go round the hub. */
   public boolean doubts(int hub, int otherEnd) {

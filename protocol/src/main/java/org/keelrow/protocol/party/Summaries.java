@@ -112,6 +112,7 @@ final class Summaries {
         leases.unjudgedPots(),
         leases.potBonds(),
         c.self.withdrawnOffer(),
-        machines.contracts.stalls());
+        machines.contracts.stalls(),
+        machines.leases.hubFigures(machines.channels.all()));
   }
 }

@@ -59,6 +59,8 @@ public final class Commands {
   private static final int DEFAULT_WAIT_MS = 30_000;
   private static final int MAX_WAIT_MS = 600_000;
   private static final Duration SUMMARY_LIMIT = Duration.ofSeconds(5);
+  private static final String REPEAT = "; repeat the request under the same id";
+  private static final Reply WAIT_ELAPSED = new Reply.Pending("no outcome yet" + REPEAT);
 
   private final Host host;
   private final Access access;
@@ -66,6 +68,7 @@ public final class Commands {
   private final Audit audit;
   private final QuotedRates quoted;
   private final OtherParties others;
+  private final Waits waits;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
@@ -86,7 +89,8 @@ public final class Commands {
       Command command,
       String id,
       @Nullable AuditEntry entry,
-      boolean early) {
+      boolean early,
+      Waits.Wait waited) {
     public boolean isBulk() {
       return request.getBulk() && command instanceof Command.Update;
     }
@@ -103,6 +107,11 @@ public final class Commands {
     this.names = access.names();
     this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
     this.others = new OtherParties(access);
+    this.waits = new Waits(host);
+  }
+
+  public Waits waits() {
+    return waits;
   }
 
   public OtherParties others() {
@@ -178,14 +187,15 @@ public final class Commands {
             : "";
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-      return new Accepted(caller, request, account, command, id, null, early);
+      return new Accepted(caller, request, account, command, id, null, early, new Waits.Wait());
     }
     audit.requireRoom(caller);
     long key = Audit.keyOf(account, request);
     AuditEntry.Builder entry =
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
     entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
-    Accepted accepted = new Accepted(caller, request, account, command, id, entry.build(), early);
+    Accepted accepted =
+        new Accepted(caller, request, account, command, id, entry.build(), early, new Waits.Wait());
     audit.asked(entry.setRequest(request));
     return accepted;
   }
@@ -237,11 +247,13 @@ public final class Commands {
     }
     long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
     share.commands.add(bytes);
+    waits.begin(accepted);
     ApprovalWait.start(
         answer -> submit(accepted, answer),
         accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
+          waits.end(accepted, reply);
           AuditEntry entry = accepted.entry();
           if (entry != null) {
             audit.answered(entry, reply);
@@ -308,7 +320,8 @@ public final class Commands {
     return summary(account, true);
   }
 
-  private CompletableFuture<Summary> summary(int account, boolean saved) {
+  /** One that is not of saved records needs no keepers. */
+  public CompletableFuture<Summary> summary(int account, boolean saved) {
     CompletableFuture<Summary> summary = new CompletableFuture<>();
     host.submit(
         account,
@@ -351,7 +364,7 @@ public final class Commands {
         }
       }
       case Reply.Pending pending ->
-          result.setOutcome(Result.Outcome.PENDING).setDetail(pending.waitingFor()).build();
+          result.setOutcome(Result.Outcome.PENDING).setDetail(inWords(accepted, pending)).build();
       case Reply.Failed failed when failed.code().isTransient() ->
           refused(result, new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
       case Reply.Failed failed ->
@@ -365,7 +378,13 @@ public final class Commands {
   }
 
   public static Reply waitElapsed() {
-    return new Reply.Pending("no outcome yet; repeat the request under the same id");
+    return WAIT_ELAPSED;
+  }
+
+  private static String inWords(Accepted accepted, Reply.Pending pending) {
+    return pending.equals(WAIT_ELAPSED) && accepted.waited().latest() instanceof Delay delay
+        ? "waiting for " + delay.words() + REPEAT
+        : pending.waitingFor();
   }
 
   public Result refusal(Request request, Throwable failure) {

@@ -13,6 +13,7 @@ import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubFigures;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -353,6 +354,10 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   public LeaseFigures figures() {
     return c.stale.takeFrom(c.totals.figures());
+  }
+
+  public HubFigures hubFigures(Iterable<? extends ChannelFacts> channels) {
+    return c.totals.hub.figures(channels, c.directory.offer(c.account) != null);
   }
 
   @Override

@@ -128,6 +128,7 @@ final class LeaseRounds {
 
   static void decline(LeaseContext c, LeaseState lease, long rank, int by, Refusal code) {
     if (note(c, lease, rank, by, code)) {
+      c.totals.hub.onRefused(lease, code, inWords(code));
       sendDecline(c, lease, rank, lease.position - 1);
       sendDecline(c, lease, rank, lease.position + 1);
     }
@@ -271,6 +272,7 @@ final class LeaseRounds {
         LeaseChecks.admit(c, lease, draft);
       } catch (Refused refused) {
         lease.round.declined(lease.position, refused.code());
+        c.totals.hub.onRefused(lease, refused.code(), refused.detail());
         sendDecline(c, lease, 1, lease.position - 1);
         return;
       }

@@ -21,6 +21,7 @@ final class LeaseTotals {
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
   final Crossings crossings = new Crossings();
+  final HubTotals hub = new HubTotals();
   final UnpaidWork unpaid;
 
   private long installing;
@@ -63,6 +64,7 @@ final class LeaseTotals {
       unarmed.add(lease, sign);
       unpaid.add(lease, sign);
       crossings.add(lease, sign);
+      hub.add(lease, sign);
     } else if (lease.isFirst()
         && exposure.stage() != LeaseView.Stage.RECOVERING
         && exposure.stage() != LeaseView.Stage.ENDED) {
