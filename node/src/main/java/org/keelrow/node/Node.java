@@ -113,6 +113,7 @@ public final class Node implements Host, AutoCloseable {
   private final StandingBy standingBy;
   private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
   private volatile boolean resigned;
+  private volatile Runnable configReader = () -> {};
 
   private volatile List<Endpoint> keepers;
 
@@ -179,7 +180,11 @@ public final class Node implements Host, AutoCloseable {
     }
     this.checkup =
         new Checkup(
-            this, this::submitOwn, new KeepersCheck(saver, () -> keepers), vitals, signers.size());
+            this,
+            this::submitOwn,
+            new KeepersCheck(saver, this::keepersInConfig),
+            vitals,
+            signers.size());
     this.bookmarks = new Bookmarks(config.data(), saver::append);
     problems.watch(cache.damage()::problem).watch(bookmarks::problem).watch(history::problem);
 
@@ -227,6 +232,21 @@ public final class Node implements Host, AutoCloseable {
     if (other != null && state.get() == State.SERVING) {
       peers.announce(saver.epoch());
     }
+  }
+
+  void readConfigWith(Runnable reader) {
+    configReader = reader;
+  }
+
+  @Override
+  public void rereadConfig() {
+    configReader.run();
+  }
+
+  /** Whoever has just edited the list must not be told that the change is over. */
+  private List<Endpoint> keepersInConfig() {
+    rereadConfig();
+    return keepers;
   }
 
   /** Changes to these keepers, also while it starts. */

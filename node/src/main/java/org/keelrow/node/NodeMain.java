@@ -80,6 +80,7 @@ public final class NodeMain implements AutoCloseable {
     node.problems().watch(applications::problem);
     node.fenced().thenRun(() -> exitUnlessPaired(node));
     var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
+    node.readConfigWith(reloader::catchUp);
     // Both take seconds, and neither needs the other.
     FutureTask<Node> started =
         new FutureTask<>(
