@@ -13,7 +13,7 @@ knows are the same in both. If B and C go on in the first, they also go on in th
 I had thought that C could rule the second out if it had led throughout. It cannot. While B seems to be restarting, C hears nobody, which is also
 what it hears while it is cut off and A and B elect a leader. B could promise never to go on with A alone, but a ledger whose A comes back as C is cut
 off would then stop with a majority running. So three replicas must either stop in one of these cases or lose a block in the other, and they stop. Five
-replicas do not have the problem.
+replicas do not have the problem. `plan` makes five where it has the hosts, and a running ledger can [grow](../changing-replicas.md).
 
 A model that reviewed this page found it too strong for the case that was reported, in which A goes first and B and C run on. They could pledge that
 neither goes on with A alone, but only while A's port refuses connections, since a starting A needs both anyway. That is a sketch, and has not been built.
