@@ -55,3 +55,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} leases on {{ $labels.instance }} could not be handed off by their deadlines"
+      - alert: KeelrowSlowUpdates
+        expr: histogram_quantile(0.5, rate(keelrow_update_seconds_bucket[5m])) > 2 and rate(keelrow_update_seconds_count[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Half of the updates at {{ $labels.instance }} take over {{ $value }} s"
+      - alert: KeelrowOpensRefused
+        expr: increase(keelrow_opens_refused_total{code=~"NO_CAPACITY|INSUFFICIENT_FUNDS"}[15m]) > 10
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A hub on {{ $labels.instance }} keeps turning opens away: {{ $labels.reason }}"

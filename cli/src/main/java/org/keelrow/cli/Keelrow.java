@@ -19,6 +19,7 @@ import org.keelrow.cli.client.MoneyCommands;
 import org.keelrow.cli.client.PolicyCommand;
 import org.keelrow.cli.client.SwitchoverCommand;
 import org.keelrow.cli.client.TokenCommands;
+import org.keelrow.cli.client.VitalsCommand;
 import org.keelrow.cli.demo.DemoCommand;
 import org.keelrow.cli.network.BackupCommands;
 import org.keelrow.cli.network.JoinCommands;
@@ -65,6 +66,7 @@ public final class Keelrow implements Effects.Owner {
           ChannelCommands.class,
           LeaseCommands.class,
           HubCommands.class,
+          VitalsCommand.class,
           PolicyCommand.class,
           MoneyCommands.class,
           FixingCommands.class,

@@ -132,6 +132,7 @@ public final class LedgerServer implements AutoCloseable {
         .watch(this::problem)
         .watch(cold::problem)
         .watch(log::slowness)
+        .watch(this::replicasAway)
         .watch(this::oldEdition)
         .watch(archive::problem);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
@@ -161,6 +162,21 @@ public final class LedgerServer implements AutoCloseable {
     return known != null || feed.sinceLastBlock().compareTo(longestGap) < 0
         ? known
         : Problem.waitingFor("blocks", "a block that a majority confirms, which is overdue");
+  }
+
+  private @Nullable Problem replicasAway() {
+    List<Seats.Seat> seats = desk.seats() instanceof Seats known ? known.seats() : List.of();
+    List<String> away =
+        seats.stream()
+            .filter(seat -> log.isAway(seat.number()))
+            .map(seat -> seat.holder().address().toString())
+            .toList();
+    return away.isEmpty()
+        ? null
+        : Problem.warning(
+            "replica_away",
+            "has no answer from %d of the %d replicas, at %s"
+                .formatted(away.size(), seats.size(), String.join(", ", away)));
   }
 
   private @Nullable Problem oldEdition() {

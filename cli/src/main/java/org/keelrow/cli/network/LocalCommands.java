@@ -2,6 +2,7 @@ package org.keelrow.cli.network;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Inventory;
 import org.keelrow.deploy.LocalApi;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
@@ -134,21 +136,45 @@ public final class LocalCommands {
   @Command(description = "Show this machine's processes. Exits with 4 unless all can do their job")
   static int status(
       @Option(names = "--json", description = "Print JSON") boolean json,
+      @Option(
+              names = "--all",
+              paramLabel = "DIR",
+              arity = "0..1",
+              fallbackValue = ".",
+              description =
+                  "Ask every machine of this operator's folder, from 'keelrow plan'. Default: .")
+          Optional<Path> all,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws JsonProcessingException {
+    if (all.isPresent()) {
+      NetworkStatus network = NetworkStatus.ask(Inventory.open(all.get()));
+      if (json) {
+        printJson(network, screen);
+      } else {
+        network.show(screen);
+      }
+      return exit(network.canWork());
+    }
     List<State> states = states(folder.existing());
     if (json) {
-      screen.raw(new ObjectMapper().writeValueAsString(Map.of("processes", states)) + "\n");
+      printJson(Map.of("processes", states), screen);
     } else {
       show(states, screen);
     }
     return exit(states);
   }
 
+  private static void printJson(Object value, Screen screen) throws JsonProcessingException {
+    screen.raw(new ObjectMapper().writeValueAsString(value) + "\n");
+  }
+
   private static int exit(List<State> states) {
-    return (states.stream().allMatch(State::ready) ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE)
-        .ordinal();
+    return exit(states.stream().allMatch(State::ready));
+  }
+
+  private static int exit(boolean ready) {
+    return (ready ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE).ordinal();
   }
 
   private static List<State> states(Site site) {
@@ -169,15 +195,7 @@ public final class LocalCommands {
         edition = replica.flatMap(_ -> readiness.edition(config.get()));
       }
     }
-    String state =
-        replica
-            .map(known -> Words.of(known.role()))
-            .orElse(
-                ready
-                    ? (condition.standsBy() ? "standby" : "ready")
-                    : !condition.runs()
-                        ? "down"
-                        : condition.isSettled() ? "not ready" : "starting");
+    String state = replica.map(known -> Words.of(known.role())).orElse(inAWord(condition));
     return new State(
         home.name(),
         config.map(own -> Words.of(own.role())).orElse(""),
@@ -193,6 +211,17 @@ public final class LocalCommands {
         condition.problems());
   }
 
+  static String inAWord(Condition condition) {
+    if (condition.isReady()) {
+      return condition.standsBy() ? "standby" : "ready";
+    }
+    return !condition.runs() ? "down" : condition.isSettled() ? "not ready" : "starting";
+  }
+
+  static String line(String process, Problem problem) {
+    return "%s %s. [%s]".formatted(process, problem.detail(), problem.cause());
+  }
+
   /** A wrong file is among its own process's problems, and must not hide the other processes. */
   private static <T> Optional<T> ifReadable(Supplier<T> reader) {
     try {
@@ -206,7 +235,7 @@ public final class LocalCommands {
     screen.show(table(states), "This machine has no process.");
     for (State state : states) {
       for (Problem problem : state.problems) {
-        screen.say("%s %s. [%s]".formatted(state.name, problem.detail(), problem.cause()));
+        screen.say(line(state.name, problem));
       }
     }
   }

@@ -16,6 +16,11 @@ final class Delays {
   /** One slow measurement may be a pause of this process. */
   private static final int SLOW_IN_A_ROW = 3;
 
+  /**
+   * Greetings, at one a second. They are counted, so that a process that was frozen blames nobody.
+   */
+  private static final int UNANSWERED_WHEN_AWAY = 8;
+
   private record Route(int peer, Call call) {}
 
   private record Sample(Duration took, long endedNanos, int slowInARow) {
@@ -32,6 +37,7 @@ final class Delays {
   }
 
   private final Map<Route, Sample> calls = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> unanswered = new ConcurrentHashMap<>();
   private volatile Sample sync = new Sample(Duration.ZERO, 0, 0);
 
   void synced(long startedNanos) {
@@ -41,13 +47,21 @@ final class Delays {
   /** Makes a call, and notes how long it took if it is answered. */
   CompletableFuture<byte[]> timed(Peers peers, int peer, byte[] request) {
     long started = System.nanoTime();
+    if (Call.of(request) == Call.TERM) {
+      unanswered.merge(peer, 1, Integer::sum);
+    }
     CompletableFuture<byte[]> reply = peers.call(peer, request);
+    reply.thenRun(() -> unanswered.remove(peer));
     reply.thenRun(
         () ->
             calls.compute(
                 new Route(peer, Call.of(request)),
                 (_, last) -> Sample.after(last, started, SLOW_ROUND_TRIP)));
     return reply;
+  }
+
+  boolean isAway(int peer) {
+    return unanswered.getOrDefault(peer, 0) >= UNANSWERED_WHEN_AWAY;
   }
 
   Duration sync() {

@@ -348,6 +348,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     standing.resign(cause);
   }
 
+  /** Whether the replica in this seat has answered nothing for some seconds. */
+  public boolean isAway(int seat) {
+    return delays.isAway(seat);
+  }
+
   /** Names a disk or a link that slows this replica down. */
   public @Nullable Problem slowness() {
     return delays.warning();

@@ -155,7 +155,7 @@ public final class ScriptedHost implements Host {
             0,
             null,
             stalls,
-            HubFigures.NONE)
+            new HubFigures(List.of(), Map.of(new HubFigures.Cause(Refusal.DECLINED, "a test"), 1L)))
         : Reply.Done.with(1);
   }
 

@@ -11,8 +11,6 @@ import org.keelrow.protocol.rules.Refusal;
  * @param refused how many opens and re-routes it has turned away since it started
  */
 public record HubFigures(List<Capital> channels, Map<Cause, Long> refused) {
-  public static final HubFigures NONE = new HubFigures(List.of(), Map.of());
-
   /**
    * The hub's own money in one channel.
    *
