@@ -440,7 +440,7 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Views views(int account) {
     shardOf(account);
-    return new Views(account, network, new DefendedRecords(books, READ_PATIENCE));
+    return new Views(account, network, new DefendedRecords(books, READ_PATIENCE), saver.references);
   }
 
   @Override

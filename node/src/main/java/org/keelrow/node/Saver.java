@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +23,15 @@ import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.WriteBehindStore;
+import org.keelrow.protocol.party.ReferenceIndex;
 import org.keelrow.protocol.store.Instalments;
 import org.keelrow.protocol.store.Write;
 
 /** Takes writes to the keepers and, once they are saved there, into the local store. */
 final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final long RESUME_POLL_MS = 10;
+
+  final ReferenceIndex references = new ReferenceIndex();
 
   private final WriteBehindStore store;
   private final Tally tally;
@@ -216,7 +220,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     for (long next = saved + 1; next <= ticket; next++) {
       writes.addAll(unsaved.remove());
     }
-    store.put(writes, watermark);
+    references.onWrites(
+        Lists.transform(writes, Digested::write), () -> store.put(writes, watermark));
     saved = ticket;
     whenSaved.accept(ticket);
   }

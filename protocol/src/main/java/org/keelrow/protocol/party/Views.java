@@ -26,6 +26,7 @@ import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.core.TokenUses;
 import org.keelrow.protocol.party.lease.LeaseViews;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -37,7 +38,15 @@ public final class Views {
   private final Margins margins;
   private final Store store;
 
+  private final ReferenceIndex references;
+
+  /** Its searches by reference miss what is opened after the first of them. */
   public Views(int account, Network network, Store store) {
+    this(account, network, store, new ReferenceIndex());
+  }
+
+  public Views(int account, Network network, Store store, ReferenceIndex references) {
+    this.references = references;
     this.account = account;
     this.store = store;
     params = network.params();
@@ -159,6 +168,29 @@ public final class Views {
           ContractView contract = contractIn(address(key), value);
           return contract == null || visitor.test(contract);
         });
+  }
+
+  /** The same for those with a reference, which must not be empty. */
+  public void contractsUnder(String reference, Hash from, Predicate<ContractView> visitor) {
+    boolean[] wanted = {true};
+    for (Hash start : references.startsOf(reference, account, this)) {
+      if (wanted[0] && (start.compareTo(from) > 0 || ReferenceIndex.hasStart(from, start))) {
+        scan(
+            Records.Kind.CONTRACT,
+            (start.compareTo(from) > 0 ? start : from).encode(),
+            (key, value) -> {
+              if (!ReferenceIndex.hasStart(address(key), start)) {
+                return false;
+              }
+              ContractView contract = contractIn(address(key), value);
+              wanted[0] =
+                  contract == null
+                      || !Labels.match(contract.reference(), reference)
+                      || visitor.test(contract);
+              return wanted[0];
+            });
+      }
+    }
   }
 
   /** Visits ids and notes. */

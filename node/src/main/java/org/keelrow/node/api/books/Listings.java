@@ -104,8 +104,14 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
   }
 
   public ContractPage contracts(int account, ContractQuery query) {
+    Views views = host.views(account);
+    String reference = query.getReference();
     Search.Found<ContractView> found =
-        new Search<>(host.views(account)::contracts, ContractView::address)
+        new Search<ContractView>(
+                reference.isEmpty()
+                    ? views::contracts
+                    : (from, visitor) -> views.contractsUnder(reference, from, visitor),
+                ContractView::address)
             .page(
                 query.getPageToken(),
                 query.getPageSize(),
@@ -147,8 +153,6 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
                 || view.phase() == ContractView.Phase.FAILED
                 || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
-            && (query.getReference().isEmpty()
-                || Labels.match(query.getReference(), view.reference()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));

@@ -19,9 +19,8 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
-import org.keelrow.protocol.rules.Labels;
 
-/** Lets a contract's reference stand for its id. Finding it reads the party's whole book. */
+/** Lets a contract's reference stand for its id. */
 public final class ContractNames {
   private static final Pattern ID = Pattern.compile("[0-9a-fA-F]{64}");
 
@@ -89,11 +88,11 @@ public final class ContractNames {
     String reference = nameIn(request);
     List<Hash> known = new ArrayList<>();
     if (views.knows(request.getRequestId())) {
-      views.contracts(
+      views.contractsUnder(
+          reference,
           Hash.ZERO,
           view ->
-              !(Labels.match(view.reference(), reference)
-                  && reader.apply(withId(request, view.address())) instanceof Command.Once command
+              !(reader.apply(withId(request, view.address())) instanceof Command.Once command
                   && views.outcome(request.getRequestId(), Views.digestOf(command), Hash.ZERO)
                       != null
                   && known.add(view.address())));
@@ -116,12 +115,11 @@ public final class ContractNames {
       return Optional.empty();
     }
     Map<MarkTrace, Hash> traces = new EnumMap<>(MarkTrace.class);
-    views.contracts(
+    views.contractsUnder(
+        nameIn(request),
         Hash.ZERO,
         view -> {
-          if (Labels.match(view.reference(), nameIn(request))) {
-            traces.put(views.traceOf(request.getRequestId(), view.address()), view.address());
-          }
+          traces.put(views.traceOf(request.getRequestId(), view.address()), view.address());
           return !traces.containsKey(MarkTrace.FOUND);
         });
     Hash found = traces.get(MarkTrace.FOUND);
@@ -160,12 +158,13 @@ public final class ContractNames {
     Inputs.require(!reference.isEmpty(), "id is required");
     List<ContractView> failed = new ArrayList<>();
     List<ContractView> others = new ArrayList<>();
-    views.contracts(
+    views.contractsUnder(
+        reference,
         Hash.ZERO,
         view -> {
           List<ContractView> like =
               view.phase() == ContractView.Phase.FAILED && !withFailed ? failed : others;
-          if (like.size() < 2 && Labels.match(view.reference(), reference)) {
+          if (like.size() < 2) {
             like.add(view);
           }
           return others.size() < 2;

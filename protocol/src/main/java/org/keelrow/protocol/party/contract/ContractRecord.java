@@ -92,6 +92,11 @@ public final class ContractRecord {
     return contract == null ? null : contract.terms;
   }
 
+  /** The reference in a record of a contract's terms. */
+  public static String referenceIn(byte[] terms) {
+    return FixedFields.decode(terms).reference();
+  }
+
   /** Whether a freeze left out this version of a stored contract that has since thawed. */
   public static boolean wasUndone(Store store, int account, Hash address, long version) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
