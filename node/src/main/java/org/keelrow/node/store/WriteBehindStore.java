@@ -3,8 +3,6 @@ package org.keelrow.node.store;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +89,8 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
 
   @Override
   public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    Merge merge = new Merge(recent(prefix, from), visitor);
+    Layers now = layers;
+    var merge = new MergedScan(List.of(now.newer, now.older), prefix, from, visitor);
     disk.scan(prefix, from, merge::visitStored);
     merge.visitRecentUpTo(null);
   }
@@ -112,52 +111,6 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
       hot.offer(key, value, () -> layers.equals(searched));
     }
     return value;
-  }
-
-  private NavigableMap<byte[], Write> recent(byte[] prefix, byte[] from) {
-    NavigableMap<byte[], Write> found = new TreeMap<>(Arrays::compareUnsigned);
-    Layers now = layers;
-    for (RecentWrites layer : List.of(now.older, now.newer)) {
-      layer.visit(
-          prefix,
-          each -> {
-            byte[] key = each.write().key();
-            if (key.length >= prefix.length
-                && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)
-                && Arrays.compareUnsigned(key, from) >= 0) {
-              found.put(key, each.write());
-            }
-          });
-    }
-    return found;
-  }
-
-  /** Visits stored records and recent writes in one order, the recent ones taking precedence. */
-  private static final class Merge {
-    private final NavigableMap<byte[], Write> recent;
-    private final BiPredicate<byte[], byte[]> visitor;
-    private boolean wanted = true;
-
-    Merge(NavigableMap<byte[], Write> recent, BiPredicate<byte[], byte[]> visitor) {
-      this.recent = recent;
-      this.visitor = visitor;
-    }
-
-    boolean visitStored(byte[] key, byte[] value) {
-      boolean replaced = recent.containsKey(key);
-      visitRecentUpTo(key);
-      wanted = wanted && (replaced || visitor.test(key, value));
-      return wanted;
-    }
-
-    void visitRecentUpTo(byte @Nullable [] last) {
-      while (wanted
-          && !recent.isEmpty()
-          && (last == null || Arrays.compareUnsigned(recent.firstKey(), last) <= 0)) {
-        Write write = recent.pollFirstEntry().getValue();
-        wanted = write.value() == null || visitor.test(write.key(), write.value());
-      }
-    }
   }
 
   private void run() {
