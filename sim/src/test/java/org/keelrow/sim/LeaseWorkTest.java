@@ -18,7 +18,9 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.Requests;
@@ -133,6 +135,26 @@ class LeaseWorkTest {
   }
 
   @Test
+  void aPaymentsPingWaitsForNoOtherWriteOfEitherEnd() {
+    Hash contract = open("open", 100_00, Route.via(HUBS));
+    network.run();
+    Party payee = parties.get(1).party();
+    parties.watcher =
+        effects -> {
+          if (effects.sends().stream()
+              .anyMatch(send -> send.message() instanceof ContractMessage.Ping)) {
+            payee.onCommand(0, "busy", new Command.FirstTry(0));
+          }
+        };
+    parties.get(0).party().onCommand(0, "busy", new Command.FirstTry(0));
+    Command pay = new Command.Update(contract, new BalancePayment(5).toBlob());
+    parties.get(0).party().onCommand(0, "pay", pay);
+    network.run();
+
+    assertThat(network.confirmedAfter()).isEqualTo(6);
+  }
+
+  @Test
   void aPayeesSecondWriteDoesNotDelayThePayer() {
     Hash contract = open("open", 100_00, Route.via(HUBS));
     network.run();
@@ -142,7 +164,7 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 6, "writes", 10, "saves", 7));
-    assertThat(network.confirmedAfter()).isEqualTo(7);
+    assertThat(network.confirmedAfter()).isEqualTo(6);
   }
 
   @Test

@@ -62,7 +62,7 @@ final class Unanswered {
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
       contract.inFlight.pingedAfter =
           showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
-      c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, true));
+      ping(c, contract, true);
     }
     return true;
   }
@@ -89,7 +89,7 @@ final class Unanswered {
   static void onPing(ContractContext c, ContractState contract, ContractMessage.Ping ping) {
     if (ping.wantsReply()) {
       showItSaves(c, contract);
-      c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, false));
+      ping(c, contract, false);
     }
     if (!contract.inFlight.queue.isEmpty()) {
       contract.markReady();
@@ -101,6 +101,13 @@ final class Unanswered {
     return !ContractRepeats.isMark(c, contract, step)
         && !ContractSteps.isPlainMove(contract, step)
         && !Contracts.isAtMaturity(step);
+  }
+
+  /** A save that will be recent in the next block too shows enough, so no other is waited for. */
+  private static void ping(ContractContext c, ContractState contract, boolean wantsReply) {
+    boolean early =
+        c.batches.hasJustSaved(c.height() + 1) && !contract.isBeingSaved() && !contract.isDirty();
+    c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, wantsReply), early);
   }
 
   private static boolean waitsToHear(ContractContext c, ContractState contract, Step step) {
