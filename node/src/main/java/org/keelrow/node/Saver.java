@@ -103,6 +103,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     tally.recordsWritten.add(batch.size());
     tally.bytesWritten.add(sealed.run().length);
     synchronized (this) {
+      tally.saves.onAppended();
       unsaved.add(sealed.written());
       return open.append(sealed);
     }
@@ -216,6 +217,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   @Override
   public void onSaved(long ticket, byte[] watermark) {
+    tally.saves.onSaved(ticket - saved);
     List<Digested> writes = new ArrayList<>();
     for (long next = saved + 1; next <= ticket; next++) {
       writes.addAll(unsaved.remove());
