@@ -15,6 +15,7 @@ public sealed interface Submission extends Writable permits Tx, Answer {
   static Submission read(In in) {
     return switch (in.u8()) {
       case Tx.TAG -> Tx.readBody(in);
+      case Tx.PACKED_TAG -> Tx.readPacked(in);
       case Answer.OnChannel.TAG -> new Answer.OnChannel(Cosigned.read(in, ChannelVersion::read));
       case Answer.OnContract.TAG -> new Answer.OnContract(Cosigned.read(in, ContractVersion::read));
       case Answer.OnLease.TAG ->

@@ -19,6 +19,9 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
     implements Submission {
   static final int TAG = 1;
 
+  /** Short hand-offs are always {@linkplain PackedHandOffs packed}. */
+  static final int PACKED_TAG = 5;
+
   /** The most bytes of a transaction that are not its items. */
   public static final int OVERHEAD = 20 + Signature.BYTES;
 
@@ -30,8 +33,14 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
   }
 
   static Tx readBody(In in) {
-    return new Tx(
+    var tx = new Tx(
         in.id(), in.count(), in.list(Params.MAX_TX_BYTES, Item::read), Signature.read(in));
+    Malformed.unless(!tx.isPacked(), "short hand-offs that are not packed");
+    return tx;
+  }
+
+  static Tx readPacked(In in) {
+    return new Tx(in.id(), in.count(), PackedHandOffs.read(in), Signature.read(in));
   }
 
   public static Tx sign(Hash network, int sender, Signer key, long expiry, List<Item> items) {
@@ -42,22 +51,34 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
   public static List<Tx> pack(
       Network network, int sender, Signer key, long expiry, List<? extends Item> items) {
     List<Tx> packed = new ArrayList<>();
-    List<Item> next = new ArrayList<>();
-    int bytes = OVERHEAD;
-    for (Item item : items) {
-      int size = item.encode().length;
-      if (next.size() == network.params().itemsPerTx() || bytes + size > Params.MAX_TX_BYTES) {
-        packed.add(sign(network.id(), sender, key, expiry, next));
-        next = new ArrayList<>();
-        bytes = OVERHEAD;
-      }
-      next.add(item);
-      bytes += size;
-    }
-    if (!next.isEmpty()) {
-      packed.add(sign(network.id(), sender, key, expiry, next));
+    for (int from = 0; from < items.size(); ) {
+      int to = from + fitting(items.subList(from, items.size()), network.params());
+      packed.add(sign(network.id(), sender, key, expiry, List.copyOf(items.subList(from, to))));
+      from = to;
     }
     return packed;
+  }
+
+  /** How many of the first items fit one transaction, and at least one. */
+  private static int fitting(List<? extends Item> items, Params params) {
+    var handOffs = new PackedHandOffs();
+    int bytes = OVERHEAD;
+    int most = Math.min(items.size(), params.itemsPerTx());
+    for (int count = 0; count < most; count++) {
+      if (items.get(count) instanceof Item.ShortHandOff handOff) {
+        handOffs.add(handOff);
+      } else {
+        bytes += items.get(count).encode().length;
+      }
+      if (bytes + handOffs.bytes() > Params.MAX_TX_BYTES) {
+        return Math.max(1, count);
+      }
+    }
+    return most;
+  }
+
+  private boolean isPacked() {
+    return items.getFirst() instanceof Item.ShortHandOff;
   }
 
   public Hash digest(Hash network) {
@@ -70,6 +91,12 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
 
   @Override
   public void write(Out out) {
-    out.u8(TAG).count(sender).count(expiry).list(items).put(signature);
+    out.u8(isPacked() ? PACKED_TAG : TAG).count(sender).count(expiry);
+    if (isPacked()) {
+      PackedHandOffs.write(items, out);
+    } else {
+      out.list(items);
+    }
+    out.put(signature);
   }
 }

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.ledger;
 
+import org.keelrow.protocol.chain.PackedHandOffs;
+import org.keelrow.protocol.chain.Item;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -140,12 +142,9 @@ final class BlockMaker {
   }
 
   /** Null if the item is refused, which costs its sender nothing. */
-  private @Nullable Plan plan(int sender, Waiting.Entry entry, long fee) {
-    if (entry.expiry < height) {
-      return null;
-    }
+  private @Nullable Plan plan(int sender, Item item, long fee) {
     try {
-      Plan plan = state.plan(sender, entry.item(), height);
+      Plan plan = state.plan(sender, item, height);
       return plan.cents() + plan.burns(fee) <= state.accounts.get(sender).free() ? plan : null;
     } catch (Refused refused) {
       return null;
@@ -159,6 +158,7 @@ final class BlockMaker {
    * pots, so from the third edition on the payouts of other senders fill up such a place.
    */
   private final class Place implements FairLane.Place {
+    private final PackedHandOffs shortHandOffs = new PackedHandOffs();
     private boolean packs;
     private int items;
     private int bytes = Tx.OVERHEAD;
@@ -226,14 +226,23 @@ final class BlockMaker {
       return Math.max(0, (double) booked / WindowBudget.PLACE - 1);
     }
 
+    /** The bytes that one more short hand-off adds to those in this place. */
+    private int pack(Item.ShortHandOff handOff) {
+      int before = shortHandOffs.bytes();
+      shortHandOffs.add(handOff);
+      return shortHandOffs.bytes() - before;
+    }
+
     /** Applies or refuses an item. False if it must wait. */
     private boolean settle(int sender, Waiting.Entry entry, boolean shared) {
       long fee = items > othersItems ? 0 : params.fee();
-      Plan plan = plan(sender, entry, fee);
+      Item item = entry.item();
+      Plan plan = entry.expiry < height ? null : plan(sender, item, fee);
       if (plan == null) {
         return true;
       }
-      if (shared && (items == params.itemsPerTx() || bytes + entry.size() > Params.MAX_TX_BYTES)) {
+      int size = item instanceof Item.ShortHandOff handOff ? pack(handOff) : entry.size();
+      if (shared && (items == params.itemsPerTx() || bytes + size > Params.MAX_TX_BYTES)) {
         full = true;
         admitsOthers = false;
         return false;
@@ -251,9 +260,9 @@ final class BlockMaker {
       }
       state.accounts.burnFee(sender, plan.burns(fee));
       plan.effect().accept(end);
-      blockBytes += entry.size() + (items == 0 ? Tx.OVERHEAD : 0);
+      blockBytes += size + (items == 0 ? Tx.OVERHEAD : 0);
       items++;
-      bytes += entry.size();
+      bytes += size;
       rationLeft -= plan.rationed() ? 1 : 0;
       return true;
     }

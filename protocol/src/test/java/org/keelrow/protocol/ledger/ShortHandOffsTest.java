@@ -1,5 +1,14 @@
 package org.keelrow.protocol.ledger;
 
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
+import java.util.stream.LongStream;
+import java.util.stream.Gatherers;
+import java.util.function.Function;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
 import static org.keelrow.protocol.ledger.Market.ARM_BY;
@@ -51,6 +60,28 @@ class ShortHandOffsTest {
       assertThat(m.send(H1, new Item.ShortHandOff(Hash.ZERO, channels, 0, STAKES, ARM_BY, 0)))
           .isEqualTo(Refusal.INVALID);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 7})
+  void aPlaceHoldsWhatOnePackedTransactionDoesHoweverTheyWereSent(int atOnce) {
+    var small = new Market(Market.params(1, Market.WINDOW, Params.AS_MANY_AS_FIT));
+    List<Item> all =
+        LongStream.range(0, 1000)
+            .mapToObj(nonce -> new Item.FastHandOff(lease(Hash.ZERO, new Amounts(1, 1), nonce), 1))
+            .map(whole -> Item.ShortHandOff.orLong(whole, ChannelEnds.in(small.ledger::channel)))
+            .toList();
+    Function<List<Item>, List<Tx>> pack =
+        items -> Tx.pack(small.genesis.network(), H1, small.key(H1), 100, items);
+    all.stream()
+        .gather(Gatherers.windowFixed(atOnce))
+        .flatMap(some -> pack.apply(some).stream())
+        .forEach(tx -> assertThat(small.submit(tx)).isNull());
+
+    assertThat(small.block().statuses())
+        .filteredOn(Status.Lease.class::isInstance)
+        .hasSameSizeAs(pack.apply(all).getFirst().items())
+        .hasSizeGreaterThan(Params.MAX_TX_BYTES / 34);
   }
 
   @Test
