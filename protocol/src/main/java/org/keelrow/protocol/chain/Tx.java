@@ -33,8 +33,8 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
   }
 
   static Tx readBody(In in) {
-    var tx = new Tx(
-        in.id(), in.count(), in.list(Params.MAX_TX_BYTES, Item::read), Signature.read(in));
+    var tx =
+        new Tx(in.id(), in.count(), in.list(Params.MAX_TX_BYTES, Item::read), Signature.read(in));
     Malformed.unless(!tx.isPacked(), "short hand-offs that are not packed");
     return tx;
   }

@@ -31,6 +31,9 @@ final class RunQueue<M extends RunQueue.Member> {
     private boolean inputQueued;
     private boolean backlogQueued;
 
+    /** When it began to gather the hand-offs that it holds, if it holds any. */
+    private long gatheringSince = Long.MAX_VALUE;
+
     abstract boolean hasInput();
 
     abstract boolean hasBacklog();
@@ -73,9 +76,21 @@ final class RunQueue<M extends RunQueue.Member> {
       member.backlogQueued = true;
       long now = now();
       backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
-      long slack = member.isHandingOff() ? -SLACK_NANOS : member.hasLedgerWork() ? 0 : SLACK_NANOS;
-      backlog.add(new Entry<>(now + slack, entries++, party));
+      backlog.add(new Entry<>(backlogDeadline(member, now), entries++, party));
     }
+  }
+
+  /**
+   * A party sends its hand-offs together, so it keeps its place until they have left. If senders
+   * took turns, all of them would finish last, and the blocks before that would go empty.
+   */
+  private static long backlogDeadline(Member member, long now) {
+    if (member.isHandingOff()) {
+      member.gatheringSince = Math.min(member.gatheringSince, now);
+      return member.gatheringSince - SLACK_NANOS;
+    }
+    member.gatheringSince = Long.MAX_VALUE;
+    return member.hasLedgerWork() ? now : now + SLACK_NANOS;
   }
 
   /** The same after mail or a command, which brings no backlog. */

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import org.keelrow.protocol.chain.PackedHandOffs;
-import org.keelrow.protocol.chain.Item;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -9,7 +7,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.PackedHandOffs;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.rules.Refused;

@@ -118,6 +118,21 @@ class RunQueueTest {
   }
 
   @Test
+  void oneSenderFinishesItsHandOffsBeforeTheNextBegins() {
+    List<Fake> senders = List.of(new Fake(), new Fake());
+    for (Fake sender : senders) {
+      sender.backlog = 100;
+      sender.handingOff = true;
+      queue.offer(sender);
+      now++;
+    }
+    while (queue.hasBacklog()) {
+      queue.turn(true);
+    }
+    assertThat(ran.indexOf(senders.getLast())).isEqualTo(100);
+  }
+
+  @Test
   void aCongestedLogHoldsBackTheBacklogAndNoRequest() {
     Fake hub = withBacklog(10, true);
     Fake trader = withInput(1);

@@ -1,14 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.chain.Tx;
-import java.util.stream.LongStream;
-import java.util.stream.Gatherers;
-import java.util.function.Function;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
 import static org.keelrow.protocol.ledger.Market.ARM_BY;
@@ -19,10 +10,19 @@ import static org.keelrow.protocol.ledger.Market.STAKES;
 import static org.keelrow.protocol.ledger.Market.lease;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.ChannelEnds;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.Refusal;
 
