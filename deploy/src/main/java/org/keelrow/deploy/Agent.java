@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,7 +80,8 @@ final class Agent implements AutoCloseable {
       apply(AgentCall.decode(frame, AgentCall.class));
       return MachineReport.of(site, settingsOf(site).listen.host());
     } catch (RuntimeException e) {
-      return new MachineReport(List.of(), String.valueOf(e.getMessage()));
+      LOG.warn("A call of the operator has failed", e);
+      return new MachineReport(List.of(), requireNonNullElse(e.getMessage(), e.toString()));
     }
   }
 

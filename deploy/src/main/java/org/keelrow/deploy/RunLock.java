@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.LockFiles;
@@ -29,9 +31,14 @@ public final class RunLock implements AutoCloseable {
 
   private static final Path PROCESSES = Path.of("/proc");
 
+  /** Their files must not be opened again here, since closing one drops its lock. */
+  private static final Set<Site> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Site site;
   private final FileChannel channel;
 
-  private RunLock(FileChannel channel) {
+  private RunLock(Site site, FileChannel channel) {
+    this.site = site;
     this.channel = channel;
   }
 
@@ -43,19 +50,23 @@ public final class RunLock implements AutoCloseable {
       }
       overwrite(channel, ProcessHandle.current().pid());
       LockFiles.show(channel);
-      return new RunLock(channel);
+      HELD_HERE.add(site);
+      return new RunLock(site, channel);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot lock " + file(site), e);
     }
   }
 
-  /** Whether the site has a supervisor, in any container. That process itself must not ask. */
+  /** Whether the site has a supervisor, in any container. */
   public static boolean isHeld(Site site) {
-    return LockFiles.isHeld(file(site));
+    return HELD_HERE.contains(site) || LockFiles.isHeld(file(site));
   }
 
   /** The site's supervisor, if it has one that this process can see. */
   public static Optional<ProcessHandle> holder(Site site) {
+    if (HELD_HERE.contains(site)) {
+      return Optional.of(ProcessHandle.current());
+    }
     return isHeld(site)
         ? named(file(site)).filter(process -> hasOpen(process, file(site)))
         : Optional.empty();
@@ -170,6 +181,7 @@ public final class RunLock implements AutoCloseable {
   public void close() {
     try {
       channel.close();
+      HELD_HERE.remove(site);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

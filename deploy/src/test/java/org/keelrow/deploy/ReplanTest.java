@@ -26,11 +26,13 @@ class ReplanTest {
 
   private final Ports ports = Ports.reserve();
   private final Map<Machine, Site> sites = new LinkedHashMap<>();
+  private final List<RunLock> locks = new ArrayList<>();
   private final List<Agent> running = new ArrayList<>();
 
   @AfterEach
   void close() {
     running.forEach(Agent::close);
+    locks.forEach(RunLock::close);
     ports.close();
   }
 
@@ -128,6 +130,7 @@ class ReplanTest {
             market.channels()),
         server -> requireNonNull(sites.get(placement.machineOf(server.name()))));
     inventory().create(agents, keepers, folder);
+    sites.values().forEach(site -> locks.add(RunLock.take(site)));
     sites.values().forEach(site -> running.add(new Agent(site)));
   }
 
