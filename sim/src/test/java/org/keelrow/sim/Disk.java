@@ -29,7 +29,7 @@ final class Disk implements Store {
     if (standby == null) {
       store(writes);
     } else {
-      standby.preload().onWrites(writes, () -> store(writes));
+      standby.onWrites(writes, () -> store(writes));
     }
   }
 
