@@ -122,6 +122,11 @@ public final class ReplanCommand implements Runnable {
 
   private static String why(Replan.Copy node) {
     return "On %s, %s %s."
-        .formatted(node.machine().name(), node.process().name(), node.process().condition().why());
+        .formatted(
+            node.machine().name(),
+            node.process().name(),
+            node.serves()
+                ? "waits for its new keepers to copy its log"
+                : node.process().condition().why());
   }
 }
