@@ -1,5 +1,8 @@
 package org.keelrow.deploy;
 
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.NamedIssuer;
+import org.keelrow.rules.StandardRules;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.HashSet;
@@ -26,7 +29,20 @@ public record Blueprint(
     List<Server> keepers,
     List<Node> nodes,
     List<Party> parties,
-    List<Genesis.Channel> channels) {
+    List<Genesis.Channel> channels, Edition edition) {
+
+/** One with this program's rules, and no issuer. */
+public Blueprint(Params params, @Nullable Long seed, List<Server> replicas, List<Server> keepers, List<Node> nodes, List<Party> parties, List<Genesis.Channel> channels) {
+this(params, seed, replicas, keepers, nodes, parties, channels, StandardRules.BOOK.latest());
+}
+
+/** The same with these of its parties as issuers. */
+public Blueprint naming(List<NamedIssuer> issuers) {
+List<String> names = parties.stream().map(Party::name).toList();
+Edition named = NamedIssuer.addTo(edition, issuers, name -> names.contains(name) ? names.indexOf(name) : null);
+return new Blueprint(params, seed, replicas, keepers, nodes, parties, channels, named);
+}
+
 
   /**
    * One process.

@@ -1,5 +1,6 @@
 package org.keelrow.check.faults;
 
+import org.keelrow.protocol.chain.NamedIssuer;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.deploy.Blueprint;
@@ -13,7 +14,8 @@ public final class Cast {
   public static final List<String> TRADERS = List.of("ann", "bob", "cat", "dan");
   public static final List<String> HUBS = List.of("north", "east", "south", "west");
 
-  static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
+  public static final NamedIssuer ISSUER = new NamedIssuer("north", 2, TRADERS.subList(0, 3));
+static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
   static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
 
   private static final long FUNDS = 100_000_000_000L;
@@ -42,6 +44,6 @@ public final class Cast {
         channels.add(new Genesis.Channel(hub, other, new Amounts(FUNDS, FUNDS)));
       }
     }
-    return new Blueprint(CLOCK, null, replicas, keepers, nodes, parties, channels);
+    return new Blueprint(CLOCK, null, replicas, keepers, nodes, parties, channels).naming(List.of(ISSUER));
   }
 }

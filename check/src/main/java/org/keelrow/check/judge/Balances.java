@@ -26,7 +26,7 @@ final class Balances {
   private Balances() {}
 
   static void check(History history, Events events, List<Contracts.Gain> gains, Verdict verdict) {
-    Map<String, Long> due = new HashMap<>();
+    Map<String, Long> due = Payments.check(history, events, verdict);
     gains.forEach(gain -> due.merge(gain.party(), gain.cents(), Long::sum));
     Set<String> hubs = new HashSet<>();
     for (History.Seen<PartySummary> seen :
