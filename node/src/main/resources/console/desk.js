@@ -43,10 +43,14 @@ async function totals(party) {
     shared('GetPositions', { party }),
   ]);
   const sum = (field) => all.reduce((total, each) => total + BigInt(each[field]), 0n);
-  return [feeWarning(summary), tiles(
+  const [own, theirs] = [sum('low_on_own_collateral'), sum('low_on_their_collateral')];
+  const low = own + theirs > 0n &&
+    warning(`The fixings use over three quarters of your collateral in ${plural(own, 'forward')}, and of the other end's in ${count(theirs)}.`);
+  return [feeWarning(summary), low, tiles(
     ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
     ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
+    ['By the fixings', gain(sum('published_unrealised')), 'unrealised, at the latest values'],
     ['Realised', gain(sum('realised')), 'on unwound or matured lots of open forwards'],
     ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`])];
 }
@@ -77,6 +81,8 @@ async function positions(party) {
     '>Average mark': (row) => row.contracts > 0 && priceIn(row, 'average_mark'),
     '>Latest fixing': (row) => (row.latest_fixing ? priceIn(row, 'latest_fixing') : 'none'),
     '>Unrealised': (row) => gain(row.unrealised),
+    '>By the fixings': (row) => row.latest_fixing && [gain(row.published_unrealised), row.published_nearest_cap &&
+      html('small', {}, link(`up to ${Math.floor(row.published_nearest_cap_ppm / 1e4)}% used`, 'contract', party, { id: row.published_nearest_cap }))],
     '>Realised': (row) => gain(row.realised),
     '>Collateral': (row) => dollars(row.own_collateral),
     'Nearest its cap': (row) =>

@@ -1,5 +1,6 @@
 package org.keelrow.rules;
 
+import org.keelrow.protocol.rules.Leg;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
@@ -247,6 +248,9 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
+public List<Leg> legs(Blob params, Blob state) { return PublishedPrice.legs(alone(params), StripState.of(state)); }
+
+@Override
   public long timelyValue(Blob params, Blob state, Fixings fixings) {
     return timelyValue(alone(params), StripState.of(state), fixings);
   }

@@ -1,5 +1,6 @@
 package org.keelrow.rules;
 
+import org.keelrow.protocol.rules.Leg;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -225,6 +226,9 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
+public List<Leg> legs(Blob params, Blob state) { return PublishedPrice.legs(terms(params), StripState.of(state)); }
+
+@Override
   public long timelyValue(Blob params, Blob state, Fixings fixings) {
     return ForwardRules.timelyValue(terms(params), StripState.of(state), fixings);
   }

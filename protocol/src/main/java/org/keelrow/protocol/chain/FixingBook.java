@@ -78,7 +78,7 @@ public final class FixingBook implements Fixings {
 
   private final Set<Integer> unpacked = ConcurrentHashMap.newKeySet();
   private final NavigableSet<Integer> publishers = new ConcurrentSkipListSet<>();
-  private final boolean packs;
+  private final boolean packs; private final PublishedPrices prices = new PublishedPrices(this);
 
   public FixingBook() {
     this(false);
@@ -137,7 +137,9 @@ public final class FixingBook implements Fixings {
     return isNew;
   }
 
-  /** How many revisions it has. */
+  public PublishedPrices prices() { return prices; }
+
+/** How many revisions it has. */
   public int size() {
     return size.get();
   }

@@ -163,7 +163,10 @@ public interface ContractRules {
     return publishedValue(params, state, fixings);
   }
 
-  /** Whether {@link #value} rests on no price, so that an end may settle without naming one. */
+  /** What the published prices can still move. An end is warned as these use up a collateral. */
+default List<Leg> legs(Blob params, Blob state) { return List.of(); }
+
+/** Whether {@link #value} rests on no price, so that an end may settle without naming one. */
   default boolean settlesWithNoPrice() {
     return false;
   }

@@ -57,7 +57,7 @@ public final class Records {
     NEIGHBOUR_COSTS,
     SEGMENT,
     AUDIT
-  }
+  , WARNINGS }
 
   private static final Kind[] KINDS = Kind.values();
 

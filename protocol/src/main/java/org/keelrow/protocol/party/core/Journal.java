@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.core;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -245,7 +246,10 @@ public final class Journal {
     money(kind, subject, Event.LEDGER, 0, 0, amount, text, booking);
   }
 
-  public void noteCount() {
+  /** Visits the events that the next {@link #flush} will write. */
+public void forEachFresh(Consumer<Event> visitor) { fresh.forEach(visitor); }
+
+public void noteCount() {
     self.noteEvents(last);
   }
 
