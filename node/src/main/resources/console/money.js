@@ -6,6 +6,7 @@ import { clock, dollars, plural, readDollars, shortId, words } from './format.js
 import { action, ask } from './forms.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
+import { paymentNote, paymentsPanel } from './payments.js';
 import { badge, button, gain, link, paged, table, tiles, warning } from './widgets.js';
 
 const EVENTS_SHOWN = 10;
@@ -27,6 +28,7 @@ export const moneyView = (party) => [
           : [clock.relative(lock.back_by), html('small', {}, lock.back_at.replace('T', ' ').replace('Z', ' UTC'))],
       }, 'Nothing is locked.')),
   }),
+  paymentsPanel(party),
   channelsPanel(party, 'full'),
   eventsPanel(party),
 ];
@@ -114,10 +116,10 @@ export const eventsPanel = (party) =>
         What: ({ kind, text }) => (kind === 'ASK_REJECTED' && WITHDRAWAL.test(text) ? 'ask withdrawn' : words(kind)),
         About: ({ kind, subject: id, trade }) =>
           trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })
-          : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY)/.test(kind) ? 'contract' : 'lease', party, { id }),
+          : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY|COLLATERAL)/.test(kind) ? 'contract' : 'lease', party, { id }),
         Account: (event) => event.change !== '0' && (event.channel === undefined ? 'ledger' : `channel ${event.channel}`),
         '>Change': (event) => event.change !== '0' && gain(event.change),
-        Note: (event) => wrap(event.text),
+        Note: (event) => wrap(event.payment ? paymentNote(event) : event.text),
       }, 'Nothing has happened yet.');
     },
   });

@@ -13,6 +13,7 @@ import org.keelrow.cli.client.ContractCommands;
 import org.keelrow.cli.client.DeskCommands;
 import org.keelrow.cli.client.FixingCommands;
 import org.keelrow.cli.client.HubCommands;
+import org.keelrow.cli.client.IssuerCommands;
 import org.keelrow.cli.client.LeaseCommands;
 import org.keelrow.cli.client.LedgerCommands;
 import org.keelrow.cli.client.MoneyCommands;
@@ -69,6 +70,7 @@ public final class Keelrow implements Effects.Owner {
           VitalsCommand.class,
           PolicyCommand.class,
           MoneyCommands.class,
+          IssuerCommands.class,
           FixingCommands.class,
           LedgerCommands.class,
           TokenCommands.class,

@@ -1,8 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.protocol.chain.Edition;
-import org.keelrow.protocol.chain.NamedIssuer;
-import org.keelrow.rules.StandardRules;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.HashSet;
@@ -13,9 +10,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.KeeperCount;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.rules.StandardRules;
 
 /**
  * A whole network, before it has any key. A party's account is its position in {@code parties}.
@@ -29,20 +29,29 @@ public record Blueprint(
     List<Server> keepers,
     List<Node> nodes,
     List<Party> parties,
-    List<Genesis.Channel> channels, Edition edition) {
+    List<Genesis.Channel> channels,
+    Edition edition) {
 
-/** One with this program's rules, and no issuer. */
-public Blueprint(Params params, @Nullable Long seed, List<Server> replicas, List<Server> keepers, List<Node> nodes, List<Party> parties, List<Genesis.Channel> channels) {
-this(params, seed, replicas, keepers, nodes, parties, channels, StandardRules.BOOK.latest());
-}
+  /** One with this program's rules, and no issuer. */
+  public Blueprint(
+      Params params,
+      @Nullable Long seed,
+      List<Server> replicas,
+      List<Server> keepers,
+      List<Node> nodes,
+      List<Party> parties,
+      List<Genesis.Channel> channels) {
+    this(params, seed, replicas, keepers, nodes, parties, channels, StandardRules.BOOK.latest());
+  }
 
-/** The same with these of its parties as issuers. */
-public Blueprint naming(List<NamedIssuer> issuers) {
-List<String> names = parties.stream().map(Party::name).toList();
-Edition named = NamedIssuer.addTo(edition, issuers, name -> names.contains(name) ? names.indexOf(name) : null);
-return new Blueprint(params, seed, replicas, keepers, nodes, parties, channels, named);
-}
-
+  /** The same with these of its parties as issuers. */
+  public Blueprint naming(List<NamedIssuer> issuers) {
+    List<String> names = parties.stream().map(Party::name).toList();
+    Edition named =
+        NamedIssuer.addTo(
+            edition, issuers, name -> names.contains(name) ? names.indexOf(name) : null);
+    return new Blueprint(params, seed, replicas, keepers, nodes, parties, channels, named);
+  }
 
   /**
    * One process.

@@ -39,7 +39,6 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.rules.StandardRules;
 
 /** Writes a network's keys, identities, genesis, tokens and configs. */
 public final class Layout {
@@ -118,7 +117,7 @@ public final class Layout {
         blueprint.params(),
         accounts,
         blueprint.channels(),
-        StandardRules.BOOK.latest());
+        blueprint.edition());
   }
 
   private Genesis.Account account(int id) {

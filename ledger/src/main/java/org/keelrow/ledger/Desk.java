@@ -32,6 +32,7 @@ import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -98,7 +99,15 @@ final class Desk implements AutoCloseable {
           probe().thenCompose(_ -> seats.begin(next)).<Writable>thenApply(_ -> _ -> {});
       case Request.AskWhole _ ->
           probe().<Writable>thenApply(_ -> out -> out.flag(archive.isWhole()));
-      case Request.Upgrade _ -> upgrades.upgrade();
+      case Request.Upgrade upgrade -> sync().thenCompose(_ -> upgrades.upgrade(upgrade.issuers()));
+      case Request.AskIssuers(int account, String reference) ->
+          read(ledger -> ledger.issuerBook(account, reference));
+      case Request.Rehearse(int sender, Item item) ->
+          read(
+              ledger -> {
+                ledger.rehearse(sender, item);
+                return _ -> {};
+              });
       case Request.Probe _ -> probe();
       case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));

@@ -1,18 +1,31 @@
 package org.keelrow.ledger;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Issuer;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Puts the edition of this replica's program in force, once every replica has it. */
 record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
   /** Gives the rules in force afterwards. A repeat changes nothing. */
-  CompletableFuture<Status.Rules> upgrade() {
-    Edition wanted = chain.editions().supported();
+  CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
+    List<Issuer> before = chain.rules().edition().issuers();
+    Edition supported = chain.editions().supported();
+    Edition next =
+        NamedIssuer.addTo(
+            supported.naming(before),
+            issuers,
+            name -> chain.locked(ledger -> ledger.accountNamed(name)));
+    // The entry has only what changes, so that it undoes no upgrade at another replica.
+    Edition wanted =
+        supported.naming(
+            next.issuers().stream().filter(issuer -> !before.contains(issuer)).toList());
     return CompletableFuture.allOf(
             links.others().stream()
                 .map(

@@ -1,6 +1,5 @@
 package org.keelrow.rules;
 
-import org.keelrow.protocol.rules.Leg;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
@@ -12,6 +11,7 @@ import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Labels;
+import org.keelrow.protocol.rules.Leg;
 
 /**
  * A fully collateralised freight forward, settled in cash on the average of an index. Its two
@@ -248,9 +248,11 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
-public List<Leg> legs(Blob params, Blob state) { return PublishedPrice.legs(alone(params), StripState.of(state)); }
+  public List<Leg> legs(Blob params, Blob state) {
+    return PublishedPrice.legs(alone(params), StripState.of(state));
+  }
 
-@Override
+  @Override
   public long timelyValue(Blob params, Blob state, Fixings fixings) {
     return timelyValue(alone(params), StripState.of(state), fixings);
   }

@@ -78,10 +78,13 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
 
   /** The same, by values that may still be corrected. */
   long expectedByNewest() {
-    return averageByNewest().orElse(terms.price()); }
+    return averageByNewest().orElse(terms.price());
+  }
 
-/** Empty if every date is a holiday. */
-OptionalLong averageByNewest() { return expected(newest(), Pricing::last, _ -> true); }
+  /** Empty if every date is a holiday. */
+  OptionalLong averageByNewest() {
+    return expected(newest(), Pricing::last, _ -> true);
+  }
 
   /**
    * The same again, by values that can count in time. Nothing stands in for a date that begins too

@@ -1,11 +1,12 @@
 package org.keelrow.rules;
 
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.rules.Leg;
-import org.keelrow.protocol.rules.Fixings;
 import java.util.List;
 import java.util.OptionalLong;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Leg;
+
 /**
  * The price at which a month would settle if its index stayed at the publisher's latest value.
  *
@@ -16,17 +17,38 @@ public record PublishedPrice(ForwardTerms terms) implements Leg.Source {
 
   public PublishedPrice {
     boolean waits = terms.waits() != null;
-    terms = new ForwardTerms(Side.FIRST, terms.index(), terms.publisher(), terms.dates(), waits ? 1 : terms.cutOff(), 1, terms.unit(), 1, terms.step(), 1, 1, waits ? SHORTEST : null);
+    terms =
+        new ForwardTerms(
+            Side.FIRST,
+            terms.index(),
+            terms.publisher(),
+            terms.dates(),
+            waits ? 1 : terms.cutOff(),
+            1,
+            terms.unit(),
+            1,
+            terms.step(),
+            1,
+            1,
+            waits ? SHORTEST : null);
   }
 
   static List<Leg> legs(StripTerms terms, StripState state) {
-    return state.holdings(terms).stream().filter(month -> month.lots() > 0).map(PublishedPrice::legOf).toList(); }
+    return state.holdings(terms).stream()
+        .filter(month -> month.lots() > 0)
+        .map(PublishedPrice::legOf)
+        .toList();
+  }
 
-/** For a month that has lots. */
-public static Leg legOf(StripState.Holding month) {
-Side buyer = month.terms().buyer();
-return new Leg(new PublishedPrice(month.terms()), month.terms().price(), buyer.pick(month.lots(), -month.lots()), Amounts.seenBy(buyer, month.buyerCollateral(), month.sellerCollateral()));
-}
+  /** For a month that has lots. */
+  public static Leg legOf(StripState.Holding month) {
+    Side buyer = month.terms().buyer();
+    return new Leg(
+        new PublishedPrice(month.terms()),
+        month.terms().price(),
+        buyer.pick(month.lots(), -month.lots()),
+        Amounts.seenBy(buyer, month.buyerCollateral(), month.sellerCollateral()));
+  }
 
   @Override
   public OptionalLong price(Fixings fixings) {

@@ -1,6 +1,5 @@
 package org.keelrow.rules;
 
-import org.keelrow.protocol.rules.Leg;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -12,6 +11,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Leg;
 
 /**
  * A quarter or a calendar year of a freight forward. It is one contract, so one signature opens all
@@ -226,9 +226,11 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
-public List<Leg> legs(Blob params, Blob state) { return PublishedPrice.legs(terms(params), StripState.of(state)); }
+  public List<Leg> legs(Blob params, Blob state) {
+    return PublishedPrice.legs(terms(params), StripState.of(state));
+  }
 
-@Override
+  @Override
   public long timelyValue(Blob params, Blob state, Fixings fixings) {
     return ForwardRules.timelyValue(terms(params), StripState.of(state), fixings);
   }

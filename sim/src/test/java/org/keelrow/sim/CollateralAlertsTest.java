@@ -1,21 +1,22 @@
 package org.keelrow.sim;
 
-import java.util.ArrayList;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.rules.ForwardOperation;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.chain.Item;
-import java.util.List;
-import org.keelrow.rules.LotUnit;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.STAKE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.LotUnit;
 
 /** Alice has bought ten lots from Bob. */
 class CollateralAlertsTest {
@@ -41,8 +42,12 @@ class CollateralAlertsTest {
     assertThat(warnings(BOB).getFirst().text()).endsWith("the other end's collateral");
 
     publish(-2 * QUARTER, -JUST_PAST, 3 * QUARTER, 5 * QUARTER);
-    assertThat(warnings(ALICE)).map(Event::amount).containsExactly(-10 * JUST_PAST, -10 * JUST_PAST, STAKE);
-    assertThat(warnings(BOB)).map(Event::amount).containsExactly(10 * JUST_PAST, 10 * JUST_PAST, -STAKE);
+    assertThat(warnings(ALICE))
+        .map(Event::amount)
+        .containsExactly(-10 * JUST_PAST, -10 * JUST_PAST, STAKE);
+    assertThat(warnings(BOB))
+        .map(Event::amount)
+        .containsExactly(10 * JUST_PAST, 10 * JUST_PAST, -STAKE);
     scene.audit();
   }
 
@@ -70,7 +75,10 @@ class CollateralAlertsTest {
 
   private void publish(long... moves) {
     for (long move : moves) {
-      world.chain.submitNow(world.plan.outsider(), new Item.PostFixing(Workload.INDEX, 100, ++revision, PRICE + move, LotUnit.DAY.word(), false));
+      world.chain.submitNow(
+          world.plan.outsider(),
+          new Item.PostFixing(
+              Workload.INDEX, 100, ++revision, PRICE + move, LotUnit.DAY.word(), false));
       world.run(3);
     }
   }

@@ -74,7 +74,8 @@ public final class Day {
         start(trading, office::acceptRates);
       }
     }
-    start(trading, new Publisher(floor)::run); start(trading, new Treasury(floor)::run);
+    start(trading, new Publisher(floor)::run);
+    start(trading, new Treasury(floor)::run);
     for (int i = 0; i < DEALERS; i++) {
       start(
           trading,

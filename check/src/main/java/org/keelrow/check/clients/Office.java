@@ -169,7 +169,12 @@ final class Office {
               .setTo(other)
               .setAmount(random.nextBoolean() ? -amount : 1L << 50);
         }
-        default -> command.getTransferBuilder().setTo(other).setAmount(amount).setReference("invoice " + random.nextLong());
+        default ->
+            command
+                .getTransferBuilder()
+                .setTo(other)
+                .setAmount(amount)
+                .setReference("invoice " + random.nextLong());
       }
       party.resolve(party.request(label, command), random);
     }

@@ -1,14 +1,14 @@
 package org.keelrow.check.clients;
 
 import java.util.ArrayList;
-import org.keelrow.check.faults.Cast;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.keelrow.api.v1.RedeemFunds;
+import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.SignOrder;
-import org.keelrow.api.v1.Request;
+import org.keelrow.check.faults.Cast;
 
 /** Members who pay money in and take it out, and the issuer's signers, who sometimes slip. */
 record Treasury(Floor floor) {
@@ -25,12 +25,19 @@ record Treasury(Floor floor) {
         sign(order.build(), random.nextInt(1, 4), random);
         continue;
       }
-      var asked = RedeemFunds.newBuilder().setIssuer(ISSUER).setAmount(amount).setReference("home " + round);
+      var asked =
+          RedeemFunds.newBuilder()
+              .setIssuer(ISSUER)
+              .setAmount(amount)
+              .setReference("home " + round);
       Result held = member.run(Request.newBuilder().setRedeem(asked), random);
       if (held.getOutcome() == Result.Outcome.DONE) {
         order.setRedemption(held.getNumber()).setAction(SignOrder.Action.RETURN);
         if (random.nextInt(3) > 0) {
-          order.setAction(SignOrder.Action.REDEEM).setAmount(amount).setBankReference("OUT-" + round);
+          order
+              .setAction(SignOrder.Action.REDEEM)
+              .setAmount(amount)
+              .setBankReference("OUT-" + round);
         }
         sign(order.build(), 3, random);
       }
@@ -41,6 +48,8 @@ record Treasury(Floor floor) {
     List<Client> signers = new ArrayList<>(floor.traders);
     signers.removeIf(trader -> !Cast.ISSUER.signers().contains(trader.name()));
     Collections.shuffle(signers, random);
-    Tasks.forEach(signers.subList(0, count), signer -> signer.run(Request.newBuilder().setSignOrder(order), random));
+    Tasks.forEach(
+        signers.subList(0, count),
+        signer -> signer.run(Request.newBuilder().setSignOrder(order), random));
   }
 }

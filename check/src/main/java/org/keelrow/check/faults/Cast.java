@@ -1,10 +1,10 @@
 package org.keelrow.check.faults;
 
-import org.keelrow.protocol.chain.NamedIssuer;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.doc.Amounts;
@@ -15,7 +15,7 @@ public final class Cast {
   public static final List<String> HUBS = List.of("north", "east", "south", "west");
 
   public static final NamedIssuer ISSUER = new NamedIssuer("north", 2, TRADERS.subList(0, 3));
-static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
+  static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
   static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
 
   private static final long FUNDS = 100_000_000_000L;
@@ -44,6 +44,7 @@ static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "h
         channels.add(new Genesis.Channel(hub, other, new Amounts(FUNDS, FUNDS)));
       }
     }
-    return new Blueprint(CLOCK, null, replicas, keepers, nodes, parties, channels).naming(List.of(ISSUER));
+    return new Blueprint(CLOCK, null, replicas, keepers, nodes, parties, channels)
+        .naming(List.of(ISSUER));
   }
 }

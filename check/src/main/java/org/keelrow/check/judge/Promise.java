@@ -19,7 +19,8 @@ public enum Promise {
   STATEMENTS("statements agree with the events and the balances"),
   ROWS("a statement's row never changes, and a block has one time"),
   BOOKS("a statement's columns add up, and each trade is booked at what it gained"),
-  FUNDS("payments, deposits, withdrawals, new channels and fixings happen once if done, else never"),
+  FUNDS(
+      "payments, deposits, withdrawals, new channels and fixings happen once if done, else never"),
   MOVES("a re-route, hand-off or freeze that is done has happened"),
   PAID("each end is paid by its confirmed versions and the fixings that count"),
   BALANCES("final balances are right to the cent, and no hub loses");

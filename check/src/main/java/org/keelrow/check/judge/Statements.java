@@ -155,7 +155,8 @@ final class Statements {
 
   /** What a closed channel or a pot pays changes the ledger account under another event. */
   private static boolean movedMoney(PartyEvent event) {
-    return event.getChange() != 0 || event.hasPayment()
+    return event.getChange() != 0
+        || event.hasPayment()
         || event.getInterest() != 0
         || event.getTrade().getGain() != 0
         || event.getKind() == PartyEvent.Kind.PROXY_PAID

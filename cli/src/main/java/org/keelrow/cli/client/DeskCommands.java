@@ -144,7 +144,8 @@ public final class DeskCommands {
             ">net",
             ">mark",
             ">fixing",
-            ">unrealised", ">by fixings",
+            ">unrealised",
+            ">by fixings",
             ">realised",
             ">collateral",
             "nearest its cap");
@@ -163,18 +164,32 @@ public final class DeskCommands {
               + Words.size(Math.abs(position.getNetLots()), unit),
           position.getContracts() == 0 ? "" : Dollars.price(prices.getAverageMark(), per),
           prices.hasLatestFixing() ? Dollars.price(prices.getLatestFixing(), per) : "",
-          Dollars.change(position.getUnrealised()), position.hasLatestFixing() ? Dollars.change(position.getPublishedUnrealised()) : "",
+          Dollars.change(position.getUnrealised()),
+          position.hasLatestFixing() ? Dollars.change(position.getPublishedUnrealised()) : "",
           Dollars.change(position.getRealised()),
           Dollars.of(position.getOwnCollateral()),
           position.getContracts() == 0 ? "" : nearestCap(position));
     }
-    session.print(positions, screen -> { screen.show(table, "No open forwards.");
-positions.getPositionsList().stream().filter(one -> one.getLowOnOwnCollateral() + one.getLowOnTheirCollateral() > 0).forEach(one -> screen.say(lowCollateral(one))); }); }
+    session.print(
+        positions,
+        screen -> {
+          screen.show(table, "No open forwards.");
+          positions.getPositionsList().stream()
+              .filter(one -> one.getLowOnOwnCollateral() + one.getLowOnTheirCollateral() > 0)
+              .forEach(one -> screen.say(lowCollateral(one)));
+        });
+  }
 
-private static String lowCollateral(Position position) {
-return "Warning: on %s %s, the fixings use over three quarters of your collateral in %s, and of the other end's in %d. The most is %d%%, in %s."
-.formatted(position.getIndex(), position.getMonth(), Words.count(position.getLowOnOwnCollateral(), "contract"), position.getLowOnTheirCollateral(), position.getPublishedNearestCapPpm() / 10_000, Words.id(position.getPublishedNearestCap()));
-}
+  private static String lowCollateral(Position position) {
+    return "Warning: on %s %s, the fixings use over three quarters of your collateral in %s, and of the other end's in %d. The most is %d%%, in %s."
+        .formatted(
+            position.getIndex(),
+            position.getMonth(),
+            Words.count(position.getLowOnOwnCollateral(), "contract"),
+            position.getLowOnTheirCollateral(),
+            position.getPublishedNearestCapPpm() / 10_000,
+            Words.id(position.getPublishedNearestCap()));
+  }
 
   private static Position byDay(Position.DayPrices day) {
     var prices = Position.newBuilder().setUnit(Forward.Unit.DAY);

@@ -158,6 +158,7 @@ public final class PlanCommand implements Runnable {
       description = "The longest term. Default: ${DEFAULT-VALUE}")
   private int lease = Params.DEFAULT.lease();
 
+  @Mixin private IssuerOption issuers;
   @Mixin private Screen screen;
 
   @Override
@@ -181,14 +182,21 @@ public final class PlanCommand implements Runnable {
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(
-              new Params(
-                  blockMs, blockCap, window, lease, usual.itemsPerTx(), usual.fee(), usual.bond()),
-              null,
-              placement.replicas(),
-              placement.keepers(),
-              placement.nodes(Map.of()),
-              market.parties(),
-              market.channels());
+                  new Params(
+                      blockMs,
+                      blockCap,
+                      window,
+                      lease,
+                      usual.itemsPerTx(),
+                      usual.fee(),
+                      usual.bond()),
+                  null,
+                  placement.replicas(),
+                  placement.keepers(),
+                  placement.nodes(Map.of()),
+                  market.parties(),
+                  market.channels())
+              .naming(issuers.named());
       Inventory inventory = new Inventory(operatorsFolder());
       Layout.write(
           blueprint, server -> new Site(out.resolve(placement.machineOf(server.name()).name())));

@@ -66,7 +66,7 @@ public final class ReplicaCommands {
       description =
           "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
               + " once every replica has this release")
-  void upgrade(@Mixin SiteOption folder, @Mixin Screen screen) {
+  void upgrade(@Mixin IssuerOption issuers, @Mixin SiteOption folder, @Mixin Screen screen) {
 
     Site site = folder.existing();
     ProcessConfig replica =
@@ -80,10 +80,13 @@ public final class ReplicaCommands {
     List<Endpoint> itself = List.of(new Endpoint(replica.listen(), identity.fingerprint()));
     try (var transport = new Transport(identity, null, 1);
         var ledger = new LedgerClient(transport, itself, site.genesis().network())) {
-      Status.Rules rules = ledger.upgrade().join();
+      Status.Rules rules = ledger.upgrade(issuers.named()).join();
       screen.say(
           "The ledger follows %s from block %s on."
               .formatted(rules.edition(), Words.number(rules.from())));
+      if (!rules.edition().issuers().isEmpty()) {
+        screen.say("'keelrow issuer list' shows its issuers.");
+      }
     } catch (CompletionException e) {
       if (e.getCause() instanceof Refused why) {
         throw why.code() == Refusal.OVERLOADED

@@ -19,6 +19,9 @@ import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Causes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.IssuerBook;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
@@ -201,7 +204,22 @@ public final class LedgerClient implements AutoCloseable {
    * must know only that replica, and have its identity.
    */
   public CompletableFuture<Status.Rules> upgrade() {
-    return replicas.call(new Request.Upgrade(), in -> (Status.Rules) Status.read(in));
+    return upgrade(List.of());
+  }
+
+  /** The same, and names, changes or retires these issuers. */
+  public CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
+    return replicas.call(new Request.Upgrade(issuers), in -> (Status.Rules) Status.read(in));
+  }
+
+  /** The issuers' business that concerns an account, and what has used a bank reference. */
+  public CompletableFuture<IssuerBook> issuerBook(int account, String bankReference) {
+    return replicas.call(new Request.AskIssuers(account, bankReference), IssuerBook::read);
+  }
+
+  /** Fails with the reason if an item for an issuer would do nothing now. */
+  public CompletableFuture<?> rehearse(int sender, Item item) {
+    return replicas.call(new Request.Rehearse(sender, item), In::isDone);
   }
 
   CompletableFuture<Boolean> changeSeats(Seats next) {

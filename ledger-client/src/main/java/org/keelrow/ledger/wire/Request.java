@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
+import org.keelrow.protocol.chain.Issuer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.NamedIssuer;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -26,7 +30,9 @@ public sealed interface Request extends Writable {
       case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
       case 8 -> new AddUp();
       case 9 -> new AskEditions();
-      case 10 -> new Upgrade();
+      case 10 -> new Upgrade(in.list(Issuer.MAX_COUNT, NamedIssuer::read));
+      case 40 -> new AskIssuers(in.id(), in.text(Payment.MAX_TEXT));
+      case 41 -> new Rehearse(in.id(), Item.read(in));
       case 11 -> new AskSizes();
       case 12 -> new AskTime();
       case 13 -> new Collect();
@@ -153,10 +159,26 @@ public sealed interface Request extends Writable {
   }
 
   /** The rules in force after an upgrade. */
-  record Upgrade() implements FromOperator {
+  record Upgrade(List<NamedIssuer> issuers) implements FromOperator {
     @Override
     public void write(Out out) {
-      out.u8(10);
+      out.u8(10).list(issuers);
+    }
+  }
+
+  /** The issuers' book for an account. */
+  record AskIssuers(int account, String bankReference) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(40).count(account).text(bankReference);
+    }
+  }
+
+  /** Nothing. The refusal says why an item for an issuer would do nothing. */
+  record Rehearse(int sender, Item item) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(41).count(sender).put(item);
     }
   }
 

@@ -36,6 +36,8 @@ import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.FixingPage;
 import org.keelrow.api.v1.FixingQuery;
 import org.keelrow.api.v1.InterestReport;
+import org.keelrow.api.v1.IssuerQuery;
+import org.keelrow.api.v1.IssuerReport;
 import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeasePage;
@@ -84,6 +86,7 @@ import org.keelrow.node.api.commands.Quotes;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.ContractNames;
+import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Reply;
@@ -309,6 +312,18 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         id ->
             new ProfitBook(names, BlockClock.of(host), query)
                 .page(host.views(id), summary(id).lastEvent()));
+  }
+
+  @Override
+  public void getIssuers(IssuerQuery query, StreamObserver<IssuerReport> out) {
+    read(
+        out,
+        query.getParty(),
+        false,
+        id -> {
+          String reference = IssuerMapping.bankReference(query.getBankReference());
+          return IssuerMapping.show(host.ledger().issuerBook(id, reference).join(), names);
+        });
   }
 
   @Override

@@ -78,7 +78,8 @@ public final class FixingBook implements Fixings {
 
   private final Set<Integer> unpacked = ConcurrentHashMap.newKeySet();
   private final NavigableSet<Integer> publishers = new ConcurrentSkipListSet<>();
-  private final boolean packs; private final PublishedPrices prices = new PublishedPrices(this);
+  private final boolean packs;
+  private final PublishedPrices prices = new PublishedPrices(this);
 
   public FixingBook() {
     this(false);
@@ -137,9 +138,11 @@ public final class FixingBook implements Fixings {
     return isNew;
   }
 
-  public PublishedPrices prices() { return prices; }
+  public PublishedPrices prices() {
+    return prices;
+  }
 
-/** How many revisions it has. */
+  /** How many revisions it has. */
   public int size() {
     return size.get();
   }

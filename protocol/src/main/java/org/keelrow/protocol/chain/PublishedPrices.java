@@ -1,10 +1,10 @@
 package org.keelrow.protocol.chain;
 
-import org.keelrow.protocol.rules.Leg;
+import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.lang.ref.WeakReference;
 import java.util.WeakHashMap;
+import org.keelrow.protocol.rules.Leg;
 
 /** Works each source's price out once for each change of the fixings. Any thread may ask. */
 public final class PublishedPrices {
@@ -15,7 +15,9 @@ public final class PublishedPrices {
     private final Leg.Source source;
     private volatile Known known = new Known(0, OptionalLong.empty());
 
-    private Price(Leg.Source source) { this.source = source; }
+    private Price(Leg.Source source) {
+      this.source = source;
+    }
 
     public OptionalLong now() {
       Known last = known;
@@ -31,7 +33,9 @@ public final class PublishedPrices {
   private final FixingBook fixings;
   private final Map<Leg.Source, WeakReference<Price>> prices = new WeakHashMap<>();
 
-  PublishedPrices(FixingBook fixings) { this.fixings = fixings; }
+  PublishedPrices(FixingBook fixings) {
+    this.fixings = fixings;
+  }
 
   public synchronized Price of(Leg.Source source) {
     WeakReference<Price> held = prices.get(source);

@@ -2,26 +2,27 @@ package org.keelrow.protocol.party;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Arrays;
-import org.keelrow.protocol.command.Booking;
-import org.keelrow.protocol.party.contract.ContractRecord;
-import org.keelrow.protocol.command.ContractView;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.rules.Leg;
-import org.keelrow.protocol.crypto.Hash;
 import java.util.HashMap;
-import org.keelrow.protocol.codec.In;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.keelrow.protocol.party.core.MachineContext;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.PublishedPrices;
-import org.keelrow.protocol.store.Records;
-import org.keelrow.protocol.rules.RuleBook;
-import java.util.SequencedSet;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.contract.ContractRecord;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.rules.Leg;
+import org.keelrow.protocol.rules.RuleBook;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+
 /**
  * Warns an end once when published prices have used over three quarters of either collateral. It
  * warns of that collateral again only after it has been back to half.
@@ -65,7 +66,12 @@ final class CollateralAlerts {
     if (fixings != fixingsSeen) {
       unread = fixingsSeen == 0 ? Records.prefix(c.account, Records.Kind.CONTRACT) : unread;
       fixingsSeen = fixings;
-      watched.forEach((address, quiet) -> { if (!quiet.holds()) { due.add(address); } });
+      watched.forEach(
+          (address, quiet) -> {
+            if (!quiet.holds()) {
+              due.add(address);
+            }
+          });
     }
     if (!changed.isEmpty()) {
       due.addAll(changed);
@@ -84,11 +90,14 @@ final class CollateralAlerts {
     }
   }
 
-  boolean isDue() { return unread != null || !due.isEmpty(); }
+  boolean isDue() {
+    return unread != null || !due.isEmpty();
+  }
 
   void run(int most) {
     if (unread != null && due.isEmpty()) {
-      List<Write> page = Records.page(c.saved, Records.prefix(c.account, Records.Kind.CONTRACT), unread, most + 1);
+      List<Write> page =
+          Records.page(c.saved, Records.prefix(c.account, Records.Kind.CONTRACT), unread, most + 1);
       byte[] next = page.size() > most ? page.removeLast().key() : null;
       page.forEach(record -> look(Views.address(record.key()), record.value()));
       unread = next;
@@ -100,13 +109,17 @@ final class CollateralAlerts {
   }
 
   private void look(Hash address, byte @Nullable [] record) {
-    ContractView view = record == null ? null : ContractRecord.view(c.saved, c.account, address, record, _ -> null);
+    ContractView view =
+        record == null ? null : ContractRecord.view(c.saved, c.account, address, record, _ -> null);
     List<Leg> legs = view == null ? List.of() : legsOf(view);
     if (view == null || legs.isEmpty()) {
-      if (view == null || rules.has(view.terms().rules())) { forget(address); }
+      if (view == null || rules.has(view.terms().rules())) {
+        forget(address);
+      }
       return;
     }
-    List<PublishedPrices.Price> prices = legs.stream().map(one -> c.directory.fixings().prices().of(one.source())).toList();
+    List<PublishedPrices.Price> prices =
+        legs.stream().map(one -> c.directory.fixings().prices().of(one.source())).toList();
     long[] now = new long[legs.size()];
     Arrays.setAll(now, i -> prices.get(i).now().orElse(legs.get(i).price()));
     int before = warningsOf(address);
@@ -116,7 +129,10 @@ final class CollateralAlerts {
       if (IntStream.range(0, now.length).anyMatch(i -> legs.get(i).isPast(end, quarters, now[i]))) {
         after |= 1 << end.ordinal();
         if (quarters == WARNS_PAST) {
-          warn(view, end, IntStream.range(0, now.length).mapToLong(i -> legs.get(i).gainAt(now[i])).sum());
+          warn(
+              view,
+              end,
+              IntStream.range(0, now.length).mapToLong(i -> legs.get(i).gainAt(now[i])).sum());
         }
       }
     }
@@ -128,13 +144,18 @@ final class CollateralAlerts {
     watched.put(address, quiet);
   }
 
-  private static Quiet quietAround(long now, Leg leg, PublishedPrices.Price price, int warnings, @Nullable Quiet next) {
+  private static Quiet quietAround(
+      long now, Leg leg, PublishedPrices.Price price, int warnings, @Nullable Quiet next) {
     long low = Long.MIN_VALUE;
     long high = Long.MAX_VALUE;
     for (Side end : Side.values()) {
       // The line lies between this price and the next one up.
       long below = leg.priceAfter(end, lineFor(end, warnings)) - (leg.isLong(end) ? 1 : 0);
-      if (now <= below) { high = Math.min(high, below); } else { low = Math.max(low, below + 1); }
+      if (now <= below) {
+        high = Math.min(high, below);
+      } else {
+        low = Math.max(low, below + 1);
+      }
     }
     return new Quiet(price, low, high, next);
   }
@@ -145,10 +166,13 @@ final class CollateralAlerts {
 
   private List<Leg> legsOf(ContractView view) {
     String kind = view.terms().rules();
-    boolean over = view.phase() == ContractView.Phase.ENDED || view.phase() == ContractView.Phase.FAILED;
+    boolean over =
+        view.phase() == ContractView.Phase.ENDED || view.phase() == ContractView.Phase.FAILED;
     return over || !view.isOpened() || view.version().settled() || !rules.has(kind)
         ? List.of()
-        : rules.inForce(kind, c.directory.edition()).legs(view.terms().params(), view.version().state());
+        : rules
+            .inForce(kind, c.directory.edition())
+            .legs(view.terms().params(), view.version().state());
   }
 
   private void warn(ContractView view, Side loser, long firstEndsGain) {
@@ -157,7 +181,8 @@ final class CollateralAlerts {
         Event.Kind.COLLATERAL_LOW,
         view.address(),
         view.side().pick(firstEndsGain, -firstEndsGain),
-        "the publisher's values use over three quarters of " + (loser == view.side() ? "this end's collateral" : "the other end's collateral"),
+        "the publisher's values use over three quarters of "
+            + (loser == view.side() ? "this end's collateral" : "the other end's collateral"),
         new Booking(view.address(), view.reference(), peer, 0, 0, null));
   }
 
@@ -169,8 +194,11 @@ final class CollateralAlerts {
   }
 
   private int warningsOf(Hash address) {
-    byte[] record = unread == null || watched.containsKey(address) ? null : c.saved.get(keyOf(address));
-    if (record == null) { return warned.getOrDefault(address, 0); }
+    byte[] record =
+        unread == null || watched.containsKey(address) ? null : c.saved.get(keyOf(address));
+    if (record == null) {
+      return warned.getOrDefault(address, 0);
+    }
     In in = new In(record);
     Records.answer(in);
     return in.id();
@@ -179,9 +207,13 @@ final class CollateralAlerts {
   private void keep(Hash address, int before, int after) {
     warned.compute(address, (_, _) -> after == 0 ? null : after);
     if (after != before) {
-      c.outbox.write(new Write(keyOf(address), after == 0 ? null : Records.begin(null).count(after).toBytes()));
+      c.outbox.write(
+          new Write(
+              keyOf(address), after == 0 ? null : Records.begin(null).count(after).toBytes()));
     }
   }
 
-  private byte[] keyOf(Hash address) { return Records.key(c.account, Records.Kind.WARNINGS, address); }
+  private byte[] keyOf(Hash address) {
+    return Records.key(c.account, Records.Kind.WARNINGS, address);
+  }
 }

@@ -60,6 +60,7 @@ public final class Party {
   private final Commands commands;
   private final Summaries summaries;
   private final Sweep sweep;
+  private final CollateralAlerts alerts;
   private final Deque<Input> inbox = new ArrayDeque<>(2);
 
   /** Apart, so that messages for a far block cannot crowd out those that are due. */
@@ -86,6 +87,7 @@ public final class Party {
     commands = new Commands(c, machines);
     summaries = new Summaries(c, machines);
     sweep = new Sweep(setup.store());
+    alerts = new CollateralAlerts(c, setup.rules());
     c.journal.restore(setup.store(), c.account);
     if (setup.preload() instanceof Preload.Indexes preload) {
       machines.restore(setup.store(), c.account, preload, c.policy().lending().draining());
@@ -141,6 +143,7 @@ public final class Party {
       }
     }
     takeChannelsAndBalance();
+    alerts.onBlock();
     early.takeDue(
         height,
         (from, message) -> {
@@ -233,7 +236,10 @@ public final class Party {
    * Whether it has work that blocks have brought or made due, which takes a full {@link #flush}.
    */
   public boolean hasBackgroundWork() {
-    return hasLedgerWork() || machines.contracts.hasDue(c.height()) || sweep.isDue(c);
+    return hasLedgerWork()
+        || machines.contracts.hasDue(c.height())
+        || sweep.isDue(c)
+        || alerts.isDue();
   }
 
   /** Whether it is in the middle of sending fast hand-offs, which then go before its statuses. */
@@ -359,6 +365,9 @@ public final class Party {
     if (mostDue > 0 && machines.leases.hasPotsToClaim()) {
       machines.leases.claimPots();
     }
+    if (mostDue > 0 && alerts.isDue()) {
+      alerts.run(READS_A_STEP * mostDue);
+    }
     if (mostDue > 0 && sweep.isDue(c)) {
       sweep.run(c, READS_A_STEP * mostDue);
     }
@@ -388,6 +397,7 @@ public final class Party {
   }
 
   private Effects effects() {
+    c.journal.forEachFresh(alerts::onEvent);
     long batch = c.batches.close();
     List<Write> writes = c.outbox.takeWrites();
     if (!machines.fundingIsIdle) {

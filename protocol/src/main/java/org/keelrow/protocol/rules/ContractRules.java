@@ -164,9 +164,11 @@ public interface ContractRules {
   }
 
   /** What the published prices can still move. An end is warned as these use up a collateral. */
-default List<Leg> legs(Blob params, Blob state) { return List.of(); }
+  default List<Leg> legs(Blob params, Blob state) {
+    return List.of();
+  }
 
-/** Whether {@link #value} rests on no price, so that an end may settle without naming one. */
+  /** Whether {@link #value} rests on no price, so that an end may settle without naming one. */
   default boolean settlesWithNoPrice() {
     return false;
   }

@@ -1,8 +1,9 @@
 package org.keelrow.protocol.rules;
 
-import org.keelrow.protocol.doc.Amounts;
 import java.util.OptionalLong;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
+
 /**
  * A part of a contract whose gain follows one published price, until a collateral runs out.
  *
@@ -12,9 +13,9 @@ import org.keelrow.protocol.doc.Side;
 public record Leg(Source source, long price, long lots, Amounts collateral) {
 
   /** A collateral is low once more than so many quarters of it are used. */
-public static final int LOW = 3;
+  public static final int LOW = 3;
 
-/** A price that only a new fixing changes. Contracts with equal sources share the work. */
+  /** A price that only a new fixing changes. Contracts with equal sources share the work. */
   public interface Source {
     /** Empty until there is a value to go by. */
     OptionalLong price(Fixings fixings);

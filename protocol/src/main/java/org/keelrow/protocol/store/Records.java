@@ -56,8 +56,9 @@ public final class Records {
     BOOKMARK,
     NEIGHBOUR_COSTS,
     SEGMENT,
-    AUDIT
-  , WARNINGS }
+    AUDIT,
+    WARNINGS
+  }
 
   private static final Kind[] KINDS = Kind.values();
 

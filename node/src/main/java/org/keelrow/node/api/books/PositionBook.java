@@ -1,7 +1,5 @@
 package org.keelrow.node.api.books;
 
-import org.keelrow.protocol.rules.Leg;
-import org.keelrow.rules.PublishedPrice;
 import java.math.BigInteger;
 import java.time.YearMonth;
 import java.util.Comparator;
@@ -21,8 +19,10 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Leg;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PublishedPrice;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
@@ -38,7 +38,7 @@ public final class PositionBook {
   private final Map<Key, Sum> sums = new HashMap<>();
 
   private final Map<PublishedPrice, OptionalLong> published = new HashMap<>();
-private final Names names;
+  private final Names names;
 
   PositionBook(Names names) {
     this.names = names;
@@ -84,8 +84,11 @@ private final Names names;
             terms.dates().month(),
             terms.publisher(),
             terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
-    OptionalLong price = published.computeIfAbsent(new PublishedPrice(terms), source -> source.price(names.directory().fixings()));
-sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month, finalPrice, price.orElse(terms.price()));
+    OptionalLong price =
+        published.computeIfAbsent(
+            new PublishedPrice(terms), source -> source.price(names.directory().fixings()));
+    sums.computeIfAbsent(key, _ -> new Sum(terms))
+        .add(view, terms, month, finalPrice, price.orElse(terms.price()));
   }
 
   private static final class Sum {
@@ -102,7 +105,11 @@ sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month, finalPric
     }
 
     void add(
-        ContractView view, ForwardTerms terms, StripState.Holding state, OptionalLong finalPrice, long publishedPrice) {
+        ContractView view,
+        ForwardTerms terms,
+        StripState.Holding state,
+        OptionalLong finalPrice,
+        long publishedPrice) {
       // The side that the desk is on, where FIRST stands for the buyer.
       Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
       position.setRealised(position.getRealised() + desk.pick(1, -1) * state.realised());
@@ -133,7 +140,7 @@ sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month, finalPric
       marked = marked.add(BigInteger.valueOf(state.mark() * state.lots()));
 
       addPublished(view, state, desk, publishedPrice);
-long usedPpm = usedPpm(state, state.mark());
+      long usedPpm = usedPpm(state, state.mark());
       position.setNearCap(position.getNearCap() + (usedPpm >= NEAR_CAP_PPM ? 1 : 0));
       position.setAtCap(position.getAtCap() + (usedPpm == WHOLE_PPM ? 1 : 0));
       if (usedPpm > position.getNearestCapPpm()) {
@@ -142,22 +149,35 @@ long usedPpm = usedPpm(state, state.mark());
     }
 
     private void addPublished(ContractView view, StripState.Holding state, Side desk, long price) {
-position.setPublishedUnrealised(position.getPublishedUnrealised() + desk.pick(1, -1) * state.openGainAt(price));
-Leg leg = PublishedPrice.legOf(state);
-if (leg.isPast(view.side(), Leg.LOW, price)) { position.setLowOnOwnCollateral(position.getLowOnOwnCollateral() + 1); }
-if (leg.isPast(view.side().other(), Leg.LOW, price)) { position.setLowOnTheirCollateral(position.getLowOnTheirCollateral() + 1); }
-long usedPpm = usedPpm(state, price);
-if (usedPpm > position.getPublishedNearestCapPpm()) { position.setPublishedNearestCapPpm(usedPpm).setPublishedNearestCap(view.address().toString()); }
-}
+      position.setPublishedUnrealised(
+          position.getPublishedUnrealised() + desk.pick(1, -1) * state.openGainAt(price));
+      Leg leg = PublishedPrice.legOf(state);
+      if (leg.isPast(view.side(), Leg.LOW, price)) {
+        position.setLowOnOwnCollateral(position.getLowOnOwnCollateral() + 1);
+      }
+      if (leg.isPast(view.side().other(), Leg.LOW, price)) {
+        position.setLowOnTheirCollateral(position.getLowOnTheirCollateral() + 1);
+      }
+      long usedPpm = usedPpm(state, price);
+      if (usedPpm > position.getPublishedNearestCapPpm()) {
+        position
+            .setPublishedNearestCapPpm(usedPpm)
+            .setPublishedNearestCap(view.address().toString());
+      }
+    }
 
-/** The share of the loser's collateral that is used at a price. */
-private static long usedPpm(StripState.Holding state, long price) {
-long agreed = state.terms().price();
-long behindLoss = price < agreed ? state.buyerCollateral() : state.sellerCollateral();
-return price == agreed ? 0 : behindLoss == 0 ? WHOLE_PPM : Math.abs(state.openGainAt(price)) * WHOLE_PPM / behindLoss;
-}
+    /** The share of the loser's collateral that is used at a price. */
+    private static long usedPpm(StripState.Holding state, long price) {
+      long agreed = state.terms().price();
+      long behindLoss = price < agreed ? state.buyerCollateral() : state.sellerCollateral();
+      return price == agreed
+          ? 0
+          : behindLoss == 0
+              ? WHOLE_PPM
+              : Math.abs(state.openGainAt(price)) * WHOLE_PPM / behindLoss;
+    }
 
-Position show(Key key, Names names) {
+    Position show(Key key, Names names) {
       boolean whole = position.getLotsBought() % 2 == 0 && position.getLotsSold() % 2 == 0;
       LotUnit unit = whole ? key.unit() : LotUnit.HALF_DAY;
       position.setLotsBought(position.getLotsBought() * unit.parts() / 2);

@@ -37,6 +37,7 @@ import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PolicyMapping;
 import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -289,6 +290,17 @@ public final class Commands {
       EarlierOpens.submit(party, open, callback);
       return;
     }
+    if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
+      var _ =
+          host.ledger()
+              .rehearse(accepted.account(), item)
+              .whenComplete(
+                  (_, refused) ->
+                      party.accept(
+                          new Command.ToIssuer(item, refused == null ? null : objection(refused)),
+                          callback));
+      return;
+    }
     if (!request.hasSetPolicy() && !request.hasPublish()) {
       party.accept(accepted.command(), callback);
       return;
@@ -314,6 +326,12 @@ public final class Commands {
             finish.accept(reply);
           }
         });
+  }
+
+  private static Reply.Failed objection(Throwable failure) {
+    return failure.getCause() instanceof Refused refused
+        ? Reply.Failed.of(refused)
+        : new Reply.Failed(Refusal.OVERLOADED, "the ledger did not answer");
   }
 
   public CompletableFuture<Summary> summary(int account) {

@@ -1,9 +1,9 @@
 package org.keelrow.protocol.party.core;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Payment;
@@ -247,9 +247,11 @@ public final class Journal {
   }
 
   /** Visits the events that the next {@link #flush} will write. */
-public void forEachFresh(Consumer<Event> visitor) { fresh.forEach(visitor); }
+  public void forEachFresh(Consumer<Event> visitor) {
+    fresh.forEach(visitor);
+  }
 
-public void noteCount() {
+  public void noteCount() {
     self.noteEvents(last);
   }
 
