@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,11 @@ final class StandbyView implements Follower, AutoCloseable {
   private CompletableFuture<Void> covered = new CompletableFuture<>();
   private @Nullable LatestStatuses own;
 
+  // Of the block that is arriving.
+  private List<Status> early = new ArrayList<>();
+  private long earlyHeight;
+  private int earlyDisputes;
+
   StandbyView(Consumer<Block> directory, Duration staleAfter) {
     this.directory = directory;
     this.staleAfter = staleAfter;
@@ -67,10 +73,29 @@ final class StandbyView implements Follower, AutoCloseable {
   }
 
   @Override
-  public synchronized void onBlock(Block block) {
+  public synchronized boolean takeEarly(long height, List<Status> statuses) {
+    if (height != earlyHeight) {
+      earlyHeight = height;
+      forgetEarly();
+    }
+    for (Status status : statuses) {
+      boolean isDispute = status instanceof Status.Lease || status instanceof Status.Contract;
+      if (!isDispute || ++earlyDisputes <= MOST_STATUSES) {
+        early.add(status);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized void onBlock(Block last) {
     if (following == null) {
       return;
     }
+    takeEarly(last.height(), last.statuses());
+    Block block = new Block(last.height(), last.snapshot(), last.byLane(), early);
+    boolean isWhole = earlyDisputes <= MOST_STATUSES;
+    forgetEarly();
     directory.accept(block);
     if (accounts.size() > accountsAsked) {
       askForAll(following);
@@ -80,7 +105,7 @@ final class StandbyView implements Follower, AutoCloseable {
     } else if (own != null) {
       own.add(block);
     }
-    if (own != null && own.size() > MOST_STATUSES) {
+    if (!isWhole || (own != null && own.size() > MOST_STATUSES)) {
       own = null;
     }
   }
@@ -98,6 +123,11 @@ final class StandbyView implements Follower, AutoCloseable {
       following.close();
       following = null;
     }
+  }
+
+  private void forgetEarly() {
+    early = new ArrayList<>();
+    earlyDisputes = 0;
   }
 
   private void askForAll(Following stream) {

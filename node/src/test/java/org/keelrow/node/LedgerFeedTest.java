@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.ledger.seen.SeenBlocks;
@@ -31,6 +35,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.store.Store;
 
@@ -70,6 +75,35 @@ class LedgerFeedTest {
           assertThat(List.of(0, 1, 2)).allMatch(id -> directory.channel(id) != null);
           feed.onCurrent(ViewClock.now());
           assertThat(feed.takeEarly(9, List.of())).as("that it is still starting").isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "200000, false"})
+  void aStandbyTakesASnapshotInPartsAndPassesItOnOnlyIfItIsWhole(int claims, boolean isWhole)
+      throws Exception {
+    withSilentLedger(
+        ledger -> {
+          List<Block> given = new ArrayList<>();
+          try (var view = new StandbyView(given::add, Duration.ofMinutes(1))) {
+            view.start(ledger, Set.of(1));
+            assertThat(view.takeEarly(7, List.of(channel(0)))).isTrue();
+            for (int i = 0; i < claims; i++) {
+              Hash address = new Hash(i, 0, 0, 0);
+              view.takeEarly(
+                  7,
+                  List.of(
+                      new Status.Contract(address, 0, 1, ContractVersion.initial(address), null)));
+            }
+            view.onBlock(new Block(7, true, List.of(), List.of(channel(1))));
+            view.onCurrent(ViewClock.now() + Duration.ofHours(1).toNanos());
+
+            assertThat(view.snapshot() != null).isEqualTo(isWhole);
+            assertThat(given.getFirst().statuses().size()).isLessThan(150_000);
+            assertThat(given.getFirst().statuses())
+                .filteredOn(Status.Channel.class::isInstance)
+                .containsExactly(channel(0), channel(1));
+          }
         });
   }
 
