@@ -221,6 +221,7 @@ public final class Node implements Host, AutoCloseable {
             config.standby() != null,
             () -> keepers,
             standbyView::isFresh,
+            history::couldLead,
             () -> new Preload(network.params(), cache, forParties, invitations));
     useStandby(config.standby());
   }

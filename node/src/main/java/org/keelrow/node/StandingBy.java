@@ -34,9 +34,14 @@ final class StandingBy implements FollowedLog.Copy {
   private final boolean isPaired;
   private final Supplier<List<Endpoint>> keepers;
   private final BooleanSupplier seesLedger;
+  private final BooleanSupplier hasHistory;
   private final Supplier<Preload> loader;
 
   private @Nullable Preload preload;
+
+  /** It stays so, since each later segment is missing only for a moment. */
+  private boolean isWarm;
+
   private volatile @Nullable Problem problem;
   private long endedNanos = System.nanoTime();
   private long checkedNanos = endedNanos;
@@ -47,11 +52,13 @@ final class StandingBy implements FollowedLog.Copy {
       boolean isPaired,
       Supplier<List<Endpoint>> keepers,
       BooleanSupplier seesLedger,
+      BooleanSupplier hasHistory,
       Supplier<Preload> loader) {
     this.tenure = tenure;
     this.isPaired = isPaired;
     this.keepers = keepers;
     this.seesLedger = seesLedger;
+    this.hasHistory = hasHistory;
     this.loader = loader;
   }
 
@@ -119,6 +126,7 @@ final class StandingBy implements FollowedLog.Copy {
           Duration.ofNanos(began - checkedNanos).toMillis(),
           Duration.ofNanos(System.nanoTime() - began).toMillis());
     }
+    isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
     Standby standby = follower.standby();
     if (standby.standsBy()) {
       problem = describe(follower);
@@ -131,7 +139,7 @@ final class StandingBy implements FollowedLog.Copy {
       LOG.warn("This node is waiting for {}", needed);
       problem = Problem.waitingFor("keepers", needed);
     }
-    return preload != null;
+    return isWarm;
   }
 
   @Override
@@ -155,6 +163,9 @@ final class StandingBy implements FollowedLog.Copy {
     if (!follower.standby().isInTouch()) {
       return Problem.waitingFor(
           "keepers", Start.QUORUM + Start.noAnswerFrom(follower.standby().unheard()));
+    }
+    if (preload != null && !isWarm) {
+      return Problem.waitingFor("history", "its history, as the standby");
     }
     return follower.keepsUp()
         ? READY

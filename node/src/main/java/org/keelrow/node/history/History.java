@@ -108,6 +108,12 @@ public final class History implements AutoCloseable {
     needed.release();
   }
 
+  /** Whether a run that began now could tell a new request from a repeat, and so take commands. */
+  public boolean couldLead() {
+    segments.refresh();
+    return segments.hasAll(Segment.Kind.RECORDS, 0);
+  }
+
   public Archive archive() {
     return segments;
   }

@@ -121,6 +121,20 @@ class SegmentsTest {
   }
 
   @Test
+  void aStandbyCouldLeadOnlyOnceItHasTheFinishedRequests() throws Exception {
+    pack(1, "done", 10);
+    history.close();
+    away.addAll(List.of(0, 1, 2, 3));
+    standBy("empty");
+    assertThat(history.couldLead()).isFalse();
+
+    away.clear();
+    await(history::couldLead);
+    history.lead(++epoch);
+    assertThat(history.archive().get(request(1))).isEqualTo(bytes("done"));
+  }
+
+  @Test
   void theLatestValueOfARecordIsFoundUntilItExpires() throws Exception {
     pack(1, "early", 10);
     pack(2, "hidden", 20);
@@ -343,6 +357,11 @@ class SegmentsTest {
   }
 
   private void startNode(String disk) {
+    standBy(disk);
+    history.lead(++epoch);
+  }
+
+  private void standBy(String disk) {
     var log =
         new History.Log() {
           @Override
@@ -364,7 +383,6 @@ class SegmentsTest {
         };
     history = new History(folder.resolve(disk), KEY, live, log, transports.getLast(), () -> height);
     history.follow();
-    history.lead(++epoch);
   }
 
   private void restartOn(String disk) throws InterruptedException {
