@@ -1,15 +1,14 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.message.ChannelMessage;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
@@ -38,6 +37,7 @@ import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
 import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
@@ -83,7 +83,6 @@ final class EngineBench {
   /** Each trader's hub. Two ends never share one. */
   private final int[] banks =
       IntStream.rangeClosed(0, PUBLISHER).map(one -> 2 * pick(HUBS / 2) + one % 2).toArray();
-
 
   private long done;
   private long writes;
@@ -187,7 +186,7 @@ final class EngineBench {
             Scene.PRICE,
             1,
             Scene.STAKE / 10,
- Scene.STAKE / 10,
+            Scene.STAKE / 10,
             new Waits(7200, 1_100_000));
     List<Integer> hubs = List.of(banks[first], middle, banks[second]);
     var open =
@@ -197,7 +196,9 @@ final class EngineBench {
             terms.toBlob(),
             "",
             new Route(hubs, 0, RENEW_AT * (1 + number / OPENS), false));
-    book.add(new Contract(open.terms(first, "open-" + number).address(), first, second, hubs.contains(0)));
+    book.add(
+        new Contract(
+            open.terms(first, "open-" + number).address(), first, second, hubs.contains(0)));
     nodeOf(first).engine.onCommand(first, ticket(), "open-" + number, open);
   }
 
@@ -287,7 +288,11 @@ final class EngineBench {
         bytes / count);
     if (proposals > 0) {
       long crossed =
-          book.stream().skip((long) round * count).limit(count).filter(Contract::crossesHub0).count();
+          book.stream()
+              .skip((long) round * count)
+              .limit(count)
+              .filter(Contract::crossesHub0)
+              .count();
       System.out.printf(
           ", %.2f proposals, %.1f us at hub 0",
           (double) proposals / count, nodeOf(0).busyNanos / 1e3 / crossed);
@@ -305,7 +310,9 @@ final class EngineBench {
 
   private record Unsaved(int turn, List<Write> writes) {}
 
-  /** Its clock stands still in a turn, which is half a round trip: mail takes one, and a save two. */
+  /**
+   * Its clock stands still in a turn, which is half a round trip: mail takes one, and a save two.
+   */
   private final class Node implements Ports, Store {
     final Directory directory = new Directory(Stamps.SCHEME);
     final Engine engine =

@@ -247,6 +247,36 @@ class StaleCloseTest {
         .containsExactly(tuple(0L, Event.UNPAID));
   }
 
+  /** The last end has proposed this proxy for its hub. */
+  @Test
+  void anInboundLeaseIsNotTakenToBeMissingFromACrossedProposalThatStands() {
+    int hub = PATH.getFirst();
+    List<Proposal<ChannelVersion, Change>> crossed = new ArrayList<>();
+    scene.world.wires.gates.add(
+        letter -> {
+          if (!(letter.message() instanceof ChannelMessage.Propose(_, var proposal))) {
+            return true;
+          }
+          return letter.from() == ALICE
+              ? proposal.version().number() > 1 || !crossed.add(proposal)
+              : letter.to() != ALICE || !crossed.isEmpty();
+        });
+    Clients.Request inbound = openFrom(BOB);
+    scene.world.run(1);
+    scene.done(openFrom(ALICE));
+    Hash lease = scene.view(ALICE, scene.done(inbound).contract()).version().lease();
+    var both = crossed.getFirst();
+    assertThat(both.changes()).map(Change::lease).hasSize(2).contains(lease);
+    Signature hubs = Stamps.keyOf(hub).sign(both.version().digest(scene.world.network.id()));
+    settleAndCloseAt(
+        ALICE, inbound.contract(), Cosigned.of(both.version(), Side.FIRST, both.signature(), hubs));
+
+    assertThat(channel(ALICE).status().shown()).isOne();
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(lease)).verdict()).isNotNull();
+    assertThat(events(ALICE, Event.Kind.PROXY_PAID))
+        .noneMatch(event -> event.subject().equals(lease) && event.text().equals(Event.STALE));
+  }
+
   /**
    * The hub dies before it hears that its proposal was accepted, so it holds the version before.
    */

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.channel;
 
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
@@ -14,6 +15,9 @@ final class ChannelInFlight {
 
   /** Leases that may want a change in the next version. */
   final Set<Hash> waiting = new LinkedHashSet<>();
+
+  /** New leases whose proxies the neighbour is about to add, unless this party proposes first. */
+  final SequencedSet<Hash> inbound = new LinkedHashSet<>();
 
   final RefusedBatch refused = new RefusedBatch();
 

@@ -232,6 +232,7 @@ public final class ChannelMachine {
         channel.inFlight.waiting.add(e.lease());
         channel.markReady();
       }
+      case LeaseToChannel.ProxyExpected e -> ChannelVersions.expect(channel, e.lease());
       case LeaseToChannel.CountWanted _ -> channel.markReady();
       case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
       case LeaseToChannel.PayoutOwed _ -> ChannelAdvances.onOwed(c, channel);

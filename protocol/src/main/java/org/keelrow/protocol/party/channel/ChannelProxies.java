@@ -52,7 +52,7 @@ final class ChannelProxies {
       long number = own.version().number();
       for (Change change : own.changes()) {
         if (number < held.number() && change.locks()) {
-          c.port.send(new ChannelToLease.ProxyOvertaken(change.lease(), number));
+          c.port.send(new ChannelToLease.ProxyOvertaken(change.lease(), channel.id(), number));
           c.batches.count(1);
         }
       }
@@ -64,6 +64,7 @@ final class ChannelProxies {
         slots.free(change.slot());
       } else if (!slots.isTaken(change.slot())) {
         slots.take(change.slot(), change.lease());
+        channel.inFlight.inbound.remove(change.lease());
       }
     }
     slots.tree.apply(ProxySlots.leaves(changes));

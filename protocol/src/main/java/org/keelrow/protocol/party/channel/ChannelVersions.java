@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
@@ -23,6 +25,8 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Agrees on a channel's next version, which carries the changes that many leases want. */
 final class ChannelVersions {
+  private static final int MOST_INBOUND = 256;
+
   private ChannelVersions() {}
 
   /** Lets the held version count if it may, then considers or proposes the next. */
@@ -95,7 +99,7 @@ final class ChannelVersions {
         objectedTo.add(change.lease());
         // Any other objection may only mean that the lease's offer is late; the lease asks again.
         if (change.locks() && objection.code() == Refusal.NO_CAPACITY) {
-          c.port.send(new ChannelToLease.NoCapacity(change.lease(), true));
+          c.port.send(new ChannelToLease.NoCapacity(change.lease(), channel.id(), true));
         }
       }
     }
@@ -129,7 +133,7 @@ final class ChannelVersions {
       }
       ChannelVersion with = lease.movement(channel, change).applyTo(next);
       if (!isAffordable(channel, next, with)) {
-        c.port.send(new ChannelToLease.NoCapacity(address, false));
+        c.port.send(new ChannelToLease.NoCapacity(address, channel.id(), false));
         continue;
       }
       next = with;
@@ -143,6 +147,10 @@ final class ChannelVersions {
       propose(c, channel);
       return;
     }
+    if (versions.pending().isEmpty()
+        && changes.stream().anyMatch(change -> change.locks() || change.removal() != null)) {
+      next = addInbound(c, channel, next, slot, changes);
+    }
     // A lease that caught up may have had the channel claimed.
     if (channel.isUsable() && (!changes.isEmpty() || !versions.pending().isEmpty())) {
       send(
@@ -153,6 +161,43 @@ final class ChannelVersions {
 
       c.busy.add(channel);
     }
+  }
+
+  /** Notes a lease for {@link #addInbound}. One that never gets its proxy is pushed out in time. */
+  static void expect(ChannelState channel, Hash lease) {
+    SequencedSet<Hash> inbound = channel.inFlight.inbound;
+    if (inbound.add(lease) && inbound.size() > MOST_INBOUND) {
+      inbound.removeFirst();
+    }
+  }
+
+  /**
+   * Adds the proxies that the neighbour would, so that opens in the two directions need not take
+   * turns. Each gets one try, and the neighbour still proposes any that this leaves out.
+   */
+  private static ChannelVersion addInbound(
+      ChannelContext c,
+      ChannelState channel,
+      ChannelVersion own,
+      int lastSlot,
+      List<Change> changes) {
+    ChannelVersion next = own;
+    int slot = channel.inFlight.slots.nextFree(lastSlot + 1);
+    while (!channel.inFlight.inbound.isEmpty() && changes.size() < Proposal.MAX_CHANGES) {
+      Hash address = channel.inFlight.inbound.removeFirst();
+      c.port.catchUpLease(address);
+      ProxyFacts lease = c.port.proxiesOf(address);
+      if (lease != null && lease.expected() instanceof Proxy proxy) {
+        Change change = new Change(slot, proxy, null, null);
+        ChannelVersion with = lease.movement(channel, change).applyTo(next);
+        if (isAffordable(channel, next, with)) {
+          next = with;
+          slot = channel.inFlight.slots.nextFree(slot + 1);
+          changes.add(change);
+        }
+      }
+    }
+    return next;
   }
 
   static void resend(ChannelContext c, ChannelState channel) {

@@ -224,7 +224,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
       case ChannelToLease.ProxyOvertaken e -> {
         LeaseState lease = c.leases.get(e.lease());
         if (lease != null) {
-          WriteOffs.onOvertaken(c, lease, e.version());
+          WriteOffs.onOvertaken(c, lease, lease.hopIn(e.channel()), e.version());
         }
       }
       case ChannelToLease.ForLease e -> {
@@ -387,7 +387,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   private void on(LeaseState lease, ChannelToLease.ForLease event) {
     switch (event) {
       case ChannelToLease.NoCapacity e -> {
-        if (!EndMandates.shorten(c, lease)) {
+        if (lease.hopIn(e.channel()) == lease.position && !EndMandates.shorten(c, lease)) {
           LeaseRounds.declineDraft(
               c, lease, lease.position + (e.atNeighbour() ? 1 : 0), Refusal.NO_CAPACITY);
         }

@@ -17,7 +17,8 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * What a lease wants of its proxies, and what it lets a neighbour do to them. A hop's left party
- * adds and tops up, since the reserve is its money. Either party removes.
+ * adds and tops up, since the reserve is its money. The right party may add for it, in a version
+ * that it proposes anyway. Either party removes.
  */
 final class LeaseProxies {
   private LeaseProxies() {}
@@ -113,8 +114,12 @@ final class LeaseProxies {
           "nothing says yet that the stakes go that way");
       return;
     }
-    Refusal.INVALID.unless(hop < lease.position && change.removal() == null, "not the left party");
-    if (placed == null) {
+    Refusal.INVALID.unless(change.removal() == null, "not a removal");
+    if (hop == lease.position) {
+      Refusal.INVALID.unless(
+          placed == null && change.proxy().equals(wantedOnTheRight(c, lease)),
+          "not what the left party would add");
+    } else if (placed == null) {
       Refusal.EXPIRED.unless(mayAdd(c, lease), "the lease takes no more proxies");
     } else {
       Refusal.INVALID.unless(!placed.proxy().isStub(), "its stakes have been repaid");
@@ -190,6 +195,18 @@ final class LeaseProxies {
     }
     Proxy wanted = new Proxy(lease.address, funded, paid);
     return wanted.equals(proxy) ? null : wanted;
+  }
+
+  /** Null on the first hop, whose reserve only the first end can work out. */
+  static @Nullable Proxy expectedOnTheLeft(LeaseContext c, LeaseState lease) {
+    int hop = lease.position - 1;
+    return hop > 0
+            && lease.proxy(hop) == null
+            && lease.status() == null
+            && mayOffer(c, lease)
+            && lease.round.draft() instanceof LeaseVersion.Active draft
+        ? new Proxy(lease.address, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params), 0)
+        : null;
   }
 
   private static boolean mayOffer(LeaseContext c, LeaseState lease) {

@@ -89,6 +89,7 @@ final class LeaseRecord {
     String reference = in.isDone() ? null : in.text(Command.Open.MAX_REFERENCE);
     List<Long> offers = in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, In::count);
 
+    long leftOffer = in.isDone() ? 0 : in.count();
     OptionalInt declinedBy = decliner == 0 ? OptionalInt.empty() : OptionalInt.of(decliner - 1);
     LeaseState lease =
         new LeaseState(
@@ -108,7 +109,7 @@ final class LeaseRecord {
                 declinedFor,
                 renewAt),
             new Ending(exit, closingSince, handOffUntil, sawPot, requests),
-            new Proxies(position, left, right, removals, offers),
+            new Proxies(position, left, right, removals, offers, leftOffer),
             mandates,
             status,
             since,
@@ -168,9 +169,13 @@ final class LeaseRecord {
     if (reference != null) {
       out.text(reference);
       List<Long> offers = lease.proxies.offers();
-      if (!offers.isEmpty()) {
+      long leftOffer = lease.proxies.leftOffer();
+      if (!offers.isEmpty() || leftOffer > 0) {
         out.count(offers.size());
         offers.forEach(out::count);
+      }
+      if (leftOffer > 0) {
+        out.count(leftOffer);
       }
     }
     return out.toBytes();

@@ -11,6 +11,7 @@ import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.Heights;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -237,6 +238,11 @@ final class LeaseRounds {
     c.totals.update(lease, c.params);
     if (!lease.isHub()) {
       c.port.send(new LeaseToContract.Begun(lease.terms.contract(), lease.address));
+    }
+    if (lease.position > 1) {
+      c.port.send(
+          new LeaseToChannel.ProxyExpected(
+              lease.terms.channels().get(lease.position - 1), lease.address));
     }
     pass(c, lease, first);
   }

@@ -20,6 +20,7 @@ final class Proxies extends Stored.Part {
   private @Nullable Placed right;
   private List<Signature> removals;
   private List<Long> offers;
+  private long leftOffer;
 
   /** The slots under which its channels note what the lease's saved record lacks. */
   private transient OptionalInt unwrittenLeft = OptionalInt.empty();
@@ -27,7 +28,7 @@ final class Proxies extends Stored.Part {
   private transient OptionalInt unwrittenRight = OptionalInt.empty();
 
   Proxies(int position, @Nullable Placed left, @Nullable Placed right, List<Signature> removals) {
-    this(position, left, right, removals, List.of());
+    this(position, left, right, removals, List.of(), 0);
   }
 
   Proxies(
@@ -35,7 +36,9 @@ final class Proxies extends Stored.Part {
       @Nullable Placed left,
       @Nullable Placed right,
       List<Signature> removals,
-      List<Long> offers) {
+      List<Long> offers,
+      long leftOffer) {
+    this.leftOffer = leftOffer;
     this.position = position;
     this.offers = List.copyOf(offers);
     this.left = left;
@@ -61,8 +64,21 @@ final class Proxies extends Stored.Part {
     return offers.size() < MOST_OFFERS;
   }
 
-  void offeredIn(long version) {
-    offers = Stream.concat(offers.stream(), Stream.of(version)).toList();
+  /** The one such version for its left proxy, or 0. */
+  long leftOffer() {
+    return leftOffer;
+  }
+
+  boolean wasOfferedIn(int hop, long version) {
+    return hop == position ? offers.contains(version) : version > 0 && version == leftOffer;
+  }
+
+  void offeredIn(int hop, long version) {
+    if (hop == position) {
+      offers = Stream.concat(offers.stream(), Stream.of(version)).toList();
+    } else {
+      leftOffer = version;
+    }
     save();
   }
 

@@ -31,6 +31,11 @@ record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
   }
 
   @Override
+  public @Nullable Proxy expected() {
+    return LeaseProxies.expectedOnTheLeft(c, lease);
+  }
+
+  @Override
   public void check(ChannelFacts channel, Change change) {
     LeaseProxies.check(c, lease, channel, change);
   }

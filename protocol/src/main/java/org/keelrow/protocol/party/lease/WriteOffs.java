@@ -79,10 +79,10 @@ final class WriteOffs {
   }
 
   /** Notes a version in which a neighbour could show the proxy, before any counted. */
-  static void onOvertaken(LeaseContext c, LeaseState lease, long version) {
-    if (lease.proxies.on(lease.position) == null) {
+  static void onOvertaken(LeaseContext c, LeaseState lease, int hop, long version) {
+    if (lease.proxies.on(hop) == null) {
       Bookings.referenceOf(c, lease); // The record has that first.
-      lease.proxies.offeredIn(version);
+      lease.proxies.offeredIn(hop, version);
     }
   }
 
@@ -91,7 +91,7 @@ final class WriteOffs {
     long stood = channel.status().shown();
     long addedIn = requireNonNull(lease.proxies.on(hop)).addedIn();
     return (addedIn == Placed.UNKNOWN || addedIn > stood)
-        && !(hop == lease.position && lease.proxies.offers().contains(stood));
+        && !lease.proxies.wasOfferedIn(hop, stood);
   }
 
   /** Whether the version that stood could have the proxy with no earlier release noting that. */

@@ -16,7 +16,7 @@ public sealed interface ChannelToLease {
   }
 
   /** This party, or else its neighbour, has too little free for the proxy. */
-  record NoCapacity(Hash lease, boolean atNeighbour) implements ForLease {}
+  record NoCapacity(Hash lease, int channel, boolean atNeighbour) implements ForLease {}
 
   /** This party has accepted a version in which the neighbour adds or tops up the proxy. */
   record ProxySigned(Hash lease) implements ForLease {}
@@ -25,7 +25,7 @@ public sealed interface ChannelToLease {
   record RemovalSigned(Hash lease) implements ForLease {}
 
   /** This party signed a version that adds the proxy, and a higher one without it counts. */
-  record ProxyOvertaken(Hash lease, long version) implements ChannelToLease {}
+  record ProxyOvertaken(Hash lease, int channel, long version) implements ChannelToLease {}
 
   /** Rule 3: a version with this change counts. Only this event changes a lease's proxy. */
   record ProxyCounts(Hash lease, ChannelFacts channel, Change change, long version)

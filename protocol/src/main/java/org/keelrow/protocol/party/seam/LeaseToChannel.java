@@ -11,6 +11,9 @@ public sealed interface LeaseToChannel {
   /** The lease may want a change in the next version; see {@link ProxyFacts#wanted}. */
   record ProxyWanted(int channel, Hash lease) implements LeaseToChannel {}
 
+  /** The neighbour has offered a new lease, and will want its proxy in the channel. */
+  record ProxyExpected(int channel, Hash lease) implements LeaseToChannel {}
+
   /** The lease has stopped waiting for signatures, and may need what a saved version brings. */
   record CountWanted(int channel) implements LeaseToChannel {}
 

@@ -19,6 +19,9 @@ public interface ProxyFacts {
   /** The change to propose now, if any. A new proxy takes the given slot. */
   @Nullable Change wanted(ChannelFacts channel, int freeSlot);
 
+  /** The proxy that the left party is about to add, if this party may propose that for it. */
+  @Nullable Proxy expected();
+
   /** Rules 2 and 4: refuses a neighbour's change unless this party is content with it. */
   void check(ChannelFacts channel, Change change);
 
