@@ -565,6 +565,14 @@ try {
     await look(hub, 'ledger');
   });
 
+  await step("vitals show the share of each channel's capital that earns", async () => {
+    await follow(hub, 'Vitals');
+    await see(hub, 'Earning');
+    await see(hub, 'Waiting for');
+    await look(hub, 'vitals');
+    await follow(hub, 'Ledger');
+  });
+
   await step('a read-only token gets no commands, and is signed out when revoked', async () => {
     const token = await api(nodeOf.miller, 'CreateToken', { party: 'miller', role: 'READ_ONLY' });
     const page = await visit(new URL('/console/', nodeOf.miller));

@@ -243,6 +243,7 @@ public final class Order {
     Request sent = identified(request, part);
     Effects effects = session.screen().effects();
     effects.sending(advice());
+    long began = System.nanoTime();
     Result result;
     try {
       result = session.client().execute(sent, patience);
@@ -253,6 +254,9 @@ public final class Order {
         effects.answered();
       }
       throw turnedAway;
+    }
+    if (result.getOutcome() == Result.Outcome.DONE) {
+      VitalsCommand.explainIfSlow(session, sent.getRequestId(), began);
     }
     requireStanding(result);
     effects.answered();

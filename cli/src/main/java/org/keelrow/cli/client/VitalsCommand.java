@@ -1,5 +1,8 @@
 package org.keelrow.cli.client;
 
+import java.time.Duration;
+import java.util.Comparator;
+import io.grpc.StatusRuntimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.keelrow.api.v1.PartyVitals;
@@ -16,12 +19,32 @@ public final class VitalsCommand {
   /** A younger ping is merely on its way. */
   private static final int SILENT_MS = 2000;
 
+  /** Longer than the two blocks that any command on the ledger takes. */
+  private static final Duration WORTH_EXPLAINING = Duration.ofSeconds(5);
+
   private VitalsCommand() {}
 
   @Command(description = "Show whom slow requests waited for, and a hub's idle money and refusals")
   static void vitals(@Mixin Session session) {
     PartyVitals vitals = session.calls().getVitals(session.query());
     session.print(vitals, screen -> show(vitals, screen));
+  }
+
+  /** Tells the user what a request that is now done has waited for, if it took long. */
+  static void explainIfSlow(Session session, String requestId, long beganNanos) {
+    Duration took = Duration.ofNanos(System.nanoTime() - beganNanos);
+    if (took.compareTo(WORTH_EXPLAINING) < 0) {
+      return;
+    }
+    try {
+      session.calls().getVitals(session.query()).getSlowRequestsList().stream()
+          .filter(slow -> slow.getRequestId().equals(requestId))
+          .max(Comparator.comparingLong(PartyVitals.SlowRequest::getTookMs))
+          .map(slow -> "It took %d s, waiting for %s.".formatted(took.toSeconds(), slow.getWaitedFor()))
+          .ifPresent(session.screen()::note);
+    } catch (StatusRuntimeException unexplained) {
+      // The request is done all the same.
+    }
   }
 
   private static void show(PartyVitals vitals, Screen screen) {
