@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -43,6 +44,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(1500);
+  private static final ChannelOption<Integer> KEEP_IDLE =
+      NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE);
+
+  /** Sooner, since the other end cannot dial back if the router forgets. */
+  private static final int KEEP_IDLE_SECONDS_ACROSS_NAT = 4;
 
   /**
    * These find a resting connection's peer gone without waking either program. They also keep its
@@ -52,7 +58,7 @@ public final class Transport implements AutoCloseable {
       Map.of(
           ChannelOption.SO_KEEPALIVE,
           true,
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+          KEEP_IDLE,
           20,
           NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
           5,
@@ -221,7 +227,7 @@ public final class Transport implements AutoCloseable {
         .channel(NioSocketChannel.class)
         .handler(pipeline(clientTls, route, admits, handler))
         .connect(route.target())
-        .addListener((ChannelFutureListener) Transport::closeIfFailed);
+        .addListener((ChannelFutureListener) Transport::onDialled);
   }
 
   /** Makes a connection of a tunnel, as of a socket that was dialled or else accepted. */
@@ -234,9 +240,23 @@ public final class Transport implements AutoCloseable {
     return loops.next();
   }
 
-  private static void closeIfFailed(ChannelFuture dialled) {
-    if (!dialled.isSuccess() && dialled.channel().isOpen()) {
-      dialled.channel().close();
+  /** Whether a connection leaves a private network, and so most likely crosses NAT. */
+  static boolean crossesNat(InetAddress own, InetAddress remote) {
+    return own.isSiteLocalAddress()
+        && !(remote.isSiteLocalAddress() && remote.getAddress()[0] == own.getAddress()[0]);
+  }
+
+  private static void onDialled(ChannelFuture dialled) {
+    Channel channel = dialled.channel();
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (!dialled.isSuccess()) {
+      channel.close();
+    } else if (channel.localAddress() instanceof InetSocketAddress own
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && crossesNat(own.getAddress(), remote.getAddress())) {
+      channel.config().setOption(KEEP_IDLE, KEEP_IDLE_SECONDS_ACROSS_NAT);
     }
   }
 

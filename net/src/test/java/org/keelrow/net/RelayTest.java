@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,6 +293,16 @@ class RelayTest {
     raw.close();
     await(() -> relay.server.load().tunnels() == 0);
     assertThat(relay.server.load().bytes()).isLessThan(RelayFrame.WINDOW_BYTES + (33 << 10));
+  }
+
+  @Test
+  void onlyAConnectionThatLeavesItsPrivateNetworkIsTakenToCrossNat() {
+    InetAddress home = InetAddress.ofLiteral("192.168.1.2");
+    InetAddress open = InetAddress.ofLiteral("192.0.2.1");
+    assertThat(Transport.crossesNat(home, open)).isTrue();
+    assertThat(Transport.crossesNat(home, InetAddress.ofLiteral("10.0.0.1"))).isTrue();
+    assertThat(Transport.crossesNat(home, InetAddress.ofLiteral("192.168.7.1"))).isFalse();
+    assertThat(Transport.crossesNat(open, home)).isFalse();
   }
 
   private Transport transport(Identity identity) {

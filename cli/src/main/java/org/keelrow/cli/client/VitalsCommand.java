@@ -1,10 +1,10 @@
 package org.keelrow.cli.client;
 
-import java.time.Duration;
-import java.util.Comparator;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import org.keelrow.api.v1.PartyVitals;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Percent;
@@ -40,7 +40,9 @@ public final class VitalsCommand {
       session.calls().getVitals(session.query()).getSlowRequestsList().stream()
           .filter(slow -> slow.getRequestId().equals(requestId))
           .max(Comparator.comparingLong(PartyVitals.SlowRequest::getTookMs))
-          .map(slow -> "It took %d s, waiting for %s.".formatted(took.toSeconds(), slow.getWaitedFor()))
+          .map(
+              slow ->
+                  "It took %d s, waiting for %s.".formatted(took.toSeconds(), slow.getWaitedFor()))
           .ifPresent(session.screen()::note);
     } catch (StatusRuntimeException unexplained) {
       // The request is done all the same.

@@ -63,6 +63,7 @@ class VitalsOnNetworkTest extends ApiOnNetworkTestBase {
     await("the mark", () -> waitedFor(mark).contains("bob to answer"));
     assertThat(metrics("alice"))
         .containsPattern("keelrow_update_seconds_count [1-9]")
+        .containsPattern("keelrow_save_seconds_count [1-9]")
         .contains("keelrow_requests_slow_total{waited_for=\"peer\"}");
   }
 
