@@ -7,11 +7,14 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.ForwardOperation;
 
 /** Alice's keepers are far, and an end dies in the middle of her mark. */
@@ -84,6 +87,23 @@ class JointVersionsTest {
     scene.done(mark(ALICE, PRICE + 2));
     scene.done(forgotten);
     scene.audit();
+  }
+
+  @Test
+  void noDraftIsSignedAboveAProposalThatCanStillComplete() {
+    List<Wires.Letter> drafts = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> !(letter.message() instanceof ContractMessage.Draft) || drafts.add(letter));
+    parted = true;
+    mark(ALICE, PRICE + 1);
+    mark(BOB, PRICE + 2);
+    world.run(1);
+    byte[] key = Records.key(BOB, Records.Kind.CONTRACT, contract);
+    byte[] before = world.host(BOB).keepers.disk.peek(key);
+
+    world.wires.deliver(drafts.getFirst());
+    world.run(1);
+    assertThat(world.host(BOB).keepers.disk.peek(key)).isEqualTo(before);
   }
 
   private Clients.Request markThatOnlyAliceHolds() {
