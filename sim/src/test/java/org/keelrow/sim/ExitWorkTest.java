@@ -96,6 +96,18 @@ class ExitWorkTest {
   }
 
   @Test
+  void theEndsOfAYoungLeaseReadItsContractOnce() {
+    closeChannelsOfTheDeadHub();
+    long before = reads();
+    run(1);
+
+    assertThat((double) (reads() - before) / LEASES)
+        .as("four leases, and the two records of each end's contract")
+        .isLessThan(8.1);
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
   void aLeaseGoesFastFromHalfAWindowAfterItsOpen() {
     closeChannelsOfTheDeadHub();
     run(1);

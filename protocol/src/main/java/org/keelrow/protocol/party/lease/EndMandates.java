@@ -144,14 +144,14 @@ final class EndMandates {
 
   /** It is due after a day, and is signed from half a day on if the lease is being saved anyway. */
   private static void renewAsLastEnd(LeaseContext c, LeaseState lease, boolean repeat) {
-    long until = fullUntil(c, lease, c.height());
     long due = Math.max(renewalDue(c, lease), c.resumedAt() + c.margins.window());
     boolean renews =
-        until > lease.mandates.signedUntil()
-            && c.height() >= (lease.isDirty() ? renewalDue(c, lease) - c.params.lease() / 4 : due)
+        c.height() >= (lease.isDirty() ? renewalDue(c, lease) - c.params.lease() / 4 : due)
             && !lease.ending.isClosing()
+            && fullUntil(c, lease, c.height()) > lease.mandates.signedUntil()
             && c.contractOf(lease).standsOn(lease.address);
     if (renews) {
+      long until = fullUntil(c, lease, c.height());
       Mandate mandate = new Mandate(Math.min(earliest(c, lease), until), until);
       lease.mandates.signed(mandate);
       lease.mandates.keep(

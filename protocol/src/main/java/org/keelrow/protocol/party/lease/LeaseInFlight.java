@@ -17,6 +17,9 @@ final class LeaseInFlight {
   /** Whether it stays in memory while its proxies are removed; see {@link Repayments}. */
   boolean repaying;
 
+  /** Whether an end's contract has heard of the pot, and needs nothing of the steps that repay. */
+  boolean contractKnowsOfPot;
+
   /** The principal that a closed channel gave for a proxy. An end collects in the same advance. */
   OptionalLong recovered = OptionalLong.empty();
 }

@@ -19,15 +19,20 @@ final class Pots {
   private Pots() {}
 
   static void advance(LeaseContext c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+    lease.inFlight.contractKnowsOfPot &= !repeat;
     if (verdict instanceof Verdict.HandedOff
         && lease.verdict() == null
-        && c.height() > lease.terms.armBy() + c.margins.window()
-        && !mayAwaitConsent(c, lease)) {
+        && (lease.inFlight.contractKnowsOfPot
+            || (c.height() > lease.terms.armBy() + c.margins.window()
+                && !mayAwaitConsent(c, lease)))) {
       // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
       return;
     }
     ContractFacts contract = c.contractOf(lease);
-    if (contract.waitsFor(lease.address)) {
+    boolean waits = contract.waitsFor(lease.address);
+    lease.inFlight.contractKnowsOfPot =
+        lease.inFlight.repaying && !waits && contract.standsOn(lease.address);
+    if (waits) {
       c.port.send(new LeaseToContract.Progressed(lease.terms.contract()));
     }
     Amounts paid = lease.status() == null ? null : lease.status().potPaid();

@@ -22,6 +22,7 @@ final class ShelvedLeases {
     final Removal pot;
     final Exposure counted;
     final boolean deferred;
+    final boolean contractKnowsOfPot;
     final @Nullable String handOffNote;
     long wake;
 
@@ -31,6 +32,7 @@ final class ShelvedLeases {
       counted = lease.inFlight.counted;
       deferred = lease.isDeferred();
       handOffNote = lease.inFlight.handOffNote;
+      contractKnowsOfPot = lease.inFlight.contractKnowsOfPot;
       wake = lease.heldWake();
     }
   }
@@ -73,6 +75,7 @@ final class ShelvedLeases {
     }
     lease.inFlight.counted = entry.counted;
     lease.inFlight.handOffNote = entry.handOffNote;
+    lease.inFlight.contractKnowsOfPot = entry.contractKnowsOfPot;
     lease.inFlight.repaying = true;
     lease.holdWake(entry.wake);
     return lease;
