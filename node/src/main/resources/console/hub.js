@@ -3,7 +3,7 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readCapEdits, readDollars, readLimit, readRate, readSpan, spanText } from './format.js';
+import { clock, count, dollars, limit, percent, plural, readCapEdits, readDollars, readLimit, readPercent, readRate, readSpan, spanText } from './format.js';
 import { action, ask } from './forms.js';
 import { foundLeases, leasesPanel } from './leases.js';
 import { channelsPanel, feeWarning, usable } from './money.js';
@@ -106,11 +106,15 @@ async function limits(party) {
       ...caps.map(([name, cap]) => [`Cap for ${name}`, dollars(cap)]),
       ['Renews leases', policy.renew ? 'yes' : 'no'],
       ['Leaves a silent hub', silence(policy) ? `after ${silence(policy)}` : 'never'],
-      ['Rebalances', policy.rebalance_high === '0' ? 'no'
-        : `to between ${dollars(policy.rebalance_low)} and ${dollars(policy.rebalance_high)} free in each channel`]),
+            ['Rebalances', between(policy.rebalance_low, policy.rebalance_high)],
+      ...Object.entries(policy.funding.by_neighbour).map(([name, { low, high }]) => [`Rebalances ${name}`, between(low, high)]),
+      ['Matches a newcomer', policy.match_limit === '0' ? 'no'
+        : `up to ${dollars(policy.match_limit)}, and all with ${percent(policy.match_share_ppm)} of its spare funds`],
+      ['Reopens with a hub that is back', policy.reopen ? 'yes' : 'no']),
     html('div', { class: 'buttons' },
       form('Rate and sizes', offerForm(offer ?? withdrawn)),
       form('Limits', limitsForm(policy, caps)),
+      form('Funding', fundingForm(policy)),
       policy.draining
         ? form('Stop draining', lendAgainForm(offerForm(offer ?? withdrawn)))
         : form('Drain', {
@@ -120,6 +124,36 @@ async function limits(party) {
           command: () => [{ publish: { withdraw_offer: true } }, { set_policy: { draining: true } }],
         }, 'danger')),
   ];
+}
+
+const between = (low, high) => (high === '0' ? 'no' : `to between ${dollars(low)} and ${dollars(high)} free`);
+
+const fundingForm = (policy) => ({
+  title: 'Funding',
+  verb: 'Save',
+  about: 'To give a neighbour marks of its own, name it with both. Name it with neither to drop them.',
+  fields: [
+    { name: 'match', label: "Match a newcomer's deposit up to", value: dollars(policy.match_limit) },
+    { name: 'share', label: 'Share of spare funds for all matches', value: percent(policy.match_share_ppm) },
+    { name: 'reopen', label: 'Reopen with a hub that is back', type: 'checkbox', value: policy.reopen },
+    { name: 'neighbour', label: 'Neighbour', optional: true },
+    { name: 'below', label: 'Deposit with it below', optional: true },
+    { name: 'above', label: 'Withdraw from it above', optional: true },
+  ],
+  command: (read) => ({
+    set_policy: {
+      match_limit: read.changed('match', readDollars),
+      match_share_ppm: read.changed('share', readPercent),
+      reopen: read.changed('reopen'),
+      ...marksEdit(read),
+    },
+  }),
+});
+
+function marksEdit(read) {
+  const neighbour = read('neighbour');
+  if (!read('below') && !read('above')) return neighbour ? { unfund: { parties: [neighbour] } } : {};
+  return { fund: { by_neighbour: { [neighbour]: { low: read('below', readDollars), high: read('above', readDollars) } } } };
 }
 
 const offerForm = (offer) => ({

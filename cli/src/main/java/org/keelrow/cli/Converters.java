@@ -1,5 +1,7 @@
 package org.keelrow.cli;
 
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.cli.client.PolicyCommand;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.YearMonth;
@@ -36,7 +38,7 @@ final class Converters {
 
   /** They reach only the commands that the root already has. */
   static void addTo(CommandLine root) {
-    root.registerConverter(Dollars.class, Dollars::parse)
+    root.registerConverter(Dollars.class, Dollars::parse).registerConverter(PartyPolicy.Marks.class, PolicyCommand::parseMarks)
         .registerConverter(Size.class, Size::parse)
         .registerConverter(Period.class, explained(Period::read))
         .registerConverter(Percent.class, Percent::parse)

@@ -101,6 +101,7 @@ final class OfferCalls implements AutoCloseable {
         refusal.thenAcceptAsync(
             why -> {
               waiting.remove(to);
+ readOffer();
               to.send(admissions.offerTo(to.peer(), why).encode());
               to.close();
             },

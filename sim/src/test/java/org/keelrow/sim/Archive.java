@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -53,7 +54,7 @@ final class Archive {
    */
   final Map<ContractVersion, SequencedSet<List<Step>>> steps = new HashMap<>();
 
-  private final Genesis genesis;
+  private final IntFunction<List<Integer>> partiesOfChannel;
   private final Hash network;
   private final Set<Signature> signatures = new HashSet<>();
   private final Map<Hash, Set<LeaseVersion>> leaseVersions = new HashMap<>();
@@ -63,8 +64,8 @@ final class Archive {
 
   private final Map<Hash, Set<Step>> asked = new HashMap<>();
 
-  Archive(Genesis genesis, Hash network) {
-    this.genesis = genesis;
+  Archive(IntFunction<List<Integer>> partiesOfChannel, Hash network) {
+    this.partiesOfChannel = partiesOfChannel;
     this.network = network;
   }
 
@@ -90,8 +91,7 @@ final class Archive {
   }
 
   List<Integer> partiesOf(int channel) {
-    Genesis.Channel opened = genesis.channels().get(channel);
-    return List.of(opened.first(), opened.second());
+    return partiesOfChannel.apply(channel);
   }
 
   boolean hasSigned(int account, Hash digest) {

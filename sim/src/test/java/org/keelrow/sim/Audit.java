@@ -229,7 +229,7 @@ final class Audit {
   }
 
   private void checkSignedOnce(int account) {
-    for (int channel = 0; channel < world.genesis.channels().size(); channel++) {
+    for (int channel = 0; channel < world.chain.channels().size(); channel++) {
       once(
           account,
           archive.versionsOfChannel(channel),

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -96,6 +97,23 @@ final class CashOut {
   }
 
   void closeChannels() {
+    // An owner's close also keeps a channel that has closed already from being opened again.
+    List<Clients.Request> forGood = new ArrayList<>();
+    for (Status.Channel channel : world.chain.channels()) {
+      channel.accounts().stream()
+          .filter(account -> !channel.isUsable() && world.plan.isHonest(account))
+          .forEach(account -> forGood.add(clients.ask(account, new Command.CloseChannel(channel.id(), ""))));
+    }
+    forGood.forEach(this::await);
+    int before;
+    do {
+      before = world.chain.channels().size();
+      closeTheOpenOnes();
+    } while (world.chain.channels().size() > before);
+  }
+
+  private void closeTheOpenOnes() {
+    int count = world.chain.channels().size();
     for (Status.Channel channel : world.chain.channels()) {
       channel.accounts().stream()
           .filter(account -> channel.isUsable() && world.plan.isHonest(account))
@@ -103,16 +121,16 @@ final class CashOut {
           .ifPresent(
               account -> clients.ask(account, new Command.CloseChannel(channel.id(), "cash-out")));
     }
-    awaitPayment();
+    awaitPayment(count);
     world.run(2);
     awaitTheEnd();
     // A proxy that was paid meanwhile is still owed if a pending hand-off left its channel short.
-    awaitPayment();
+    awaitPayment(count);
   }
 
-  private void awaitPayment() {
-    world.runUntil(patience(), () -> world.chain.channels().stream().allMatch(this::isPaid));
-    for (Status.Channel channel : world.chain.channels()) {
+  private void awaitPayment(int count) {
+    world.runUntil(patience(), () -> world.chain.channels().stream().limit(count).allMatch(this::isPaid));
+    for (Status.Channel channel : world.chain.channels().subList(0, count)) {
       Check check = !channel.closed() ? Check.PROGRESS : Check.CHANNEL_PAYS;
       check.that(isPaid(channel), "a channel has not paid an honest party: %s", channel);
     }

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.chain.Params;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -79,12 +80,11 @@ final class ExitCosts {
       take(new Step(lease.unjudged().sender(), "hand-off", lease.address()));
     }
     if (status instanceof Status.Balance balance && isAnHonestHub(balance.account())) {
-      long steps = asked.stream().filter(step -> step.hub == balance.account()).count();
+      List<Step> steps = asked.stream().filter(step -> step.hub == balance.account()).toList();
       Check.LEAVES_ALONE.that(
-          balance.feesPaid() <= steps * world.plan.params().fee(),
+          balance.feesPaid() <= steps.stream().mapToLong(this::priceOf).sum(),
           "a hub paid for more than its %d steps on the ledger: %s",
-          steps,
-          balance);
+steps.size(),          balance);
     }
   }
 
@@ -104,6 +104,12 @@ final class ExitCosts {
     if (isNew && closes(claim)) {
       take(step);
     }
+  }
+
+  /** A channel that a hub opens again has a price of its own. Every other step costs one fee. */
+  private long priceOf(Step step) {
+    Params params = world.plan.params();
+    return step.subject instanceof Item.OpenChannel open ? Math.max(params.fee(), world.chain.directory.priceOf(open, params)) : params.fee();
   }
 
   private void take(Step step) {

@@ -43,7 +43,7 @@ final class Loot {
   Loot(World world) {
     this.world = world;
     network = world.network.id();
-    seen = new Archive(world.genesis, network);
+    seen = new Archive(world::partiesOf, network);
     trees.put(Hash.ZERO, new TreeMap<>());
   }
 

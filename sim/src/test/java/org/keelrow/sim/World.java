@@ -29,7 +29,7 @@ final class World {
     network = genesis.network();
     trace = new Trace(clock, lines);
     dice = new Dice(~plan.seed());
-    archive = new Archive(genesis, network.id());
+    archive = new Archive(this::partiesOf, network.id());
     trace.log("plan", "is", plan);
     chain = new Chain(this);
     wires = new Wires(this);
@@ -39,6 +39,10 @@ final class World {
     }
     hosts.forEach(Host::start);
   }
+
+  List<Integer> partiesOf(int channel) {
+ return chain.channel(channel).accounts();
+ }
 
   Host host(int account) {
     return hosts.get(account);

@@ -46,6 +46,7 @@ public final class Day {
   }
 
   public void begin() {
+    fundByHand();
     trust();
     readBooks();
     record.note(Entry.TRADING, "");
@@ -118,6 +119,12 @@ public final class Day {
     finish("decisions stayed pending", watching);
     record.note(Entry.CLOSING, "");
     readBooks();
+  }
+
+  /** Its offices replace and fund channels, and each deposit is judged against their requests. */
+  private void fundByHand() {
+    var policy = PartyPolicy.newBuilder().setMatchLimit(0).setReopen(false);
+    floor.everyone().forEach(party -> party.run(Request.newBuilder().setSetPolicy(policy), random));
   }
 
   /** The truster trusts all but one of the others, for two or three contracts at a time. */

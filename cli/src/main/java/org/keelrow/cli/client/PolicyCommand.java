@@ -143,10 +143,35 @@ public final class PolicyCommand implements Runnable {
       names = "--rebalance",
       paramLabel = "DOLLARS",
       arity = "2",
-      description = "Keep each channel's free balance between these two; 0 0 is off")
+      description = "Keep the free balance of each channel that you funded between these; 0 0 is off")
   private List<Dollars> rebalance = new ArrayList<>();
 
+  @Option(names = "--fund", paramLabel = "PARTY=LOW:HIGH",
+      description = "Those marks, for one neighbour. A channel with such a hub is opened again whoever closed it. 0:0 is off")
+  private Map<String, PartyPolicy.Marks> fund = new HashMap<>();
+
+  @Option(names = "--unfund", paramLabel = "PARTY", split = ",", description = "Drop these neighbours' own marks")
+  private List<String> unfund = new ArrayList<>();
+
+  @Option(names = "--match", paramLabel = "DOLLARS", description = "As a hub, match a newcomer's deposit up to this; 0 is off")
+  private Optional<Dollars> match;
+
+  @Option(names = "--match-share", paramLabel = "PERCENT", description = "The part of your spare funds that all matches may take")
+  private Optional<Percent> matchShare;
+
+  @Option(names = "--reopen", paramLabel = "true|false", arity = "1", description = "Open and fund again a channel that a hub's absence closed")
+  private Optional<Boolean> reopen;
+
   @Mixin private Order order;
+
+  /** Reads {@code LOW:HIGH}. */
+  public static PartyPolicy.Marks parseMarks(String text) {
+    String[] pair = text.split(":", -1);
+    if (pair.length != 2) {
+      throw new IllegalArgumentException("'" + text + "' is not two marks, such as 100,000:500,000");
+    }
+    return PartyPolicy.Marks.newBuilder().setLow(Dollars.parse(pair[0]).cents()).setHigh(Dollars.parse(pair[1]).cents()).build();
+  }
 
   @Override
   public void run() {
@@ -202,6 +227,13 @@ public final class PolicyCommand implements Runnable {
           .setRebalanceLow(rebalance.getFirst().cents())
           .setRebalanceHigh(rebalance.getLast().cents());
     }
+    if (!fund.isEmpty() || !unfund.isEmpty()) {
+      change.getFundBuilder().putAllByNeighbour(fund);
+      change.getUnfundBuilder().addAllParties(unfund);
+    }
+    match.map(Dollars::cents).ifPresent(change::setMatchLimit);
+    matchShare.map(Percent::ppm).ifPresent(change::setMatchSharePpm);
+    reopen.ifPresent(change::setReopen);
     return change.build();
   }
 
@@ -211,7 +243,7 @@ public final class PolicyCommand implements Runnable {
         || change.hasNeighbourCap()
         || change.hasCap()
         || change.hasUncap()
-        || change.hasUnarmedCap()
+        || change.hasUnarmedCap() || change.hasMatchLimit() || change.hasMatchSharePpm()
         || change.hasSilentHubBlocks();
   }
 
@@ -237,12 +269,9 @@ public final class PolicyCommand implements Runnable {
             .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
             .row(
                 "Rebalances",
-                policy.getRebalanceHigh() == 0
-                    ? "no"
-                    : "to between "
-                        + Dollars.of(policy.getRebalanceLow())
-                        + " and "
-                        + Dollars.of(policy.getRebalanceHigh()));
+                between(policy.getRebalanceLow(), policy.getRebalanceHigh()));
+    new TreeMap<>(policy.getFunding().getByNeighbourMap()).forEach((neighbour, marks) -> facts.row("Rebalances " + neighbour, between(marks.getLow(), marks.getHigh())));
+    facts.row("Reopens with a hub that is back", policy.getReopen() ? "yes" : "no");
     if (lendingChanged || HubCommands.isHub(summary)) {
       facts.row(
           "Renews leases",
@@ -252,6 +281,7 @@ public final class PolicyCommand implements Runnable {
           .row("Lends a neighbour", limit(policy.getNeighbourCap()));
       new TreeMap<>(policy.getCaps().getByNeighbourMap())
           .forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
+      facts.row("Matches a newcomer", policy.getMatchLimit() == 0 ? "no" : "%s, and all with %s of its spare funds".formatted(limit(policy.getMatchLimit()), Percent.of(policy.getMatchSharePpm())));
       facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
       facts.row(
           "Leaves a silent hub",
@@ -260,6 +290,10 @@ public final class PolicyCommand implements Runnable {
               : "after " + times.blocks(policy.getSilentHubBlocks()));
     }
     return facts;
+  }
+
+  private static String between(long low, long high) {
+    return high == 0 ? "no" : "to between " + Dollars.of(low) + " and " + Dollars.of(high);
   }
 
   private static String opens(PartyPolicy policy) {

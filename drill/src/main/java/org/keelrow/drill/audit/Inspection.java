@@ -40,6 +40,7 @@ final class Inspection {
   private final Occasion occasion;
   private final Repayments repayments = new Repayments();
   private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
+ private int channelsListed;
   private final Map<Hash, Integer> renewalsByLease = new ConcurrentHashMap<>();
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
@@ -62,12 +63,16 @@ final class Inspection {
     this.exports = exports;
     this.old = old;
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
-    List<Genesis.Channel> channels = evidence.genesis().channels();
-    for (int id = 0; id < channels.size(); id++) {
-      for (int party : List.of(channels.get(id).first(), channels.get(id).second())) {
-        channelsByParty.computeIfAbsent(party, _ -> new ArrayList<>()).add(id);
+    }
+
+  /** Hubs may have opened some since the genesis, in place of those with a hub that was away. */
+  private synchronized List<Integer> channelsOf(int party) {
+    for (; channelsListed < evidence.ledger().channels().size(); channelsListed++) {
+      for (int account : evidence.ledger().channel(channelsListed).accounts()) {
+        channelsByParty.computeIfAbsent(account, _ -> new ArrayList<>()).add(channelsListed);
       }
     }
+    return List.copyOf(channelsByParty.getOrDefault(party, List.of()));
   }
 
   /** Leases are read before contracts, so a lease that has paid out has its reason on record. */
@@ -138,6 +143,7 @@ final class Inspection {
         .put(
             "channels_closed",
             evidence.ledger().channels().stream().filter(Status.Channel::closed).count())
+        .put("channels_reopened", evidence.ledger().channels().stream().filter(channel -> channel.id() >= evidence.genesis().channels().size() && channel.deposited().second() > 0).count())
         .put("stubs", stubbed.size())
         .put(
             "lone_withdrawals",
@@ -258,7 +264,7 @@ final class Inspection {
         .forEach(run::log);
     List<Finding> found =
         new PartyCheck(evidence, book, party, statement, occasion)
-            .check(channelsByParty.getOrDefault(party, List.of()), channels);
+            .check(channelsOf(party), channels);
     // An end misses the terms that hubs sign while it is away, so whoever saw the most counts.
     statement.renewed.stream()
         .collect(Collectors.toMap(lease -> lease, _ -> 1, Integer::sum))

@@ -59,7 +59,7 @@ final class PartyCheck {
   }
 
   /**
-   * @param own the party's channels at genesis, by id
+   * @param own the party's channels, by id
    */
   List<Finding> check(List<Integer> own, List<Channel> reported) {
     reported.stream().filter(this::staleVersionStood).map(Channel::getId).forEach(closedStale::add);
@@ -349,7 +349,11 @@ final class PartyCheck {
     return channel.deposited().minus(channel.withdrawn()).of(channel.sideOf(party));
   }
 
+  /** What it had in a channel at the genesis. */
   private long deposit(int channel) {
+    if (channel >= evidence.genesis().channels().size()) {
+ return 0;
+ }
     Genesis.Channel funded = evidence.genesis().channels().get(channel);
     return funded.first() == party ? funded.deposits().first() : funded.deposits().second();
   }

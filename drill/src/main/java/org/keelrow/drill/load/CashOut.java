@@ -1,5 +1,10 @@
 package org.keelrow.drill.load;
 
+import java.util.HashSet;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.PartyPolicy;
+import java.util.Set;
+import java.util.TreeMap;
 import io.grpc.StatusRuntimeException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,15 +45,41 @@ public final class CashOut {
                         .sorted(Comparator.comparingInt(contract -> contract.deal().second()))
                         .toList());
     run.log("cashing out");
+    stopReopening();
     SplittableRandom prices = run.scenario().random("cash out");
     run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
     awaitCollected();
-    List<Integer> channels = IntStream.range(0, run.genesis().channels().size()).boxed().toList();
-    channels.forEach(channel -> run.driver().submit(() -> close(channel)));
-    run.awaitNone(
-        "closing channels",
-        () -> (int) channels.stream().filter(channel -> !run.chain().isClosed(channel)).count());
-    awaitCollected();
+    Set<Integer> closing = new HashSet<>();
+    for (var channels = channelsBeyond(closing); !channels.isEmpty(); channels = channelsBeyond(closing)) {
+      closing.addAll(channels.keySet());
+      channels.forEach((channel, first) -> run.driver().submit(() -> close(channel, first)));
+      run.awaitNone(
+          "closing channels",
+          () -> (int) closing.stream().filter(channel -> !run.chain().isClosed(channel)).count());
+      awaitCollected();
+    }
+  }
+
+  /** The market's other channels, each with its first party. */
+  private Map<Integer, Integer> channelsBeyond(Set<Integer> known) {
+    Map<Integer, Integer> channels = new TreeMap<>(run.chain().openers());
+    channels.keySet().removeIf(known::contains);
+    channels.values().removeIf(first -> first >= run.market().roster().parties());
+    return channels;
+  }
+
+  /** Or a party that has left a hub could open a channel after the last one was closed. */
+  private void stopReopening() {
+    List<Genesis.Channel> channels = run.genesis().channels();
+    List<Integer> parties = IntStream.range(0, channels.size()).filter(run.chain()::isClaimed)
+        .flatMap(id -> IntStream.of(channels.get(id).first(), channels.get(id).second()))
+        .distinct().filter(party -> !run.nodeOf(party).isDown()).boxed().toList();
+    run.forAll("ending the reopening of channels", parties,
+        (party, done) -> run.driver().send(party, Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setReopen(false)), null,
+            (result, _) -> {
+              complaints.note("setting a policy", result);
+              done.run();
+            }));
   }
 
   private void settle(Contract contract, SplittableRandom prices, Runnable done) {
@@ -74,13 +105,9 @@ public final class CashOut {
   }
 
   /** The first side is a hub, which puts many claims in a transaction. */
-  private void close(int id) {
-    Genesis.Channel channel = run.genesis().channels().get(id);
-    if (!run.chain().isClaimed(channel.first(), channel.second())) {
-      run.driver()
-          .send(
-              channel.first(),
-              Requests.closeChannel(id, "cashing out"),
+  private void close(int id, int first) {
+ if (!run.chain().isClaimed(id)) {
+ run.driver().send(first, Requests.closeChannel(id, "cashing out"),
               null,
               (result, _) -> complaints.note("closing a channel", result));
     }

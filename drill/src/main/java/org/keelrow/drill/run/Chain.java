@@ -1,5 +1,7 @@
 package org.keelrow.drill.run;
 
+import java.util.Collections;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +14,8 @@ public final class Chain implements Follower {
   private final Recorder recorder;
   private final Set<Set<Integer>> claimedPairs = ConcurrentHashMap.newKeySet();
   private final Set<Integer> closedChannels = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Integer> openers = new ConcurrentHashMap<>();
+  private final Set<Integer> claimedChannels = ConcurrentHashMap.newKeySet();
   private volatile long height = -1;
 
   Chain(Recorder recorder) {
@@ -28,6 +32,15 @@ public final class Chain implements Follower {
     return claimedPairs.contains(Set.of(one, other));
   }
 
+  /** The first party of every channel, by its id. */
+  public Map<Integer, Integer> openers() {
+    return Collections.unmodifiableMap(openers);
+  }
+
+  public boolean isClaimed(int channel) {
+    return claimedChannels.contains(channel);
+  }
+
   public boolean isClosed(int channel) {
     return closedChannels.contains(channel);
   }
@@ -37,7 +50,11 @@ public final class Chain implements Follower {
     long now = System.nanoTime();
     recorder.record(List.of(observer -> observer.onBlock(block, now)));
     for (Status status : block.statuses()) {
+      if (status instanceof Status.Channel channel) {
+        openers.putIfAbsent(channel.id(), channel.first());
+      }
       if (status instanceof Status.Channel channel && !channel.isUsable()) {
+        claimedChannels.add(channel.id());
         claimedPairs.add(Set.of(channel.first(), channel.second()));
         if (channel.closed()) {
           closedChannels.add(channel.id());

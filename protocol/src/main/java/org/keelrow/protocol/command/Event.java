@@ -124,7 +124,9 @@ public record Event(
     REDEEMED,
     REDEMPTION_RETURNED,
     /** Published values use over three quarters of a collateral. The amount is this end's gain. */
-    COLLATERAL_LOW;
+    COLLATERAL_LOW,
+    /** A neighbour has opened a channel with this party. The amount is its deposit. */
+    CHANNEL_OPENED;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {

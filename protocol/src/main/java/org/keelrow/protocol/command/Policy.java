@@ -20,8 +20,8 @@ public record Policy(
 
   private static final int MAX_ENTRIES = 10_000;
 
-  /** The first byte. Layout 1 starts with a flag instead, and lacks the later fields. */
-  private static final int LAYOUT = 2;
+  /** The first byte. Layout 1 starts with a flag instead, and each lacks the later ones' fields. */
+  private static final int LAYOUT = 3;
 
   /** With the default limits on trust. */
   public Policy(Trading trading, Lending lending, Rebalancing rebalancing) {
@@ -30,7 +30,7 @@ public record Policy(
 
   public static Policy read(In in) {
     long first = in.upTo(LAYOUT);
-    boolean old = first < LAYOUT;
+    boolean old = first < 2;
     boolean trustAnyone = old ? first == 1 : in.flag();
     return new Policy(
         new Trading(
@@ -48,7 +48,7 @@ public record Policy(
             in.list(MAX_ENTRIES, i -> new Cap(i.id(), i.cents())),
             in.id(),
             old ? Lending.SILENT_HUB_BLOCKS : in.id()),
-        new Rebalancing(in.cents(), in.cents()),
+        first < LAYOUT ? new Rebalancing(in.cents(), in.cents()) : Rebalancing.read(in),
         old ? TrustLimits.DEFAULT : TrustLimits.read(in));
   }
 
@@ -167,13 +167,53 @@ public record Policy(
   }
 
   /**
-   * Keeps the free balance of each channel between two marks, by a deposit or withdrawal that
-   * brings it to their middle. Off while {@code high} is 0. It funds no channel that a neighbour
-   * opened until the owner has deposited into it.
+   * How a party funds its channels unprompted.
+   *
+   * @param low with {@code high}, the {@link Marks} of each channel that the owner has opened or
+   *     funded, unless its neighbour has its own
+   * @param matchLimit the most cents with which a hub matches a newcomer's deposit
+   * @param matchSharePpm the part of a hub's spare funds that all such matches may take together
+   * @param reopen whether to open and fund again a channel that a hub's absence has closed
    */
-  public record Rebalancing(long low, long high) {
+  public record Rebalancing(long low, long high, List<Marks> neighbours, long matchLimit, long matchSharePpm, boolean reopen) implements Writable {
+    public static final long WHOLE_PPM = 1_000_000;
+
     public Rebalancing {
+      Marks.check(low, high);
+      Malformed.unless(matchSharePpm >= 0 && matchSharePpm <= WHOLE_PPM, "a share is from 0 to 100%");
+    }
+
+    /** With the defaults for newcomers and for reopening. */
+    public Rebalancing(long low, long high) {
+      this(low, high, List.of(), 1_000_000_00, 250_000, true);
+    }
+
+    private static Rebalancing read(In in) {
+      return new Rebalancing(in.cents(), in.cents(), in.list(MAX_ENTRIES, i -> new Marks(i.id(), i.cents(), i.cents())), in.cents(), in.count(), in.flag());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(low).count(high).list(neighbours).count(matchLimit).count(matchSharePpm).flag(reopen);
+    }
+  }
+
+  /**
+   * The free balance of a channel is kept between these, by a deposit or withdrawal that brings it
+   * to their middle. A high mark of 0 leaves it to the owner.
+   */
+  public record Marks(int neighbour, long low, long high) implements Writable {
+    public Marks {
+      check(low, high);
+    }
+
+    private static void check(long low, long high) {
       Malformed.unless(low >= 0 && low <= high, "the low mark must be from 0 to the high mark");
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(neighbour).count(low).count(high);
     }
   }
 
@@ -184,6 +224,6 @@ public record Policy(
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
     out.count(lending.silentHubBlocks);
-    out.count(rebalancing.low).count(rebalancing.high).put(trustLimits);
+    out.put(rebalancing).put(trustLimits);
   }
 }

@@ -128,6 +128,7 @@ final class Commands {
   private void deposit(long id, Command.Deposit deposit) {
     ChannelFacts channel = machines.channels.admit(deposit.channel());
     machines.account.onDeposit(id, channel, positive(deposit.amount()));
+    machines.channels.onFundedByOwner(channel.id());
   }
 
   private void withdraw(long id, Command.Withdraw withdraw) {

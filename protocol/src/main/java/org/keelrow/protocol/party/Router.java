@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.party.seam.ChannelWanted;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -136,6 +138,11 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
+  public void send(ChannelWanted event) {
+    account.onOpenChannel(event.requestId(), new Command.OpenChannel(event.peer(), event.deposit()));
+  }
+
+  @Override
   public void send(PotCredited event) {
     leases.on(event);
   }
@@ -221,8 +228,8 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
-  public boolean hasSpareFunds() {
-    return account.spare() > 0;
+  public long spareFunds() {
+    return account.spare();
   }
 
   @Override

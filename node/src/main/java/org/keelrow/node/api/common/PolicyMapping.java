@@ -1,5 +1,7 @@
 package org.keelrow.node.api.common;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +54,16 @@ public final class PolicyMapping {
       }
       change.setCaps(caps);
     }
+    if (edit.hasFund() || edit.hasUnfund()) {
+      Inputs.require(!edit.hasFunding(), "give funding, or fund and unfund, but not both");
+      var funding = show(policy.rebalancing().neighbours(), names).mergeFrom(show(marks(edit.getFund(), names), names).build());
+      for (String party : edit.getUnfund().getPartiesList()) {
+        String name = names.nameOf(names.account("unfund", party));
+        Inputs.require(funding.containsByNeighbour(name), party + " has no marks of its own, so nothing was changed");
+        funding.removeByNeighbour(name);
+      }
+      change.setFunding(funding);
+    }
     return change.build();
   }
 
@@ -61,7 +73,7 @@ public final class PolicyMapping {
         show(policy, names).toBuilder()
             .clearTrusted()
             .clearTrustPublishers()
-            .clearCaps()
+            .clearCaps().clearFunding()
             .mergeFrom(change)
             .build();
     Inputs.range("the length of trusted", next.getTrusted().getPartiesCount(), 0, MAX_ENTRIES);
@@ -71,6 +83,7 @@ public final class PolicyMapping {
         0,
         MAX_ENTRIES);
     Inputs.range("the length of caps", next.getCaps().getByNeighbourCount(), 0, MAX_ENTRIES);
+    Inputs.range("the length of funding", next.getFunding().getByNeighbourCount(), 0, MAX_ENTRIES);
     return new Policy(
         new Policy.Trading(
             next.getTrustAnyone(),
@@ -91,7 +104,10 @@ public final class PolicyMapping {
             Inputs.index("silent_hub_blocks", next.getSilentHubBlocks())),
         new Policy.Rebalancing(
             Inputs.cents("rebalance_low", next.getRebalanceLow()),
-            Inputs.cents("rebalance_high", next.getRebalanceHigh())),
+            Inputs.cents("rebalance_high", next.getRebalanceHigh()),
+ change.hasFunding() ? marks(change.getFunding(), names) : policy.rebalancing().neighbours(),
+ Inputs.cents("match_limit", next.getMatchLimit()),
+ Inputs.range("match_share_ppm", next.getMatchSharePpm(), 0, Policy.Rebalancing.WHOLE_PPM), next.getReopen()),
         new Policy.TrustLimits(
             Inputs.cents("trust_limit", next.getTrustLimit()),
             change.hasTrustPublishers()
@@ -119,7 +135,7 @@ public final class PolicyMapping {
             .setUnarmedCap(policy.lending().unarmedCap())
             .setSilentHubBlocks(policy.lending().silentHubBlocks())
             .setRebalanceLow(policy.rebalancing().low())
-            .setRebalanceHigh(policy.rebalancing().high());
+            .setRebalanceHigh(policy.rebalancing().high()).setFunding(show(policy.rebalancing().neighbours(), names)).setMatchLimit(policy.rebalancing().matchLimit()).setMatchSharePpm(policy.rebalancing().matchSharePpm()).setReopen(policy.rebalancing().reopen());
     shown
         .getTrustedBuilder()
         .addAllParties(policy.trading().trusted().stream().map(names::nameOf).toList());
@@ -196,6 +212,23 @@ public final class PolicyMapping {
         all.stream().map(Policy.Cap::neighbour).distinct().count() == all.size(),
         "caps: a neighbour has one under its name and one under its number");
     return all;
+  }
+
+  private static PartyPolicy.NeighbourMarks.Builder show(List<Policy.Marks> all, Names names) {
+    var shown = PartyPolicy.NeighbourMarks.newBuilder();
+    for (Policy.Marks marks : all) {
+      shown.putByNeighbour(names.nameOf(marks.neighbour()), PartyPolicy.Marks.newBuilder().setLow(marks.low()).setHigh(marks.high()).build());
+    }
+    return shown;
+  }
+
+  private static List<Policy.Marks> marks(PartyPolicy.NeighbourMarks given, Names names) {
+    Map<Integer, Policy.Marks> all = new TreeMap<>();
+    given.getByNeighbourMap().forEach((party, pair) -> {
+      var marks = new Policy.Marks(names.account("funding", party), Inputs.cents("low", pair.getLow()), Inputs.cents("high", pair.getHigh()));
+      Inputs.require(all.put(marks.neighbour(), marks) == null, "funding: a neighbour has marks under its name and under its number");
+    });
+    return List.copyOf(all.values());
   }
 
   private static String address(String text) {

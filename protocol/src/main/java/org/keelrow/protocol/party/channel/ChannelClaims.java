@@ -25,6 +25,12 @@ final class ChannelClaims {
     if (channel == null) {
       channel = ChannelState.empty(c.account, status);
       c.channels.add(channel);
+      c.reopening.onNew(c, channel, status);
+      if (!c.isChosen(status) && status.holds() > 0) {
+        Status.Listing opener = c.directory.listing(status.first());
+        String by = opener == null ? "" : "by " + opener.profile().name();
+        c.journal.money(Event.Kind.CHANNEL_OPENED, Hash.ZERO, status.id(), 0, 0, status.deposited().first(), by);
+      }
     }
     Status.Channel before = channel.status();
     if (status.closed()) {
@@ -40,7 +46,12 @@ final class ChannelClaims {
     if (!status.isUsable()) {
       if (wasOpen) {
         tellOfClaim(c, channel, describeClaim(c, channel));
+        // An honest neighbour may lack the last version, but not the one that it was built on.
+        if (status.shown() < channel.counted.version().base()) {
+          channel.funding.become(FundingState.Mode.FINISHED, c.height());
+        }
       }
+      c.reopening.note(c, channel);
       c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
       answer(c, channel);
     }
@@ -57,6 +68,14 @@ final class ChannelClaims {
       tellOfClaim(c, channel, reason);
       repeat(c, channel);
     }
+  }
+
+  /** The same because the neighbour is absent, so that another may be opened when it is back. */
+  static void leave(ChannelContext c, ChannelState channel, String reason) {
+    if (channel.isUsable() && !channel.funding.is(FundingState.Mode.MATCHED)) {
+      channel.funding.become(FundingState.Mode.LEFT, c.height());
+    }
+    claim(c, channel, reason);
   }
 
   /** Repeats a claim or an answer that the ledger does not show yet. */

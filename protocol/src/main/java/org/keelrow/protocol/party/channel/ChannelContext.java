@@ -1,5 +1,8 @@
 package org.keelrow.protocol.party.channel;
 
+import java.util.stream.Collectors;
+import org.keelrow.protocol.command.Policy;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -17,8 +20,8 @@ final class ChannelContext extends MachineContext {
   /** Channels with something to repeat or to check at each block. */
   final Set<ChannelState> busy = new LinkedHashSet<>();
 
-  /** Those below the policy's low mark, which are looked at again once there is money for them. */
-  final Set<ChannelState> low = new LinkedHashSet<>();
+  final Rebalancer rebalancer = new Rebalancer();
+  final Reopening reopening = new Reopening();
 
   /** The height at which each neighbour was last heard from. */
   final Map<Integer, Long> lastHeard = new HashMap<>();
@@ -26,10 +29,25 @@ final class ChannelContext extends MachineContext {
   final ClosedChannels closed = new ClosedChannels();
   final ChannelPort port;
 
+  /** The policy's marks by neighbour, or null until they are next needed. */
+  private @Nullable Map<Integer, Policy.Marks> marks;
+
   ChannelContext(MachineContext shared, ChannelPort port) {
     super(shared);
     this.port = port;
     channels = new Table<>(batches, 1, _ -> null, ChannelState::id);
+  }
+
+  Policy.@Nullable Marks marksOf(int neighbour) {
+    if (marks == null) {
+      marks = policy().rebalancing().neighbours().stream().collect(Collectors.toUnmodifiableMap(Policy.Marks::neighbour, one -> one, (_, last) -> last));
+    }
+    return marks.get(neighbour);
+  }
+
+  void onPolicy() {
+    marks = null;
+    reopening.onPolicy();
   }
 
   /** Whether this party opened or funded it. */

@@ -16,7 +16,7 @@ import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.DepositWanted;
 import org.keelrow.protocol.rules.Refusal;
 
-/** Withdrawals from an open channel, and keeping its balance between the policy's marks. */
+/** Withdrawals from an open channel. */
 final class ChannelFunds {
 
   private ChannelFunds() {}
@@ -80,7 +80,7 @@ final class ChannelFunds {
     }
     Withdrawal own = channel.withdrawals.own();
     if (own == null) {
-      rebalance(c, channel);
+      c.rebalancer.review(c, channel);
     } else if (channel.withdrawals.isPaidInPart()) {
       collectTheRest(c, channel, own);
     } else if (isOver(c, channel, own) && !isGoingAlone(channel, own)) {
@@ -92,6 +92,7 @@ final class ChannelFunds {
             new Reply.Failed(Refusal.EXPIRED, "the withdrawal expired before it was in a block"));
       }
       channel.withdrawals.ownEnded();
+      c.rebalancer.review(c, channel);
     } else if (goesAlone(c, channel, own)) {
       ChannelAdvances.askForTheOwner(c, channel, own.total());
     } else if (channel.isUsable() && (own.expiry() - c.height()) % 3 == 0) {
@@ -139,7 +140,7 @@ final class ChannelFunds {
   }
 
   /** Its bonds are about to come back. */
-  private static boolean canPay(ChannelContext c, long cents) {
+  static boolean canPay(ChannelContext c, long cents) {
     return c.self.balance().free() + c.self.balance().bonded() >= cents;
   }
 
@@ -155,40 +156,19 @@ final class ChannelFunds {
         && amount <= channel.leastFree(side);
   }
 
-  private static void rebalance(ChannelContext c, ChannelState channel) {
-    Policy.Rebalancing marks = c.policy().rebalancing();
-    c.low.remove(channel);
-    if (marks.high() == 0 || !channel.isUsable() || !channel.advances.isEmpty()) {
-      return;
-    }
-    long free = channel.leastFree(channel.side);
-    long middle = (marks.low() + marks.high()) / 2;
-    long id = rebalancingId(channel);
-    if (free > marks.high() && canPay(c, c.params.fee())) {
-      withdraw(c, channel, id, free - middle);
-    } else if (free < marks.low() && c.isChosen(channel.status())) {
-      // Only into a channel that it chose, or any stranger could draw its money in.
-      c.low.add(channel);
-      c.port.send(new DepositWanted(channel, id, middle - free));
-    }
-  }
-
-  private static long rebalancingId(ChannelState channel) {
-    return Requests.idOf("rebalance", out -> out.count(channel.id()));
-  }
+  
 
   /**
-   * An owner's withdrawal does without a silent neighbour, in time to be paid before it expires.
+   * An owner's withdrawal does without a silent neighbour, in time to be paid before it expires. A hub takes back a match also from a neighbour that answers, but does not sign.
    */
   private static boolean goesAlone(ChannelContext c, ChannelState channel, Withdrawal own) {
     int window = c.margins.window();
-    long silentSince =
-        Math.max(
-            own.expiry() - 2L * window,
-            Math.max(c.resumedAt(), c.lastHeard.getOrDefault(channel.peer(), 0L)));
+        boolean unprompted = channel.withdrawals.request() == Rebalancer.requestId(channel);
+    long heard = unprompted ? 0 : c.lastHeard.getOrDefault(channel.peer(), 0L);
+    long silentSince = Math.max(own.expiry() - 2L * window, Math.max(c.resumedAt(), heard));
     return c.directory.edition().hasLoneWithdrawals()
         && c.height() >= silentSince + window * 2L / 3
-        && channel.withdrawals.request() != rebalancingId(channel)
+        && (!unprompted || Rebalancer.isMatched(c, channel))
         && canGoAlone(c, channel);
   }
 

@@ -71,6 +71,7 @@ public final class ChannelMachine {
       unchosen.add(channel.id());
     }
     c.closed.restore(channel);
+    c.reopening.note(c, channel);
     c.busy.add(channel);
     channel.markReady();
   }
@@ -154,6 +155,13 @@ public final class ChannelMachine {
 
   public void onWithdraw(long id, int channel, long amount) {
     ChannelFunds.withdraw(c, admitted(channel), id, amount);
+    onFundedByOwner(channel);
+  }
+
+  /** An owner who moves a channel's money has taken it over from matching or refilling. */
+  public void onFundedByOwner(int id) {
+    ChannelState channel = admitted(id);
+    channel.funding.become(FundingState.Mode.BY_OWNER, c.height());
   }
 
   /** Gives the reply, or null if that is still to come. */
@@ -166,6 +174,9 @@ public final class ChannelMachine {
     if (channel.isUsable()) {
       ChannelFunds.requireFunds(c, c.params.fee() + c.params.bond(), "the fee and bond of a claim");
     }
+    if (!channel.funding.is(FundingState.Mode.FINISHED)) {
+      channel.funding.become(FundingState.Mode.CLOSED_BY_OWNER, c.height());
+    }
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
     if (!channel.status().isUsable()) {
@@ -177,6 +188,7 @@ public final class ChannelMachine {
 
   /** The policy has changed, so every channel may need rebalancing. */
   public void onPolicy(boolean startsDraining) {
+    c.onPolicy();
     for (ChannelState channel : c.channels.inMemory()) {
       c.busy.add(channel);
       if (startsDraining) {
@@ -234,7 +246,17 @@ public final class ChannelMachine {
       }
       case LeaseToChannel.ProxyExpected e -> ChannelVersions.expect(channel, e.lease());
       case LeaseToChannel.CountWanted _ -> channel.markReady();
-      case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
+      case LeaseToChannel.ClaimWanted e -> {
+        if (c.lastHeard.getOrDefault(channel.peer(), 0L) < c.height() - c.margins.pingWait()) {
+          ChannelClaims.leave(c, channel, e.reason());
+        } else {
+          ChannelClaims.claim(c, channel, e.reason());
+        }
+      }
+      case LeaseToChannel.CheatCaught e -> {
+        ChannelClaims.claim(c, channel, e.reason());
+        channel.funding.become(FundingState.Mode.FINISHED, c.height());
+      }
       case LeaseToChannel.PayoutOwed _ -> ChannelAdvances.onOwed(c, channel);
       case LeaseToChannel.ProxyDecided e -> ChannelAdvances.onDecided(c, channel, e);
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
@@ -259,7 +281,7 @@ public final class ChannelMachine {
   }
 
   public boolean needsBlocks() {
-    return !c.busy.isEmpty() || !c.low.isEmpty() || !probes.isEmpty() || silentHubs.isDue(c);
+    return !c.busy.isEmpty() || c.rebalancer.isWaiting() || c.reopening.isDue(c) || !probes.isEmpty() || silentHubs.isDue(c);
   }
 
   /**
@@ -269,9 +291,7 @@ public final class ChannelMachine {
   public void atBlock() {
     silentHubs.atBlock(c);
     probes.atBlock(c);
-    if (!c.low.isEmpty() && c.port.hasSpareFunds()) {
-      c.busy.addAll(c.low);
-    }
+    c.reopening.atBlock(c, presence);
     for (ChannelState channel : List.copyOf(c.busy)) {
       if (c.batches.isFull()) {
         return;
@@ -296,6 +316,7 @@ public final class ChannelMachine {
         c.busy.add(channel);
       }
     }
+    c.rebalancer.atBlock(c);
   }
 
   public boolean hasReady() {
@@ -330,7 +351,7 @@ public final class ChannelMachine {
       if (!postpone(channel)) {
         ChannelVersions.propose(c, channel);
       }
-      if (c.policy().rebalancing().high() > 0) {
+      if (Rebalancer.watches(c, channel)) {
         c.busy.add(channel);
       }
     }

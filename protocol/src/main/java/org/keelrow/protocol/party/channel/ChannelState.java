@@ -37,6 +37,7 @@ final class ChannelState extends Defended implements ChannelFacts {
   final Counted counted;
   final Withdrawals withdrawals;
   final Advances advances;
+  final FundingState funding;
   final UnwrittenRemovals unwritten;
   final ChannelInFlight inFlight = new ChannelInFlight();
 
@@ -54,7 +55,7 @@ final class ChannelState extends Defended implements ChannelFacts {
       Versions<ChannelVersion, Change> versions,
       Counted counted,
       Withdrawals withdrawals,
-      Advances advances,
+      Advances advances, FundingState funding,
       UnwrittenRemovals unwritten,
       String reason,
       int proxies,
@@ -68,6 +69,7 @@ final class ChannelState extends Defended implements ChannelFacts {
     this.counted = own(counted);
     this.withdrawals = own(withdrawals);
     this.advances = own(advances);
+ this.funding = own(funding);
     this.unwritten = own(unwritten);
     this.reason = reason;
     this.proxies = proxies;
@@ -99,7 +101,7 @@ final class ChannelState extends Defended implements ChannelFacts {
         new Versions<>(seen.sideOf(account), initial, null),
         new Counted(initial, List.of(), List.of(), 0, List.of()),
         new Withdrawals(null, null, 0),
-        Advances.none(),
+        Advances.none(), FundingState.byOwner(),
         UnwrittenRemovals.none(),
         "",
         0,

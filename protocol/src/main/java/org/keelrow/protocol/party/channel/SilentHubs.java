@@ -70,7 +70,7 @@ final class SilentHubs {
           long blocks = gap * (Math.min(roundsInTouch, quiet.getOrDefault(peer, 0L)) - 1);
           if (blocks >= waitFor(c)) {
             String reason = "the neighbour was silent for " + blocks + " blocks";
-            channels.forEach(channel -> ChannelClaims.claim(c, channel, reason));
+            channels.forEach(channel -> ChannelClaims.leave(c, channel, reason));
           }
         });
   }

@@ -66,6 +66,11 @@ public final class Paths {
       long maxRatePpm,
       IntPredicate avoid,
       IntPredicate doubted) {
+    return cheapestVia(_ -> true, directory, from, to, stakes, maxRatePpm, avoid, doubted);
+  }
+
+  /** The same, among the paths that begin with certain hubs. */
+  public static List<Integer> cheapestVia(IntPredicate mayBeFirst, Directory directory, int from, int to, Amounts stakes, long maxRatePpm, IntPredicate avoid, IntPredicate doubted) {
     return cheapest(
         directory,
         from,
@@ -73,8 +78,7 @@ public final class Paths {
         stakes,
         maxRatePpm,
         avoid,
-        _ -> true,
-        (_, hub) -> doubted.test(hub) ? 1 : 0);
+mayBeFirst,        (_, hub) -> doubted.test(hub) ? 1 : 0);
   }
 
   /** The same for a party that knows which first hubs it has room with, and what has failed. */
@@ -154,7 +158,8 @@ public final class Paths {
     return channel != null && channel.holds() >= stakes.total() ? channel : null;
   }
 
-  private static boolean isFunded(Status.Channel channel, int left, Amounts stakes) {
+  /** Whether each side has deposited what it must lock. */
+  public static boolean isFunded(Status.Channel channel, int left, Amounts stakes) {
     Side side = channel.sideOf(left);
     return hasFunded(channel, side, stakes.first(), stakes.second())
         && hasFunded(channel, side.other(), stakes.second(), stakes.first());

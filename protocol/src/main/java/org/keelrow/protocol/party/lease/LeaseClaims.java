@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -239,13 +240,13 @@ final class LeaseClaims {
       int neighbour = status.accounts().get(position == pot.hop() ? position + 1 : pot.hop());
       for (ChannelFacts channel : List.copyOf(c.port.channels())) {
         if (channel.peer() == neighbour && channel.isUsable() && isOverdrawn(c, channel)) {
-          c.claim(channel, reason);
+          c.port.send(new LeaseToChannel.CheatCaught(channel.id(), reason));
         }
       }
     } else {
       ChannelFacts channel = c.port.channel(drawnOn);
       if (channel != null) {
-        c.claim(channel, reason);
+        c.port.send(new LeaseToChannel.CheatCaught(channel.id(), reason));
       }
     }
   }

@@ -14,10 +14,13 @@ public interface ChannelPort {
   /** Those that carry a lease in which both their parties are hubs. */
   Set<Integer> channelsBetweenHubs();
 
-  /** Whether the ledger account has anything that rebalancing may deposit. */
-  boolean hasSpareFunds();
+  /** What the ledger account has for deposits that its owner has not asked for. */
+  long spareFunds();
 
   void send(ChannelToLease event);
 
   void send(DepositWanted event);
+
+  /** Throws {@code Refused} if the account cannot. */
+  void send(ChannelWanted event);
 }

@@ -20,6 +20,9 @@ public sealed interface LeaseToChannel {
   /** Only the channel's close can free the lease's money, or the neighbour has cheated. */
   record ClaimWanted(int channel, String reason) implements LeaseToChannel {}
 
+  /** The neighbour has cheated, so the channel is claimed and no other follows from it. */
+  record CheatCaught(int channel, String reason) implements LeaseToChannel {}
+
   /** The neighbour owes this hub a payout, and has not made it at once. */
   record PayoutOwed(int channel) implements LeaseToChannel {}
 

@@ -1,0 +1,79 @@
+package org.keelrow.protocol.party.channel;
+
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+/** What the funding policy must remember of a channel. */
+final class FundingState extends Stored.Part implements Writable {
+  /** Only ever appended to. */
+  enum Mode {
+    /** The owner funds it, by hand or by marks. */
+    BY_OWNER,
+    /** The neighbour opened it, and a hub matches what the neighbour has in it. */
+    MATCHED,
+    /** It replaces a closed channel, and is still to get what that held. */
+    REFILLING,
+    /** This party claimed it because the neighbour was absent. */
+    LEFT,
+    /** The owner closed it, so only marks of the neighbour's own open another. */
+    CLOSED_BY_OWNER,
+    /** Nothing follows from it: the neighbour cheated, or it has been replaced. */
+    FINISHED
+  }
+
+  private Mode mode;
+  private long since;
+  private long refillTo;
+
+  private FundingState(Mode mode, long since, long refillTo) {
+    this.mode = mode;
+    this.since = since;
+    this.refillTo = refillTo;
+  }
+
+  static FundingState byOwner() {
+    return new FundingState(Mode.BY_OWNER, 0, 0);
+  }
+
+  static FundingState read(In in) {
+    return new FundingState(in.choice(Mode.values()), in.count(), in.cents());
+  }
+
+  boolean is(Mode one) {
+    return mode == one;
+  }
+
+  /** When it took its mode or, if it is matched, last carried a lease. */
+  long since() {
+    return since;
+  }
+
+  /** What this party's deposits are to come to, while it is refilling. */
+  long refillTo() {
+    return refillTo;
+  }
+
+  void become(Mode next, long height) {
+    if (mode != next) {
+      mode = next;
+      since = height;
+      save();
+    }
+  }
+
+  void refill(long cents, long height) {
+    refillTo = cents;
+    become(Mode.REFILLING, height);
+  }
+
+  void usedAt(long height) {
+    since = height;
+    saveWithTheNextChange();
+  }
+
+  @Override
+  public void write(Out out) {
+    out.choice(mode).count(since).count(refillTo);
+  }
+}

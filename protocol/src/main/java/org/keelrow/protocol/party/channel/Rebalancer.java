@@ -1,0 +1,241 @@
+package org.keelrow.protocol.party.channel;
+
+import java.util.ArrayList;
+import org.keelrow.protocol.party.seam.DepositWanted;
+import org.keelrow.protocol.doc.Side;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.keelrow.protocol.party.core.PartyState;
+import java.util.Comparator;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.party.core.Requests;
+import java.util.Map;
+import org.keelrow.protocol.command.Policy;
+import java.util.HashMap;
+import java.util.List;
+import org.keelrow.protocol.party.channel.FundingState.Mode;
+
+/**
+ * Moves money between the ledger account and open channels, as the policy says. A channel follows
+ * its neighbour's own marks if there are any. Otherwise it is matched, or follows the usual marks,
+ * or is refilled. See journal/funding-policy.md.
+ */
+final class Rebalancer {
+  /** The owner's own requests to the ledger keep the other half of the places. */
+  private static final int MOST_UNDER_WAY = 128;
+
+  /** A match of less than so many claims' fees and bonds is not worth defending. */
+  private static final int LEAST_MATCH_IN_CLAIMS = 20;
+
+  /** What a channel lacks of its target, or if negative has too much. */
+  private record Need(ChannelState channel, long cents, long target, boolean matched) {
+    /** The owner's channels, then those in use, then the emptiest for its size. */
+    static final Comparator<Need> NEEDIEST_FIRST =
+        Comparator.comparing(Need::matched)
+            .thenComparing(need -> need.channel.proxies() == 0)
+            .thenComparingDouble(need -> -need.cents / (double) need.target)
+            .thenComparingInt(need -> need.channel.id());
+  }
+
+  /** Those that wanted a deposit when they were last looked at. */
+  private final Set<ChannelState> low = new LinkedHashSet<>();
+
+  /** Matched channels with money of this party's. No status says that a neighbour has become a hub. */
+  private final Set<ChannelState> funded = new LinkedHashSet<>();
+
+  private long nextSweep;
+
+  /** Whether a change to its balances may call for a deposit or withdrawal. */
+  static boolean watches(ChannelContext c, ChannelState channel) {
+    return c.policy().rebalancing().high() > 0 || channel.funding.is(Mode.MATCHED) || c.marksOf(channel.peer()) != null;
+  }
+
+  static boolean isMatched(ChannelContext c, ChannelState channel) {
+    return channel.funding.is(Mode.MATCHED) && c.marksOf(channel.peer()) == null;
+  }
+
+  static long requestId(ChannelState channel) {
+    return Requests.idOf("rebalance", out -> out.count(channel.id()));
+  }
+
+  boolean isWaiting() {
+    return !low.isEmpty() || !funded.isEmpty();
+  }
+
+  /** Withdraws at once. A deposit waits for {@link #atBlock}, where the channels compete. */
+  void review(ChannelContext c, ChannelState channel) {
+    if (isMatched(c, channel) && deposited(channel) > 0) {
+      funded.add(channel);
+    }
+    if (channel.funding.is(Mode.MATCHED) && channel.proxies() > 0) {
+      channel.funding.usedAt(c.height());
+    }
+    if (channel.side == Side.FIRST && channel.status().deposited().second() == 0 && channel.isUsable()
+        && channel.inFlight.pingedAt == 0 && c.directory.offer(channel.peer()) != null) {
+      SilentHubs.ping(c, channel); // The hub may be waiting to hear this party before it matches.
+    }
+    long cents = needOf(c, channel).cents;
+    if (cents > 0) {
+      low.add(channel);
+    } else if (cents < 0) {
+      withdraw(c, channel, -cents);
+    }
+  }
+
+  void atBlock(ChannelContext c) {
+    if (!funded.isEmpty() && c.height() >= nextSweep) {
+      nextSweep = c.height() + c.margins.window();
+      funded.removeIf(channel -> !channel.isUsable() || !isMatched(c, channel));
+      funded.stream().filter(channel -> c.directory.offer(channel.peer()) != null).forEach(c.busy::add);
+    }
+    if (low.isEmpty()) {
+      return;
+    }
+    low.removeIf(channel -> needOf(c, channel).cents <= 0);
+    Map<Integer, Long> underWay = depositsUnderWay(c);
+    List<Need> needs = low.stream().filter(channel -> !underWay.containsKey(channel.id()))
+            .map(channel -> needOf(c, channel)).sorted(Need.NEEDIEST_FIRST).toList();
+    for (Need need : needs) {
+      if (!need.matched && !deposit(c, need.channel, need.cents)) {
+        return;
+      }
+    }
+    List<Need> matches = new ArrayList<>();
+    for (Need need : needs) {
+      ChannelState channel = need.channel;
+      if (need.matched && c.lastHeard.containsKey(channel.peer())) {
+        matches.add(need);
+      } else if (need.matched && c.height() > 2 * channel.inFlight.pingedAt - channel.funding.since()) {
+        // A newcomer with no node could not trade, or sign a withdrawal. Each wait is twice the last.
+        SilentHubs.ping(c, channel);
+      }
+    }
+    if (!matches.isEmpty()) {
+      match(c, matches, underWay);
+    }
+  }
+
+  /** Gives out the policy's share. Channels that nobody uses make way for the others. */
+  private static void match(ChannelContext c, List<Need> needs, Map<Integer, Long> underWay) {
+    List<ChannelState> all = c.channels.inMemory().stream().filter(channel -> isMatched(c, channel) && !channel.status().closed()).toList();
+    long tied = all.stream().mapToLong(channel -> tiedUpIn(channel) + Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel))).sum();
+    double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;
+    long left = (long) (share * (Math.max(0, c.port.spareFunds()) + tied)) - tied;
+    long lacking = needs.stream().filter(need -> !isUnused(c, need.channel)).mapToLong(Need::cents).sum();
+    if (lacking > 0 && lacking > left) {
+      reclaim(c, all, lacking - left);
+    }
+    for (Need need : needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
+      long cents = Math.min(need.cents, left);
+      if (cents < leastMatch(c) || !deposit(c, need.channel, cents)) {
+        return;
+      }
+      left -= cents;
+    }
+  }
+
+  private static void reclaim(ChannelContext c, List<ChannelState> matched, long cents) {
+    long wanted = cents - matched.stream().mapToLong(ChannelState::withdrawing).sum();
+    List<ChannelState> unused = matched.stream().filter(channel -> isUnused(c, channel) && isAtRest(channel))
+            .sorted(Comparator.comparingLong(channel -> channel.funding.since())).toList();
+    for (ChannelState channel : unused) {
+      long free = channel.leastFree(channel.side);
+      if (wanted > 0 && free > 0) {
+        withdraw(c, channel, free);
+        wanted -= free;
+      }
+    }
+  }
+
+  private static Need needOf(ChannelContext c, ChannelState channel) {
+    Policy.Rebalancing policy = c.policy().rebalancing();
+    if (!isAtRest(channel)) {
+      return new Need(channel, 0, 0, false);
+    } else if (c.marksOf(channel.peer()) instanceof Policy.Marks marks) {
+      return byMarks(channel, marks.low(), marks.high());
+    } else if (channel.funding.is(Mode.MATCHED)) {
+      return byMatching(c, channel);
+    } else if (channel.funding.is(Mode.REFILLING) && policy.high() == 0) {
+      // What the old channel's leases held comes back bit by bit, but not after a whole term.
+      boolean due = c.height() < channel.funding.since() + c.params.lease() && Reopening.isAllowed(c, channel.peer());
+      long total = channel.funding.refillTo();
+      return new Need(channel, due ? Math.max(0, total - deposited(channel)) : 0, total, false);
+    } else if (channel.funding.is(Mode.REFILLING) || c.isChosen(channel.status())) {
+      return byMarks(channel, policy.low(), policy.high());
+    }
+    return new Need(channel, 0, 0, false);
+  }
+
+  private static Need byMarks(ChannelState channel, long low, long high) {
+    long free = high == 0 ? 0 : channel.leastFree(channel.side);
+    long middle = (low + high) / 2;
+    return new Need(channel, free < low || free > high ? middle - free : 0, middle, false);
+  }
+
+  private static Need byMatching(ChannelContext c, ChannelState channel) {
+    long free = channel.leastFree(channel.side);
+    // Its net deposit stands in for what the neighbour has locked, as far as anything is.
+    long theirs = Math.min(Math.max(net(channel, channel.side.other()), channel.leastFree(channel.side.other())), channel.status().holds() - free);
+    long limit = Math.min(c.policy().rebalancing().matchLimit(), c.policy().lending().capFor(channel.peer()));
+    // Paths prefer channels that both hubs have funded, so only the owner funds one with a hub.
+    long target = c.directory.offer(channel.peer()) == null ? Math.clamp(theirs, 0, limit) : 0;
+    if (free > 2 * target && free - target >= leastMatch(c) && deposited(channel) > 0) {
+      return new Need(channel, target - free, target, true);
+    }
+    long lacking = target - Math.max(free, tiedUpIn(channel));
+    boolean lends = c.directory.offer(c.account) != null && !c.policy().lending().draining();
+    return new Need(channel, lends && lacking >= Math.max(leastMatch(c), target / 10) ? lacking : 0, target, true);
+  }
+
+  /** What this party has put in, as far as it can still be there. */
+  private static long tiedUpIn(ChannelState channel) {
+    long notTheirs = channel.status().holds() - channel.leastFree(channel.side.other());
+    return Math.max(0, Math.min(net(channel, channel.side), notTheirs));
+  }
+
+  private static boolean isUnused(ChannelContext c, ChannelState channel) {
+    return channel.proxies() == 0 && c.height() >= channel.funding.since() + c.params.lease();
+  }
+
+  private static boolean isAtRest(ChannelState channel) {
+    return channel.isUsable() && channel.withdrawals.own() == null && channel.advances.isEmpty();
+  }
+
+  /** Says whether the account could make any. */
+  private static boolean deposit(ChannelContext c, ChannelState channel, long cents) {
+    boolean can = c.self.ledgerRequests().size() < MOST_UNDER_WAY && c.port.spareFunds() > 0;
+    if (can) {
+      c.port.send(new DepositWanted(channel, requestId(channel), cents));
+    }
+    return can;
+  }
+
+  private static void withdraw(ChannelContext c, ChannelState channel, long cents) {
+    if (ChannelFunds.canPay(c, c.params.fee())) {
+      ChannelFunds.withdraw(c, channel, requestId(channel), cents);
+    }
+  }
+
+  /** By channel, what this party's deposits will have come to. */
+  private static Map<Integer, Long> depositsUnderWay(ChannelContext c) {
+    Map<Integer, Long> totals = new HashMap<>();
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      if (request.items().getLast() instanceof Item.Deposit deposit) {
+        totals.put(deposit.channel(), deposit.total());
+      }
+    }
+    return totals;
+  }
+
+  private static long leastMatch(ChannelContext c) {
+    return Math.max(1, LEAST_MATCH_IN_CLAIMS * (c.params.fee() + c.params.bond()));
+  }
+
+  private static long deposited(ChannelState channel) {
+    return channel.status().deposited().of(channel.side);
+  }
+
+  static long net(ChannelState channel, Side side) {
+    return channel.status().deposited().of(side) - channel.status().withdrawn().of(side);
+  }
+}

@@ -1,0 +1,226 @@
+package org.keelrow.sim;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.party.contract.Paths;
+import java.util.ArrayList;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.chain.Item;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Policy;
+import java.util.List;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.codec.In;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.WINDOW;
+import org.keelrow.protocol.chain.Status;
+
+/** What a hub does with its capital unprompted. */
+class FundingPolicyTest {
+  private static final int HUB = PATH.getFirst();
+  private static final int NEXT_HUB = PATH.getLast();
+  private static final int WAIT = 24;
+  private static final int LEASE = 600;
+  private static final long DEPOSIT = 1_000_00;
+
+  private final Scene scene = new Scene(1, 40, false, LEASE);
+  private final World world = scene.world;
+  private final Status.Channel old = scene.channel(HUB, NEXT_HUB);
+
+  @BeforeEach
+  void theStrangerAnswersPings() {
+    world.wires.gates.add(letter -> {
+      if (letter.to() == world.plan.outsider() && letter.message() instanceof ChannelMessage.Ping ping) {
+        world.wires.deliver(new Wires.Letter(letter.to(), letter.from(), new ChannelMessage.Ping(ping.channel(), false)));
+      }
+      return true;
+    });
+  }
+
+  @Test
+  void aNewcomerThatBecomesAHubLosesItsMatch() {
+    set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, 250_000, true));
+    int channel = strangerOpens(3 * DEPOSIT);
+    int stranger = world.plan.outsider();
+    var free = new Profile(world.plan.nameOf(stranger), "x:1", Hash.ZERO, new Profile.Offer(0, 1, DEPOSIT));
+    world.chain.submitNow(stranger, new Item.Publish(1, free));
+    world.run(5 * WINDOW);
+    assertThat(world.chain.channel(channel).deposited().second()).isEqualTo(DEPOSIT);
+    assertThat(ofTheHub(channel)).isZero();
+    
+  }
+
+  @Test
+  void aHubThatWasLeftLendsAgainOnceItIsBack() {
+    leaveTheNextHub(Policy.DEFAULT.rebalancing());
+    scene.restart(HUB);
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).isEmpty();
+
+    world.host(NEXT_HUB).start();
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).singleElement().satisfies(next -> {
+      for (int hub : PATH) {
+        assertThat(next.deposited().of(next.sideOf(hub))).isEqualTo(old.deposited().of(old.sideOf(hub)));
+      }
+    });
+    scene.open(LEASE / 4);
+    scene.audit();
+  }
+
+  @Test
+  void aHubThatIsBackOnlyForAMomentGetsNoChannel() {
+    leaveTheNextHub(Policy.DEFAULT.rebalancing());
+    world.host(NEXT_HUB).start();
+    world.run(WINDOW / 2);
+    world.host(NEXT_HUB).kill();
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).isEmpty();
+  }
+
+  @Test
+  void aPolicyCanRuleOutReopening() {
+    leaveTheNextHub(new Policy.Rebalancing(0, 0, List.of(), 0, 0, false));
+    world.host(NEXT_HUB).start();
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).isEmpty();
+  }
+
+  @Test
+  void aChannelThatItsOwnerClosedStaysClosedUntilTheNeighbourHasMarks() {
+    world.host(NEXT_HUB).kill();
+    scene.done(scene.clients.ask(HUB, new Command.CloseChannel(old.id(), "")));
+    world.run(3 * WINDOW);
+    world.host(NEXT_HUB).start();
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).isEmpty();
+
+    set(withMarks(new Policy.Marks(NEXT_HUB, DEPOSIT, 3 * DEPOSIT)));
+    world.run(10 * WINDOW);
+    assertThat(newChannels()).singleElement().returns(new Amounts(2 * DEPOSIT, 2 * DEPOSIT), Status.Channel::deposited);
+  }
+
+  @Test
+  void aCheatGetsNoChannelWhateverItsMarks() {
+    scene.open(LEASE / 2);
+    scene.open(LEASE / 2);
+    set(withMarks(new Policy.Marks(NEXT_HUB, 0, In.MAX_CENTS)));
+    world.chain.submitNow(NEXT_HUB, new Item.ClaimChannel(old.id(), null));
+    world.run(12 * WINDOW);
+    assertThat(world.chain.channel(old.id()).closed()).isTrue();
+    assertThat(newChannels()).isEmpty();
+  }
+
+  @Test
+  void aNewcomerIsMatchedUpToTheLimitAndTheHubIsTold() {
+    set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, 250_000, true));
+    int small = strangerOpens(DEPOSIT / 2);
+    int large = strangerOpens(3 * DEPOSIT);
+    assertThat(List.of(ofTheHub(small), ofTheHub(large))).containsExactly(DEPOSIT / 2, DEPOSIT);
+    List<Event> events = new ArrayList<>();
+    world.host(HUB).views().events(0, events::add);
+    assertThat(events).filteredOn(event -> event.kind() == Event.Kind.CHANNEL_OPENED).extracting(Event::channel).containsExactly(small, large);
+  }
+
+  @Test
+  void aMatchDoesNotPutAStrangerUnderTheUsualMarks() {
+    int channel = strangerOpens(DEPOSIT);
+    scene.restart(HUB);
+    set(new Policy.Rebalancing(5 * DEPOSIT, 2 * old.holds()));
+    world.run(WINDOW);
+    assertThat(ofTheHub(channel)).isEqualTo(DEPOSIT);
+  }
+
+  @Test
+  void strangersGetOnlyTheirShareAndLoseItToANewcomerIfTheyNeverTrade() {
+    long spare = world.chain.balance(HUB).free();
+    set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, 5 * DEPOSIT / 2 * 1_000_000 / spare, true));
+    List<Integer> parked = Stream.generate(() -> strangerOpens(DEPOSIT)).limit(4).toList();
+    scene.restart(HUB);
+    world.run(LEASE);
+    assertThat(parked.stream().mapToLong(this::ofTheHub).sum()).isBetween(2 * DEPOSIT, 5 * DEPOSIT / 2);
+
+    int newcomer = strangerOpens(DEPOSIT);
+    world.run(6 * WINDOW);
+    assertThat(ofTheHub(newcomer)).isEqualTo(DEPOSIT);
+    assertThat(parked.stream().mapToLong(this::ofTheHub).sum()).isLessThanOrEqualTo(3 * DEPOSIT / 2);
+    int transactions = scene.transactions();
+    world.run(2 * LEASE);
+    assertThat(scene.transactions()).isEqualTo(transactions);
+  }
+
+  @Test
+  void aMatchLeavesWithTheNewcomersMoney() {
+    Status.Channel first = scene.channel(ALICE, HUB);
+    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(first.id(), "")));
+    world.run(3 * WINDOW);
+    scene.done(scene.clients.ask(ALICE, new Command.OpenChannel(HUB, DEPOSIT)));
+    world.run(WINDOW);
+    int channel = newChannels().getFirst().id();
+    assertThat(ofTheHub(channel)).isEqualTo(DEPOSIT);
+    scene.done(scene.clients.ask(ALICE, new Command.Withdraw(channel, DEPOSIT)));
+    world.run(WINDOW);
+    assertThat(ofTheHub(channel)).isZero();
+    scene.audit();
+  }
+
+  @Test
+  void scarceMoneyGoesToTheNeediestChannel() {
+    int near = scene.channel(ALICE, HUB).id();
+    long all = world.chain.balance(HUB).free();
+    // Both lack more than the account has. The later one lacks the greater part of its target.
+    int early = Math.min(near, old.id());
+    int late = Math.max(near, old.id());
+    long before = ofTheHub(early);
+    long lateBefore = ofTheHub(late);
+    long target = 2 * (before + lateBefore + all);
+    set(withMarks(
+        new Policy.Marks(world.chain.channel(early).peerOf(HUB), target, target),
+        new Policy.Marks(world.chain.channel(late).peerOf(HUB), 100 * target, 100 * target)));
+    world.run(WINDOW);
+    assertThat(ofTheHub(late) - lateBefore).isGreaterThan(all / 2);
+    assertThat(ofTheHub(early)).isEqualTo(before);
+  }
+
+  private void leaveTheNextHub(Policy.Rebalancing funding) {
+    scene.open(LEASE / 2);
+    set(funding);
+    world.host(NEXT_HUB).kill();
+    assertThat(world.runUntil(3 * WAIT + 3 * WINDOW, () -> world.chain.channel(old.id()).closed())).isTrue();
+  }
+
+  /** The stranger answers pings, and signs no withdrawal. */
+  private int strangerOpens(long deposit) {
+    int stranger = world.plan.outsider();
+    scene.done(scene.clients.ask(BOB, new Command.Transfer(stranger, deposit)));
+    int id = world.chain.channels().size();
+    assertThat(world.chain.submitNow(stranger, new Item.OpenChannel(HUB, id, deposit))).isNull();
+    world.run(6);
+    return id;
+  }
+
+  private List<Status.Channel> newChannels() {
+    return world.chain.channels().stream().filter(channel -> channel.id() >= world.genesis.channels().size()).toList();
+  }
+
+  private long ofTheHub(int id) {
+    Status.Channel channel = world.chain.channel(id);
+    return channel.deposited().minus(channel.withdrawn()).of(channel.sideOf(HUB));
+  }
+
+  private static Policy.Rebalancing withMarks(Policy.Marks... marks) {
+    return new Policy.Rebalancing(0, 0, List.of(marks), 0, 0, true);
+  }
+
+  private void set(Policy.Rebalancing funding) {
+    var lending = new Policy.Lending(true, false, In.MAX_CENTS, In.MAX_CENTS, List.of(), 100, WAIT);
+    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, funding))));
+  }
+}
