@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.util.function.Predicate;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -149,24 +150,22 @@ public record Rewiring(Site site) {
   }
 
   private List<Home> removeServed(Fingerprint node) {
+    Predicate<Served> isIt = served -> served.fingerprint().equals(node);
     List<Home> changed = new ArrayList<>();
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
       List<Served> serves = new ArrayList<>(config.serves());
-      boolean listed = serves.removeIf(served -> served.fingerprint().equals(node));
-      boolean admitted =
-          Guest.allIn(home.folder()).stream()
-              .anyMatch(guest -> guest.node().fingerprint().equals(node));
+      Optional<Served> guest = Guest.allIn(home.folder()).stream().map(Guest::node).filter(isIt).findAny();
+      Optional<Served> known = serves.stream().filter(isIt).findAny().or(() -> guest);
+      OfferSettings offer = OfferSettings.in(home.folder());
       // It comes first, or the node would apply and be served again.
-      if (admitted || (listed && OfferSettings.in(home.folder()) != null)) {
-        requireNonNullElse(OfferSettings.in(home.folder()), OfferSettings.NO_PLACES)
-            .refusing(node)
-            .writeIn(home.folder());
+      if (known.isPresent() && (offer != null || guest.isPresent())) {
+        requireNonNullElse(offer, OfferSettings.NO_PLACES).refusing(known.get().logId()).writeIn(home.folder());
       }
-      if (listed) {
+      if (serves.removeIf(isIt)) {
         save(home, with(config, config.ledger(), config.keepers(), serves));
       }
-      if (listed || admitted) {
+      if (known.isPresent()) {
         changed.add(home);
       }
     }

@@ -184,7 +184,7 @@ final class Admissions {
   }
 
   private boolean refuses(Served node) {
-    return offer != null && offer.refuses().contains(node.fingerprint());
+    return offer != null && offer.refuses().contains(node.logId());
   }
 
   /** A log has one identity, and an identity one log. */

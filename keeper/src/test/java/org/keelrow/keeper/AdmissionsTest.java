@@ -104,10 +104,18 @@ class AdmissionsTest {
   void aForgottenNodeStaysOutUnderAnyIdentity() {
     Admissions keeper = start();
     apply(keeper, member);
-    OfferSettings.DEFAULT.refusing(member.node.fingerprint()).writeIn(home);
+    OfferSettings.DEFAULT.refusing(member.log.fingerprint()).writeIn(home);
     keeper.readOffer();
     assertThat(admitted).isEmpty();
     assertThat(apply(keeper, member)).contains("forget");
+    assertThat(apply(keeper, member.withNewIdentity())).contains("forget");
+  }
+
+  @Test
+  void soDoesOneThatWasInTheConfig() {
+    Admissions keeper = start(member.served(null));
+    OfferSettings.DEFAULT.refusing(member.log.fingerprint()).writeIn(home);
+    keeper.configure(List.of());
     assertThat(apply(keeper, member.withNewIdentity())).contains("forget");
   }
 

@@ -78,7 +78,7 @@ public final class KeeperCommands {
         String quota = node.quotaMb() == null ? "none" : node.quotaMb() + " MB";
         table.row(
             String.valueOf(guest.account()),
-            offer.refuses().contains(node.fingerprint()) ? "forgotten" : quota,
+            offer.refuses().contains(node.logId()) ? "forgotten" : quota,
             node.fingerprint().toString());
       }
       screen.show(table);

@@ -16,7 +16,7 @@ import org.keelrow.net.TomlFiles;
  * @param places how many nodes with a quota it admits, if its disk has room for them
  * @param quotaMb what each of those may store
  * @param founders whether a node of a party in the genesis needs no place and has no quota
- * @param refuses the identities of nodes that its owner has had it forget
+ * @param refuses the logs of the nodes that its owner has had it forget
  */
 public record OfferSettings(
     @Nullable String operator,
@@ -60,13 +60,13 @@ public record OfferSettings(
     }
   }
 
-  public OfferSettings refusing(Fingerprint node) {
+  public OfferSettings refusing(Fingerprint log) {
     return new OfferSettings(
         operator,
         places,
         quotaMb,
         founders,
-        Stream.concat(refuses.stream(), Stream.of(node)).distinct().toList());
+        Stream.concat(refuses.stream(), Stream.of(log)).distinct().toList());
   }
 
   private static Path fileIn(Path home) {
