@@ -1,0 +1,56 @@
+# One policy funds channels
+
+## The problem
+
+Three measurements of 0.6.0 had one cause: only a person put a hub's money into a channel.
+
+- Three minutes after an exit, the hub was back with all its channels to hubs closed, and $0 lent of $206 million.
+- A newcomer's first trade was quoted, approved, and then failed with `NO_PATH`, since the hub had deposited nothing.
+- Rebalancing had one pair of marks, served channels in the order that it met them, and put $15 million into an unused one.
+
+`Rebalancer` now works out one need for each channel, from the neighbour's marks, a match, the usual marks or a refill, and serves them in one order.
+`Reopening` only decides when a channel is opened and what it inherits. The options below were weighed by argument unless a test is named.
+
+## Funding a stranger
+
+| option | why not |
+|---|---|
+| Apply the usual marks to any channel | A cent's deposit draws in the middle mark, as often as a stranger likes. |
+| A fixed sum for each newcomer | The same, at the price of an account. |
+| Deposit when a lease needs it | Paths are chosen by deposits, so no lease comes. An open would also wait for a block. |
+| A budget in dollars | No default suits both a hub of $1 million and one of $200 million. |
+| Count only idle matches against the budget | A stranger locks, has more matched, and unlocks. |
+| **Match the newcomer's own money, within a share of spare funds** | Chosen. A stranger ties up as much of its own, and three quarters are out of its reach. |
+
+Three things follow. A match must be remembered, since the old rule took any deposit for the owner's choice, and would have put a stranger under the
+usual marks. A match must leave when the stranger's money does, and without its signature, so it uses a lone withdrawal. And parked matches must make way,
+or the first strangers would keep the share for good. Taking back every idle match after a term was rejected: a member who first trades in its second
+week would find no room while the hub had plenty.
+
+**A wrong guess.** The first version matched anyone. `BlackHoleTest` failed at once. Paths prefer channels that both hubs have funded, because no stranger
+could bring that about, and matching had made it free. So a hub matches no party with an offer, takes a match back if the party publishes one, and waits
+until the newcomer's node answers. A gap remains: the ledger shows a match that was taken back just as it shows a hub that withdrew its winnings, which
+`PathsTest` requires to count as funded. Such a stranger can still cost an end a first try, as any funded customer always could. Closing that needs a flag
+on the ledger's deposits.
+
+## Reopening
+
+| option | why not |
+|---|---|
+| Reopen every closed channel between hubs | It undoes an owner's close, and pays a cheat. |
+| Only for neighbours that the policy names | Nothing happens by default, which was the fault. |
+| The returning hub opens them | It cannot know whether a neighbour left on purpose. |
+| **The party that left for silence opens, and the hub follows** | Chosen. Only that party knows why the channel closed. |
+
+A claim one version behind is no sign of a cheat, since a hub that is cut off may hold a version whose reply never arrived. Only a claim below the base of
+the counted version ends the relationship.
+
+## Quotes
+
+Asking each hub whether it has room would be exact. It would also let anyone read a hub's balances by bisection, with no counterparty and at no cost. So
+a quote uses the party's own channel and the ledger's deposits, which covers the newcomer's case, and misses a channel between hubs that is all lent.
+
+## What the tests had assumed
+
+The simulator and the drill's audit knew only the channels of the genesis, and one check took every step on the ledger to cost one fee. They now follow
+later channels, and allow an open its price. The promise check judges each deposit against a client's request, so it turns matching and reopening off.
