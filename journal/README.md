@@ -36,6 +36,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [hand-off-bond](hand-off-bond.md): What proves that a hand-off was stale.
 - [staggering](staggering.md): Spreading hand-offs over hashed slots.
 - [packed-hand-offs](packed-hand-offs.md): Why deadlines were missed on a ledger that had room.
+- [funding-policy](funding-policy.md): Matching newcomers, reopening with a hub that is back, and marks for each neighbour.
 - [silent-hubs](silent-hubs.md): Leaving a silent hub when nobody gives the word.
 - [exit-costs](exit-costs.md): What nodes do for each lease of a dead hub.
 - [verdict-before-channel](verdict-before-channel.md): Why a party gets a lease's verdict before it closes an unpaid channel.
@@ -104,6 +105,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Running a network
 
+- [keeper-admission](keeper-admission.md): Joining with no command from keepers' owners, and what a backup holds.
 - [readiness](readiness.md): One list of problems behind `status`, `/ready` and the alerts.
 - [upgrading](upgrading.md): Upgrading a running network, up to 0.6.0.
 - [one-stop-upgrade](one-stop-upgrade.md): An upgrade that stops everything, the fourth keeper, and a change of identity with no state.

@@ -1,7 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.api.v1.PartyPolicy;
-import org.keelrow.cli.client.PolicyCommand;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.YearMonth;
@@ -19,6 +17,8 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.cli.client.PolicyCommand;
 import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Percent;
@@ -38,7 +38,8 @@ final class Converters {
 
   /** They reach only the commands that the root already has. */
   static void addTo(CommandLine root) {
-    root.registerConverter(Dollars.class, Dollars::parse).registerConverter(PartyPolicy.Marks.class, PolicyCommand::parseMarks)
+    root.registerConverter(Dollars.class, Dollars::parse)
+        .registerConverter(PartyPolicy.Marks.class, PolicyCommand::parseMarks)
         .registerConverter(Size.class, Size::parse)
         .registerConverter(Period.class, explained(Period::read))
         .registerConverter(Percent.class, Percent::parse)

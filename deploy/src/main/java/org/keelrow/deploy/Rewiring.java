@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import java.util.function.Predicate;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.OfferSettings;
@@ -155,12 +155,15 @@ public record Rewiring(Site site) {
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
       List<Served> serves = new ArrayList<>(config.serves());
-      Optional<Served> guest = Guest.allIn(home.folder()).stream().map(Guest::node).filter(isIt).findAny();
+      Optional<Served> guest =
+          Guest.allIn(home.folder()).stream().map(Guest::node).filter(isIt).findAny();
       Optional<Served> known = serves.stream().filter(isIt).findAny().or(() -> guest);
       OfferSettings offer = OfferSettings.in(home.folder());
       // It comes first, or the node would apply and be served again.
       if (known.isPresent() && (offer != null || guest.isPresent())) {
-        requireNonNullElse(offer, OfferSettings.NO_PLACES).refusing(known.get().logId()).writeIn(home.folder());
+        requireNonNullElse(offer, OfferSettings.NO_PLACES)
+            .refusing(known.get().logId())
+            .writeIn(home.folder());
       }
       if (serves.removeIf(isIt)) {
         save(home, with(config, config.ledger(), config.keepers(), serves));

@@ -101,7 +101,7 @@ final class OfferCalls implements AutoCloseable {
         refusal.thenAcceptAsync(
             why -> {
               waiting.remove(to);
- readOffer();
+              readOffer();
               to.send(admissions.offerTo(to.peer(), why).encode());
               to.close();
             },

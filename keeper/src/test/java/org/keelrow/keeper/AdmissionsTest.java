@@ -1,22 +1,23 @@
 package org.keelrow.keeper;
 
-import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.chain.Profile;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import org.keelrow.net.Identity;
-import org.keelrow.net.ProcessConfig.Served;
-import org.keelrow.protocol.codec.Blob;
-import org.junit.jupiter.api.BeforeEach;
-import org.keelrow.protocol.codec.In;
-import org.junit.jupiter.api.io.TempDir;
-import org.keelrow.keeper.admission.OfferSettings;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.keeper.admission.Application;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.admission.Application;
+import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
 
 class AdmissionsTest {
   private static final int FOUNDERS = 2;
@@ -79,7 +80,8 @@ class AdmissionsTest {
     Fingerprint node = member.node.fingerprint();
     Member other = new Member(7);
     assertThat(start().admit(node, member.application(), null)).contains("sponsored");
-    assertThat(start().admit(node, member.application(), other.listing())).contains("another identity");
+    assertThat(start().admit(node, member.application(), other.listing()))
+        .contains("another identity");
     assertThat(start().admit(node, other.application(), member.listing())).contains("not signed");
     assertThat(admitted).isEmpty();
   }
@@ -87,7 +89,8 @@ class AdmissionsTest {
   @Test
   void aNewIdentityTakesOverOnlyItsOwnAccountsLog() {
     apply(start(), member);
-    assertThat(apply(start(), new Member(7, Identity.generate(), member.log))).contains("another party");
+    assertThat(apply(start(), new Member(7, Identity.generate(), member.log)))
+        .contains("another party");
     assertThat(apply(start(), new Member(member.account))).contains("other keys");
     Member renewed = member.withNewIdentity();
     assertThat(apply(start(), renewed)).isEmpty();
@@ -96,7 +99,8 @@ class AdmissionsTest {
 
   @Test
   void theConfigGoesFirst() {
-    assertThat(apply(start(member.served(null)), member.withNewIdentity())).contains("keeper serve");
+    assertThat(apply(start(member.served(null)), member.withNewIdentity()))
+        .contains("keeper serve");
     assertThat(admitted).isEmpty();
   }
 

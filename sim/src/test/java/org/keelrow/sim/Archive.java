@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -12,10 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;

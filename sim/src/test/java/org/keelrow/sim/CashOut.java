@@ -1,8 +1,8 @@
 package org.keelrow.sim;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -102,7 +102,9 @@ final class CashOut {
     for (Status.Channel channel : world.chain.channels()) {
       channel.accounts().stream()
           .filter(account -> !channel.isUsable() && world.plan.isHonest(account))
-          .forEach(account -> forGood.add(clients.ask(account, new Command.CloseChannel(channel.id(), ""))));
+          .forEach(
+              account ->
+                  forGood.add(clients.ask(account, new Command.CloseChannel(channel.id(), ""))));
     }
     forGood.forEach(this::await);
     int before;
@@ -129,7 +131,8 @@ final class CashOut {
   }
 
   private void awaitPayment(int count) {
-    world.runUntil(patience(), () -> world.chain.channels().stream().limit(count).allMatch(this::isPaid));
+    world.runUntil(
+        patience(), () -> world.chain.channels().stream().limit(count).allMatch(this::isPaid));
     for (Status.Channel channel : world.chain.channels().subList(0, count)) {
       Check check = !channel.closed() ? Check.PROGRESS : Check.CHANNEL_PAYS;
       check.that(isPaid(channel), "a channel has not paid an honest party: %s", channel);

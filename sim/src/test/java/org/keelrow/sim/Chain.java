@@ -99,7 +99,9 @@ final class Chain {
   }
 
   List<Status.Channel> channels() {
-    return IntStream.iterate(0, id -> ledger.channel(id) != null, id -> id + 1).mapToObj(this::channel).toList();
+    return IntStream.iterate(0, id -> ledger.channel(id) != null, id -> id + 1)
+        .mapToObj(this::channel)
+        .toList();
   }
 
   /** Makes no blocks for a time. Submissions wait, as their senders would repeat them. */

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Params;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
@@ -84,7 +84,8 @@ final class ExitCosts {
       Check.LEAVES_ALONE.that(
           balance.feesPaid() <= steps.stream().mapToLong(this::priceOf).sum(),
           "a hub paid for more than its %d steps on the ledger: %s",
-steps.size(),          balance);
+          steps.size(),
+          balance);
     }
   }
 
@@ -109,7 +110,9 @@ steps.size(),          balance);
   /** A channel that a hub opens again has a price of its own. Every other step costs one fee. */
   private long priceOf(Step step) {
     Params params = world.plan.params();
-    return step.subject instanceof Item.OpenChannel open ? Math.max(params.fee(), world.chain.directory.priceOf(open, params)) : params.fee();
+    return step.subject instanceof Item.OpenChannel open
+        ? Math.max(params.fee(), world.chain.directory.priceOf(open, params))
+        : params.fee();
   }
 
   private void take(Step step) {

@@ -1,26 +1,26 @@
 package org.keelrow.sim;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.message.ChannelMessage;
-import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.party.contract.Paths;
-import java.util.ArrayList;
-import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.chain.Item;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.keelrow.protocol.command.Policy;
-import java.util.List;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.codec.In;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ChannelMessage;
 
 /** What a hub does with its capital unprompted. */
 class FundingPolicyTest {
@@ -36,12 +36,16 @@ class FundingPolicyTest {
 
   @BeforeEach
   void theStrangerAnswersPings() {
-    world.wires.gates.add(letter -> {
-      if (letter.to() == world.plan.outsider() && letter.message() instanceof ChannelMessage.Ping ping) {
-        world.wires.deliver(new Wires.Letter(letter.to(), letter.from(), new ChannelMessage.Ping(ping.channel(), false)));
-      }
-      return true;
-    });
+    world.wires.gates.add(
+        letter -> {
+          if (letter.to() == world.plan.outsider()
+              && letter.message() instanceof ChannelMessage.Ping ping) {
+            world.wires.deliver(
+                new Wires.Letter(
+                    letter.to(), letter.from(), new ChannelMessage.Ping(ping.channel(), false)));
+          }
+          return true;
+        });
   }
 
   @Test
@@ -49,12 +53,13 @@ class FundingPolicyTest {
     set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, 250_000, true));
     int channel = strangerOpens(3 * DEPOSIT);
     int stranger = world.plan.outsider();
-    var free = new Profile(world.plan.nameOf(stranger), "x:1", Hash.ZERO, new Profile.Offer(0, 1, DEPOSIT));
+    var free =
+        new Profile(
+            world.plan.nameOf(stranger), "x:1", Hash.ZERO, new Profile.Offer(0, 1, DEPOSIT));
     world.chain.submitNow(stranger, new Item.Publish(1, free));
     world.run(5 * WINDOW);
     assertThat(world.chain.channel(channel).deposited().second()).isEqualTo(DEPOSIT);
     assertThat(ofTheHub(channel)).isZero();
-    
   }
 
   @Test
@@ -66,11 +71,15 @@ class FundingPolicyTest {
 
     world.host(NEXT_HUB).start();
     world.run(10 * WINDOW);
-    assertThat(newChannels()).singleElement().satisfies(next -> {
-      for (int hub : PATH) {
-        assertThat(next.deposited().of(next.sideOf(hub))).isEqualTo(old.deposited().of(old.sideOf(hub)));
-      }
-    });
+    assertThat(newChannels())
+        .singleElement()
+        .satisfies(
+            next -> {
+              for (int hub : PATH) {
+                assertThat(next.deposited().of(next.sideOf(hub)))
+                    .isEqualTo(old.deposited().of(old.sideOf(hub)));
+              }
+            });
     scene.open(LEASE / 4);
     scene.audit();
   }
@@ -104,7 +113,9 @@ class FundingPolicyTest {
 
     set(withMarks(new Policy.Marks(NEXT_HUB, DEPOSIT, 3 * DEPOSIT)));
     world.run(10 * WINDOW);
-    assertThat(newChannels()).singleElement().returns(new Amounts(2 * DEPOSIT, 2 * DEPOSIT), Status.Channel::deposited);
+    assertThat(newChannels())
+        .singleElement()
+        .returns(new Amounts(2 * DEPOSIT, 2 * DEPOSIT), Status.Channel::deposited);
   }
 
   @Test
@@ -126,7 +137,10 @@ class FundingPolicyTest {
     assertThat(List.of(ofTheHub(small), ofTheHub(large))).containsExactly(DEPOSIT / 2, DEPOSIT);
     List<Event> events = new ArrayList<>();
     world.host(HUB).views().events(0, events::add);
-    assertThat(events).filteredOn(event -> event.kind() == Event.Kind.CHANNEL_OPENED).extracting(Event::channel).containsExactly(small, large);
+    assertThat(events)
+        .filteredOn(event -> event.kind() == Event.Kind.CHANNEL_OPENED)
+        .extracting(Event::channel)
+        .containsExactly(small, large);
   }
 
   @Test
@@ -141,16 +155,20 @@ class FundingPolicyTest {
   @Test
   void strangersGetOnlyTheirShareAndLoseItToANewcomerIfTheyNeverTrade() {
     long spare = world.chain.balance(HUB).free();
-    set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, 5 * DEPOSIT / 2 * 1_000_000 / spare, true));
+    set(
+        new Policy.Rebalancing(
+            0, 0, List.of(), DEPOSIT, 5 * DEPOSIT / 2 * 1_000_000 / spare, true));
     List<Integer> parked = Stream.generate(() -> strangerOpens(DEPOSIT)).limit(4).toList();
     scene.restart(HUB);
     world.run(LEASE);
-    assertThat(parked.stream().mapToLong(this::ofTheHub).sum()).isBetween(2 * DEPOSIT, 5 * DEPOSIT / 2);
+    assertThat(parked.stream().mapToLong(this::ofTheHub).sum())
+        .isBetween(2 * DEPOSIT, 5 * DEPOSIT / 2);
 
     int newcomer = strangerOpens(DEPOSIT);
     world.run(6 * WINDOW);
     assertThat(ofTheHub(newcomer)).isEqualTo(DEPOSIT);
-    assertThat(parked.stream().mapToLong(this::ofTheHub).sum()).isLessThanOrEqualTo(3 * DEPOSIT / 2);
+    assertThat(parked.stream().mapToLong(this::ofTheHub).sum())
+        .isLessThanOrEqualTo(3 * DEPOSIT / 2);
     int transactions = scene.transactions();
     world.run(2 * LEASE);
     assertThat(scene.transactions()).isEqualTo(transactions);
@@ -181,9 +199,10 @@ class FundingPolicyTest {
     long before = ofTheHub(early);
     long lateBefore = ofTheHub(late);
     long target = 2 * (before + lateBefore + all);
-    set(withMarks(
-        new Policy.Marks(world.chain.channel(early).peerOf(HUB), target, target),
-        new Policy.Marks(world.chain.channel(late).peerOf(HUB), 100 * target, 100 * target)));
+    set(
+        withMarks(
+            new Policy.Marks(world.chain.channel(early).peerOf(HUB), target, target),
+            new Policy.Marks(world.chain.channel(late).peerOf(HUB), 100 * target, 100 * target)));
     world.run(WINDOW);
     assertThat(ofTheHub(late) - lateBefore).isGreaterThan(all / 2);
     assertThat(ofTheHub(early)).isEqualTo(before);
@@ -193,7 +212,8 @@ class FundingPolicyTest {
     scene.open(LEASE / 2);
     set(funding);
     world.host(NEXT_HUB).kill();
-    assertThat(world.runUntil(3 * WAIT + 3 * WINDOW, () -> world.chain.channel(old.id()).closed())).isTrue();
+    assertThat(world.runUntil(3 * WAIT + 3 * WINDOW, () -> world.chain.channel(old.id()).closed()))
+        .isTrue();
   }
 
   /** The stranger answers pings, and signs no withdrawal. */
@@ -207,7 +227,9 @@ class FundingPolicyTest {
   }
 
   private List<Status.Channel> newChannels() {
-    return world.chain.channels().stream().filter(channel -> channel.id() >= world.genesis.channels().size()).toList();
+    return world.chain.channels().stream()
+        .filter(channel -> channel.id() >= world.genesis.channels().size())
+        .toList();
   }
 
   private long ofTheHub(int id) {
@@ -221,6 +243,8 @@ class FundingPolicyTest {
 
   private void set(Policy.Rebalancing funding) {
     var lending = new Policy.Lending(true, false, In.MAX_CENTS, In.MAX_CENTS, List.of(), 100, WAIT);
-    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, funding))));
+    scene.done(
+        scene.clients.ask(
+            HUB, new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, funding))));
   }
 }

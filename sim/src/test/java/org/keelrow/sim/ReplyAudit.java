@@ -56,8 +56,8 @@ final class ReplyAudit {
     if (!rebalances()) {
       world.chain.channels().stream()
           .filter(channel -> channel.accounts().contains(account))
- // The funding policy fills later ones unasked.
-.filter(channel -> channel.id() < world.genesis.channels().size())
+          // The funding policy fills later ones unasked.
+          .filter(channel -> channel.id() < world.genesis.channels().size())
           .forEach(this::checkFunds);
     }
   }

@@ -41,8 +41,8 @@ final class World {
   }
 
   List<Integer> partiesOf(int channel) {
- return chain.channel(channel).accounts();
- }
+    return chain.channel(channel).accounts();
+  }
 
   Host host(int account) {
     return hosts.get(account);

@@ -1,39 +1,41 @@
 package org.keelrow.cli;
 
-import org.junit.jupiter.api.Test;
-import org.keelrow.api.v1.PartyQuery;
-import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.api.v1.PartySummary;
-import org.keelrow.api.v1.ContractQuery;
-import java.util.concurrent.CompletableFuture;
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.deploy.Blueprint;
-import java.util.stream.Stream;
-import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Layout;
-import java.io.IOException;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.deploy.Site;
-import java.util.Map;
-import org.keelrow.deploy.Folders;
-import org.keelrow.protocol.chain.Profile;
-import java.util.List;
-import java.time.LocalDate;
-import org.keelrow.deploy.Resources;
-import org.keelrow.api.KeelrowClient;
-import java.nio.file.Files;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.Site;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.doc.Amounts;
 
 /** A member's whole life on a laptop that takes no calls, by the commands of the manual. */
 class JoinTest extends OnAMachineTestBase {
-  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
+  private static final List<String> KEEPERS =
+      List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
   private static final long FUNDS = 2_000_000_00;
   private static final int LIFE_BLOCKS = 200;
   private static final String TRADE =
@@ -59,21 +61,32 @@ class JoinTest extends OnAMachineTestBase {
     assertThat(on("laptop", "quote " + TRADE + "10,000").done()).doesNotContain("no room");
     assertThat(on("laptop", "quote " + TRADE + "10,000 --their-collateral 250,000").done())
         .contains("no room: hub has $200,000.00 free in its channel with acme");
-    assertThat(on("laptop", "quote " + TRADE + "300,000").failed(1)).contains("acme has $200,000.00 free");
+    assertThat(on("laptop", "quote " + TRADE + "300,000").failed(1))
+        .contains("acme has $200,000.00 free");
     postTheMonth("25.37");
     long maturity = summary(founders(), "hub").getHeight() + LIFE_BLOCKS;
-    var open = CompletableFuture.supplyAsync(() -> on("laptop", "contract open " + TRADE + "150,000 --ref T1 --cut-off " + maturity));
+    var open =
+        CompletableFuture.supplyAsync(
+            () ->
+                on("laptop", "contract open " + TRADE + "150,000 --ref T1 --cut-off " + maturity));
     approveAsBob();
     open.join().done();
 
     on("laptop", "down").done();
     assertThat(summary(founders(), "hub").getHeight()).isLessThan(maturity);
     Folders.delete(elsewhere.resolve("laptop"));
-    await("the maturity, and the window of a claim", () -> summary(founders(), "hub").getHeight() > maturity + 60);
+    await(
+        "the maturity, and the window of a claim",
+        () -> summary(founders(), "hub").getHeight() > maturity + 60);
     on("new-laptop", "restore " + backup + " --passphrase-file " + passphrase).done();
 
     Home acme = new Site(elsewhere.resolve("new-laptop")).home("acme");
-    await("the payout", () -> isAtRest(summary(acme, "acme")) && isAtRest(summary(founders(), "hub")) && isAtRest(summary(founders(), "bob")));
+    await(
+        "the payout",
+        () ->
+            isAtRest(summary(acme, "acme"))
+                && isAtRest(summary(founders(), "hub"))
+                && isAtRest(summary(founders(), "bob")));
     long gain = 2 * 1000 * (25_37 - 24_00);
     long interest = worth(summary(founders(), "hub")) - 2 * FUNDS;
     assertThat(interest).isBetween(1L, 1_00L);
@@ -91,8 +104,16 @@ class JoinTest extends OnAMachineTestBase {
     assertThat(on("laptop", join).failed(1)).contains("keepers of four operators, and only 3");
     keelrow("keeper offer keeper-1 --operator south").done();
 
-    String sponsor = on("laptop", join).done().lines().filter(line -> line.contains("keelrow sponsor")).findAny().orElseThrow();
-    await("the keepers' refusal", () -> on("laptop", "status").out().contains("no member has sponsored its party yet"));
+    String sponsor =
+        on("laptop", join)
+            .done()
+            .lines()
+            .filter(line -> line.contains("keelrow sponsor"))
+            .findAny()
+            .orElseThrow();
+    await(
+        "the keepers' refusal",
+        () -> on("laptop", "status").out().contains("no member has sponsored its party yet"));
     keelrow(sponsor.replace("keelrow ", "").replace(" DOLLARS", " 500,000") + " --as bob").done();
     on("laptop", "channel open hub 200,000").done();
 
@@ -102,23 +123,28 @@ class JoinTest extends OnAMachineTestBase {
   }
 
   private void postTheMonth(String price) throws IOException {
-    String rows = LocalDate.of(2025, 12, 1).datesUntil(LocalDate.of(2026, 1, 1))
-        .filter(day -> day.getDayOfWeek().getValue() <= 5)
-        .map(day -> "C5," + day + "," + price + ",tonne\n").collect(joining());
-    Path file = Files.writeString(elsewhere.resolve("values.csv"), "index,date,value,unit\n" + rows);
+    String rows =
+        LocalDate.of(2025, 12, 1)
+            .datesUntil(LocalDate.of(2026, 1, 1))
+            .filter(day -> day.getDayOfWeek().getValue() <= 5)
+            .map(day -> "C5," + day + "," + price + ",tonne\n")
+            .collect(joining());
+    Path file =
+        Files.writeString(elsewhere.resolve("values.csv"), "index,date,value,unit\n" + rows);
     keelrow("fixings post " + file + " --as press").done();
   }
 
   private void approveAsBob() throws Exception {
     KeelrowClient bob = client(founders());
-      var waiting = ContractQuery.newBuilder().setParty("bob").setNeedsDecision(true).build();
-      await("the ask", () -> bob.calls().listContracts(waiting).getContractsCount() > 0);
-      long ask = bob.calls().listContracts(waiting).getContracts(0).getAsks(0).getId();
-      keelrow("contract approve T1 --as bob --ask=" + ask).done();
+    var waiting = ContractQuery.newBuilder().setParty("bob").setNeedsDecision(true).build();
+    await("the ask", () -> bob.calls().listContracts(waiting).getContractsCount() > 0);
+    long ask = bob.calls().listContracts(waiting).getContracts(0).getAsks(0).getId();
+    keelrow("contract approve T1 --as bob --ask=" + ask).done();
   }
 
   private static boolean isAtRest(PartySummary party) {
-    return party.getLeases() + party.getRecoveringLeases() + party.getLiveContracts() == 0 && party.getReserved() + party.getLedger().getBonded() == 0;
+    return party.getLeases() + party.getRecoveringLeases() + party.getLiveContracts() == 0
+        && party.getReserved() + party.getLedger().getBonded() == 0;
   }
 
   private static long worth(PartySummary party) {

@@ -143,23 +143,41 @@ public final class PolicyCommand implements Runnable {
       names = "--rebalance",
       paramLabel = "DOLLARS",
       arity = "2",
-      description = "Keep the free balance of each channel that you funded between these; 0 0 is off")
+      description =
+          "Keep the free balance of each channel that you funded between these; 0 0 is off")
   private List<Dollars> rebalance = new ArrayList<>();
 
-  @Option(names = "--fund", paramLabel = "PARTY=LOW:HIGH",
-      description = "Those marks, for one neighbour. A channel with such a hub is opened again whoever closed it. 0:0 is off")
+  @Option(
+      names = "--fund",
+      paramLabel = "PARTY=LOW:HIGH",
+      description =
+          "Those marks, for one neighbour. A channel with such a hub is opened again whoever closed it. 0:0 is off")
   private Map<String, PartyPolicy.Marks> fund = new HashMap<>();
 
-  @Option(names = "--unfund", paramLabel = "PARTY", split = ",", description = "Drop these neighbours' own marks")
+  @Option(
+      names = "--unfund",
+      paramLabel = "PARTY",
+      split = ",",
+      description = "Drop these neighbours' own marks")
   private List<String> unfund = new ArrayList<>();
 
-  @Option(names = "--match", paramLabel = "DOLLARS", description = "As a hub, match a newcomer's deposit up to this; 0 is off")
+  @Option(
+      names = "--match",
+      paramLabel = "DOLLARS",
+      description = "As a hub, match a newcomer's deposit up to this; 0 is off")
   private Optional<Dollars> match;
 
-  @Option(names = "--match-share", paramLabel = "PERCENT", description = "The part of your spare funds that all matches may take")
+  @Option(
+      names = "--match-share",
+      paramLabel = "PERCENT",
+      description = "The part of your spare funds that all matches may take")
   private Optional<Percent> matchShare;
 
-  @Option(names = "--reopen", paramLabel = "true|false", arity = "1", description = "Open and fund again a channel that a hub's absence closed")
+  @Option(
+      names = "--reopen",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "Open and fund again a channel that a hub's absence closed")
   private Optional<Boolean> reopen;
 
   @Mixin private Order order;
@@ -168,9 +186,13 @@ public final class PolicyCommand implements Runnable {
   public static PartyPolicy.Marks parseMarks(String text) {
     String[] pair = text.split(":", -1);
     if (pair.length != 2) {
-      throw new IllegalArgumentException("'" + text + "' is not two marks, such as 100,000:500,000");
+      throw new IllegalArgumentException(
+          "'" + text + "' is not two marks, such as 100,000:500,000");
     }
-    return PartyPolicy.Marks.newBuilder().setLow(Dollars.parse(pair[0]).cents()).setHigh(Dollars.parse(pair[1]).cents()).build();
+    return PartyPolicy.Marks.newBuilder()
+        .setLow(Dollars.parse(pair[0]).cents())
+        .setHigh(Dollars.parse(pair[1]).cents())
+        .build();
   }
 
   @Override
@@ -243,7 +265,9 @@ public final class PolicyCommand implements Runnable {
         || change.hasNeighbourCap()
         || change.hasCap()
         || change.hasUncap()
-        || change.hasUnarmedCap() || change.hasMatchLimit() || change.hasMatchSharePpm()
+        || change.hasUnarmedCap()
+        || change.hasMatchLimit()
+        || change.hasMatchSharePpm()
         || change.hasSilentHubBlocks();
   }
 
@@ -267,10 +291,11 @@ public final class PolicyCommand implements Runnable {
             .row("Pays a hub at most", Percent.of(policy.getMaxRatePpm()) + " a year")
             .row("Allows a price to rise by", Percent.of(policy.getRateRisePpm()) + " a year")
             .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
-            .row(
-                "Rebalances",
-                between(policy.getRebalanceLow(), policy.getRebalanceHigh()));
-    new TreeMap<>(policy.getFunding().getByNeighbourMap()).forEach((neighbour, marks) -> facts.row("Rebalances " + neighbour, between(marks.getLow(), marks.getHigh())));
+            .row("Rebalances", between(policy.getRebalanceLow(), policy.getRebalanceHigh()));
+    new TreeMap<>(policy.getFunding().getByNeighbourMap())
+        .forEach(
+            (neighbour, marks) ->
+                facts.row("Rebalances " + neighbour, between(marks.getLow(), marks.getHigh())));
     facts.row("Reopens with a hub that is back", policy.getReopen() ? "yes" : "no");
     if (lendingChanged || HubCommands.isHub(summary)) {
       facts.row(
@@ -281,7 +306,12 @@ public final class PolicyCommand implements Runnable {
           .row("Lends a neighbour", limit(policy.getNeighbourCap()));
       new TreeMap<>(policy.getCaps().getByNeighbourMap())
           .forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
-      facts.row("Matches a newcomer", policy.getMatchLimit() == 0 ? "no" : "%s, and all with %s of its spare funds".formatted(limit(policy.getMatchLimit()), Percent.of(policy.getMatchSharePpm())));
+      facts.row(
+          "Matches a newcomer",
+          policy.getMatchLimit() == 0
+              ? "no"
+              : "%s, and all with %s of its spare funds"
+                  .formatted(limit(policy.getMatchLimit()), Percent.of(policy.getMatchSharePpm())));
       facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
       facts.row(
           "Leaves a silent hub",

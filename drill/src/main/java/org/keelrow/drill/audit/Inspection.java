@@ -40,7 +40,7 @@ final class Inspection {
   private final Occasion occasion;
   private final Repayments repayments = new Repayments();
   private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
- private int channelsListed;
+  private int channelsListed;
   private final Map<Hash, Integer> renewalsByLease = new ConcurrentHashMap<>();
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
@@ -63,7 +63,7 @@ final class Inspection {
     this.exports = exports;
     this.old = old;
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
-    }
+  }
 
   /** Hubs may have opened some since the genesis, in place of those with a hub that was away. */
   private synchronized List<Integer> channelsOf(int party) {
@@ -143,7 +143,14 @@ final class Inspection {
         .put(
             "channels_closed",
             evidence.ledger().channels().stream().filter(Status.Channel::closed).count())
-        .put("channels_reopened", evidence.ledger().channels().stream().filter(channel -> channel.id() >= evidence.genesis().channels().size() && channel.deposited().second() > 0).count())
+        .put(
+            "channels_reopened",
+            evidence.ledger().channels().stream()
+                .filter(
+                    channel ->
+                        channel.id() >= evidence.genesis().channels().size()
+                            && channel.deposited().second() > 0)
+                .count())
         .put("stubs", stubbed.size())
         .put(
             "lone_withdrawals",

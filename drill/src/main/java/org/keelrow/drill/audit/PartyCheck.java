@@ -352,8 +352,8 @@ final class PartyCheck {
   /** What it had in a channel at the genesis. */
   private long deposit(int channel) {
     if (channel >= evidence.genesis().channels().size()) {
- return 0;
- }
+      return 0;
+    }
     Genesis.Channel funded = evidence.genesis().channels().get(channel);
     return funded.first() == party ? funded.deposits().first() : funded.deposits().second();
   }

@@ -1,20 +1,20 @@
 package org.keelrow.drill.load;
 
-import java.util.HashSet;
-import org.keelrow.api.v1.Request;
-import org.keelrow.api.v1.PartyPolicy;
-import java.util.Set;
-import java.util.TreeMap;
 import io.grpc.StatusRuntimeException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
 import org.keelrow.drill.market.Deal;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.Requests;
@@ -50,7 +50,9 @@ public final class CashOut {
     run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
     awaitCollected();
     Set<Integer> closing = new HashSet<>();
-    for (var channels = channelsBeyond(closing); !channels.isEmpty(); channels = channelsBeyond(closing)) {
+    for (var channels = channelsBeyond(closing);
+        !channels.isEmpty();
+        channels = channelsBeyond(closing)) {
       closing.addAll(channels.keySet());
       channels.forEach((channel, first) -> run.driver().submit(() -> close(channel, first)));
       run.awaitNone(
@@ -71,15 +73,27 @@ public final class CashOut {
   /** Or a party that has left a hub could open a channel after the last one was closed. */
   private void stopReopening() {
     List<Genesis.Channel> channels = run.genesis().channels();
-    List<Integer> parties = IntStream.range(0, channels.size()).filter(run.chain()::isClaimed)
-        .flatMap(id -> IntStream.of(channels.get(id).first(), channels.get(id).second()))
-        .distinct().filter(party -> !run.nodeOf(party).isDown()).boxed().toList();
-    run.forAll("ending the reopening of channels", parties,
-        (party, done) -> run.driver().send(party, Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setReopen(false)), null,
-            (result, _) -> {
-              complaints.note("setting a policy", result);
-              done.run();
-            }));
+    List<Integer> parties =
+        IntStream.range(0, channels.size())
+            .filter(run.chain()::isClaimed)
+            .flatMap(id -> IntStream.of(channels.get(id).first(), channels.get(id).second()))
+            .distinct()
+            .filter(party -> !run.nodeOf(party).isDown())
+            .boxed()
+            .toList();
+    run.forAll(
+        "ending the reopening of channels",
+        parties,
+        (party, done) ->
+            run.driver()
+                .send(
+                    party,
+                    Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setReopen(false)),
+                    null,
+                    (result, _) -> {
+                      complaints.note("setting a policy", result);
+                      done.run();
+                    }));
   }
 
   private void settle(Contract contract, SplittableRandom prices, Runnable done) {
@@ -106,8 +120,11 @@ public final class CashOut {
 
   /** The first side is a hub, which puts many claims in a transaction. */
   private void close(int id, int first) {
- if (!run.chain().isClaimed(id)) {
- run.driver().send(first, Requests.closeChannel(id, "cashing out"),
+    if (!run.chain().isClaimed(id)) {
+      run.driver()
+          .send(
+              first,
+              Requests.closeChannel(id, "cashing out"),
               null,
               (result, _) -> complaints.note("closing a channel", result));
     }

@@ -1,8 +1,8 @@
 package org.keelrow.drill.run;
 
 import java.util.Collections;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.ledger.client.Follower;

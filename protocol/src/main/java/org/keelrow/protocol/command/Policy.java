@@ -175,12 +175,20 @@ public record Policy(
    * @param matchSharePpm the part of a hub's spare funds that all such matches may take together
    * @param reopen whether to open and fund again a channel that a hub's absence has closed
    */
-  public record Rebalancing(long low, long high, List<Marks> neighbours, long matchLimit, long matchSharePpm, boolean reopen) implements Writable {
+  public record Rebalancing(
+      long low,
+      long high,
+      List<Marks> neighbours,
+      long matchLimit,
+      long matchSharePpm,
+      boolean reopen)
+      implements Writable {
     public static final long WHOLE_PPM = 1_000_000;
 
     public Rebalancing {
       Marks.check(low, high);
-      Malformed.unless(matchSharePpm >= 0 && matchSharePpm <= WHOLE_PPM, "a share is from 0 to 100%");
+      Malformed.unless(
+          matchSharePpm >= 0 && matchSharePpm <= WHOLE_PPM, "a share is from 0 to 100%");
     }
 
     /** With the defaults for newcomers and for reopening. */
@@ -189,12 +197,23 @@ public record Policy(
     }
 
     private static Rebalancing read(In in) {
-      return new Rebalancing(in.cents(), in.cents(), in.list(MAX_ENTRIES, i -> new Marks(i.id(), i.cents(), i.cents())), in.cents(), in.count(), in.flag());
+      return new Rebalancing(
+          in.cents(),
+          in.cents(),
+          in.list(MAX_ENTRIES, i -> new Marks(i.id(), i.cents(), i.cents())),
+          in.cents(),
+          in.count(),
+          in.flag());
     }
 
     @Override
     public void write(Out out) {
-      out.count(low).count(high).list(neighbours).count(matchLimit).count(matchSharePpm).flag(reopen);
+      out.count(low)
+          .count(high)
+          .list(neighbours)
+          .count(matchLimit)
+          .count(matchSharePpm)
+          .flag(reopen);
     }
   }
 

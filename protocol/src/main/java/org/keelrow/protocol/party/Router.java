@@ -1,13 +1,12 @@
 package org.keelrow.protocol.party;
 
-import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.party.seam.ChannelWanted;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.account.Account;
 import org.keelrow.protocol.party.channel.ChannelMachine;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.party.seam.AccountPort;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.ChannelPort;
 import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.ChannelWanted;
 import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.ContractPort;
 import org.keelrow.protocol.party.seam.ContractToLease;
@@ -139,7 +139,8 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public void send(ChannelWanted event) {
-    account.onOpenChannel(event.requestId(), new Command.OpenChannel(event.peer(), event.deposit()));
+    account.onOpenChannel(
+        event.requestId(), new Command.OpenChannel(event.peer(), event.deposit()));
   }
 
   @Override

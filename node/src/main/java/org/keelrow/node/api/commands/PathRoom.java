@@ -1,14 +1,14 @@
 package org.keelrow.node.api.commands;
 
 import java.util.ArrayList;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.node.api.common.Names;
-import org.keelrow.protocol.command.ChannelView;
-import org.keelrow.protocol.party.contract.Paths;
 import java.util.List;
-import org.keelrow.node.Host;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.party.contract.Paths;
 
 /**
  * Whether a path's channels can lock a contract's stakes. A party knows its own channel exactly. Of
@@ -28,7 +28,8 @@ record PathRoom(Host host, Names names, int account, Amounts stakes) {
     List<String> found = new ArrayList<>();
     for (int hop = 0; hop <= hubs.size(); hop++) {
       int left = hop == 0 ? account : hubs.get(hop - 1);
-      if (shortage(left, hop == hubs.size() ? peer : hubs.get(hop), interest) instanceof String words) {
+      if (shortage(left, hop == hubs.size() ? peer : hubs.get(hop), interest)
+          instanceof String words) {
         found.add(words);
       }
     }
@@ -48,7 +49,11 @@ record PathRoom(Host host, Names names, int account, Amounts stakes) {
     }
     if (channel.holds() < stakes.total()) {
       return "the channel of %s and %s holds %s, and the stakes are %s"
-          .formatted(names.nameOf(left), names.nameOf(right), Amounts.dollars(channel.holds()), Amounts.dollars(stakes.total()));
+          .formatted(
+              names.nameOf(left),
+              names.nameOf(right),
+              Amounts.dollars(channel.holds()),
+              Amounts.dollars(stakes.total()));
     }
     if (Paths.isFunded(channel, left, stakes)) {
       return null;
@@ -56,11 +61,18 @@ record PathRoom(Host host, Names names, int account, Amounts stakes) {
     Amounts net = channel.deposited().minus(channel.withdrawn());
     return net.of(channel.sideOf(left)) < stakes.first()
         ? lacks(left, right, "has put only %s into", net.of(channel.sideOf(left)), stakes.first())
-        : lacks(right, left, "has put only %s into", net.of(channel.sideOf(right)), stakes.second());
+        : lacks(
+            right, left, "has put only %s into", net.of(channel.sideOf(right)), stakes.second());
   }
 
   private @Nullable String lacks(int party, int neighbour, String has, long cents, long needed) {
-    return cents >= needed ? null : "%s %s its channel with %s, and must lock %s"
-        .formatted(names.nameOf(party), has.formatted(Amounts.dollars(Math.max(0, cents))), names.nameOf(neighbour), Amounts.dollars(needed));
+    return cents >= needed
+        ? null
+        : "%s %s its channel with %s, and must lock %s"
+            .formatted(
+                names.nameOf(party),
+                has.formatted(Amounts.dollars(Math.max(0, cents))),
+                names.nameOf(neighbour),
+                Amounts.dollars(needed));
   }
 }

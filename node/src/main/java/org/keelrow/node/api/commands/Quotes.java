@@ -1,11 +1,11 @@
 package org.keelrow.node.api.commands;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Quote;
@@ -112,7 +112,8 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
           "a cheaper quote still holds your open, so name this price with --accept-rate or"
               + " accept_rate_ppm");
     }
-    List<String> shortages = roomFor(account, open).shortages(path.hubs(), open.peer(), quote.getInterestPerTerm());
+    List<String> shortages =
+        roomFor(account, open).shortages(path.hubs(), open.peer(), quote.getInterestPerTerm());
     if (!shortages.isEmpty()) {
       warnings.addFirst("this path has no room: " + String.join("; ", shortages));
     }
@@ -149,15 +150,25 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
             silent ->
                 cheapest(account, open, summary, silent, hub -> summary.doubts(hub, open.peer())));
     if (path.hubs().isEmpty()) {
-      throw Refusal.NO_PATH.because("no path of hubs can carry this contract" + whyNoPath(account, open, summary));
+      throw Refusal.NO_PATH.because(
+          "no path of hubs can carry this contract" + whyNoPath(account, open, summary));
     }
     return path;
   }
 
-    /** What the path of a tiny contract lacks, if there is one. */
+  /** What the path of a tiny contract lacks, if there is one. */
   private String whyNoPath(int account, Command.Open open, Summary summary) {
-    List<Integer> hubs = Paths.cheapest(host.directory(), account, open.peer(), new Amounts(1, 1), summary.policy().trading().maxRatePpm(), _ -> false, _ -> false);
-    List<String> shortages = hubs.isEmpty() ? List.of() : roomFor(account, open).shortages(hubs, open.peer(), 0);
+    List<Integer> hubs =
+        Paths.cheapest(
+            host.directory(),
+            account,
+            open.peer(),
+            new Amounts(1, 1),
+            summary.policy().trading().maxRatePpm(),
+            _ -> false,
+            _ -> false);
+    List<String> shortages =
+        hubs.isEmpty() ? List.of() : roomFor(account, open).shortages(hubs, open.peer(), 0);
     return shortages.isEmpty() ? "" : ": " + shortages.getFirst();
   }
 
@@ -168,8 +179,17 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
   /** As an open does, it begins with a channel that has room, if any has. */
   private List<Integer> cheapest(
       int account, Command.Open open, Summary summary, Set<Integer> silent, IntPredicate doubted) {
-    Function<IntPredicate, List<Integer>> search = first -> Paths.cheapestVia(first, host.directory(), account, open.peer(),
-        TermsMapping.stakesOf(open), summary.policy().trading().maxRatePpm(), silent::contains, doubted);
+    Function<IntPredicate, List<Integer>> search =
+        first ->
+            Paths.cheapestVia(
+                first,
+                host.directory(),
+                account,
+                open.peer(),
+                TermsMapping.stakesOf(open),
+                summary.policy().trading().maxRatePpm(),
+                silent::contains,
+                doubted);
     List<Integer> hubs = search.apply(roomFor(account, open)::hasRoomWith);
     return hubs.isEmpty() ? search.apply(_ -> true) : hubs;
   }

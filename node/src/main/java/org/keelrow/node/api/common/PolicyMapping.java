@@ -1,10 +1,10 @@
 package org.keelrow.node.api.common;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.HubOffer;
 import org.keelrow.api.v1.PartyListing;
@@ -56,10 +56,14 @@ public final class PolicyMapping {
     }
     if (edit.hasFund() || edit.hasUnfund()) {
       Inputs.require(!edit.hasFunding(), "give funding, or fund and unfund, but not both");
-      var funding = show(policy.rebalancing().neighbours(), names).mergeFrom(show(marks(edit.getFund(), names), names).build());
+      var funding =
+          show(policy.rebalancing().neighbours(), names)
+              .mergeFrom(show(marks(edit.getFund(), names), names).build());
       for (String party : edit.getUnfund().getPartiesList()) {
         String name = names.nameOf(names.account("unfund", party));
-        Inputs.require(funding.containsByNeighbour(name), party + " has no marks of its own, so nothing was changed");
+        Inputs.require(
+            funding.containsByNeighbour(name),
+            party + " has no marks of its own, so nothing was changed");
         funding.removeByNeighbour(name);
       }
       change.setFunding(funding);
@@ -73,7 +77,8 @@ public final class PolicyMapping {
         show(policy, names).toBuilder()
             .clearTrusted()
             .clearTrustPublishers()
-            .clearCaps().clearFunding()
+            .clearCaps()
+            .clearFunding()
             .mergeFrom(change)
             .build();
     Inputs.range("the length of trusted", next.getTrusted().getPartiesCount(), 0, MAX_ENTRIES);
@@ -105,9 +110,13 @@ public final class PolicyMapping {
         new Policy.Rebalancing(
             Inputs.cents("rebalance_low", next.getRebalanceLow()),
             Inputs.cents("rebalance_high", next.getRebalanceHigh()),
- change.hasFunding() ? marks(change.getFunding(), names) : policy.rebalancing().neighbours(),
- Inputs.cents("match_limit", next.getMatchLimit()),
- Inputs.range("match_share_ppm", next.getMatchSharePpm(), 0, Policy.Rebalancing.WHOLE_PPM), next.getReopen()),
+            change.hasFunding()
+                ? marks(change.getFunding(), names)
+                : policy.rebalancing().neighbours(),
+            Inputs.cents("match_limit", next.getMatchLimit()),
+            Inputs.range(
+                "match_share_ppm", next.getMatchSharePpm(), 0, Policy.Rebalancing.WHOLE_PPM),
+            next.getReopen()),
         new Policy.TrustLimits(
             Inputs.cents("trust_limit", next.getTrustLimit()),
             change.hasTrustPublishers()
@@ -135,7 +144,11 @@ public final class PolicyMapping {
             .setUnarmedCap(policy.lending().unarmedCap())
             .setSilentHubBlocks(policy.lending().silentHubBlocks())
             .setRebalanceLow(policy.rebalancing().low())
-            .setRebalanceHigh(policy.rebalancing().high()).setFunding(show(policy.rebalancing().neighbours(), names)).setMatchLimit(policy.rebalancing().matchLimit()).setMatchSharePpm(policy.rebalancing().matchSharePpm()).setReopen(policy.rebalancing().reopen());
+            .setRebalanceHigh(policy.rebalancing().high())
+            .setFunding(show(policy.rebalancing().neighbours(), names))
+            .setMatchLimit(policy.rebalancing().matchLimit())
+            .setMatchSharePpm(policy.rebalancing().matchSharePpm())
+            .setReopen(policy.rebalancing().reopen());
     shown
         .getTrustedBuilder()
         .addAllParties(policy.trading().trusted().stream().map(names::nameOf).toList());
@@ -217,17 +230,28 @@ public final class PolicyMapping {
   private static PartyPolicy.NeighbourMarks.Builder show(List<Policy.Marks> all, Names names) {
     var shown = PartyPolicy.NeighbourMarks.newBuilder();
     for (Policy.Marks marks : all) {
-      shown.putByNeighbour(names.nameOf(marks.neighbour()), PartyPolicy.Marks.newBuilder().setLow(marks.low()).setHigh(marks.high()).build());
+      shown.putByNeighbour(
+          names.nameOf(marks.neighbour()),
+          PartyPolicy.Marks.newBuilder().setLow(marks.low()).setHigh(marks.high()).build());
     }
     return shown;
   }
 
   private static List<Policy.Marks> marks(PartyPolicy.NeighbourMarks given, Names names) {
     Map<Integer, Policy.Marks> all = new TreeMap<>();
-    given.getByNeighbourMap().forEach((party, pair) -> {
-      var marks = new Policy.Marks(names.account("funding", party), Inputs.cents("low", pair.getLow()), Inputs.cents("high", pair.getHigh()));
-      Inputs.require(all.put(marks.neighbour(), marks) == null, "funding: a neighbour has marks under its name and under its number");
-    });
+    given
+        .getByNeighbourMap()
+        .forEach(
+            (party, pair) -> {
+              var marks =
+                  new Policy.Marks(
+                      names.account("funding", party),
+                      Inputs.cents("low", pair.getLow()),
+                      Inputs.cents("high", pair.getHigh()));
+              Inputs.require(
+                  all.put(marks.neighbour(), marks) == null,
+                  "funding: a neighbour has marks under its name and under its number");
+            });
     return List.copyOf(all.values());
   }
 

@@ -29,7 +29,14 @@ final class ChannelClaims {
       if (!c.isChosen(status) && status.holds() > 0) {
         Status.Listing opener = c.directory.listing(status.first());
         String by = opener == null ? "" : "by " + opener.profile().name();
-        c.journal.money(Event.Kind.CHANNEL_OPENED, Hash.ZERO, status.id(), 0, 0, status.deposited().first(), by);
+        c.journal.money(
+            Event.Kind.CHANNEL_OPENED,
+            Hash.ZERO,
+            status.id(),
+            0,
+            0,
+            status.deposited().first(),
+            by);
       }
     }
     Status.Channel before = channel.status();

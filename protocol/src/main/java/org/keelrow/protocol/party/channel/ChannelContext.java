@@ -1,13 +1,13 @@
 package org.keelrow.protocol.party.channel;
 
-import java.util.stream.Collectors;
-import org.keelrow.protocol.command.Policy;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.party.core.Table;
 import org.keelrow.protocol.party.seam.ChannelPort;
@@ -40,7 +40,11 @@ final class ChannelContext extends MachineContext {
 
   Policy.@Nullable Marks marksOf(int neighbour) {
     if (marks == null) {
-      marks = policy().rebalancing().neighbours().stream().collect(Collectors.toUnmodifiableMap(Policy.Marks::neighbour, one -> one, (_, last) -> last));
+      marks =
+          policy().rebalancing().neighbours().stream()
+              .collect(
+                  Collectors.toUnmodifiableMap(
+                      Policy.Marks::neighbour, one -> one, (_, last) -> last));
     }
     return marks.get(neighbour);
   }

@@ -3,7 +3,6 @@ package org.keelrow.protocol.party.channel;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -12,8 +11,6 @@ import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.message.ChannelMessage;
-import org.keelrow.protocol.party.core.Requests;
-import org.keelrow.protocol.party.seam.DepositWanted;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Withdrawals from an open channel. */
@@ -156,14 +153,13 @@ final class ChannelFunds {
         && amount <= channel.leastFree(side);
   }
 
-  
-
   /**
-   * An owner's withdrawal does without a silent neighbour, in time to be paid before it expires. A hub takes back a match also from a neighbour that answers, but does not sign.
+   * An owner's withdrawal does without a silent neighbour, in time to be paid before it expires. A
+   * hub takes back a match also from a neighbour that answers, but does not sign.
    */
   private static boolean goesAlone(ChannelContext c, ChannelState channel, Withdrawal own) {
     int window = c.margins.window();
-        boolean unprompted = channel.withdrawals.request() == Rebalancer.requestId(channel);
+    boolean unprompted = channel.withdrawals.request() == Rebalancer.requestId(channel);
     long heard = unprompted ? 0 : c.lastHeard.getOrDefault(channel.peer(), 0L);
     long silentSince = Math.max(own.expiry() - 2L * window, Math.max(c.resumedAt(), heard));
     return c.directory.edition().hasLoneWithdrawals()

@@ -281,7 +281,11 @@ public final class ChannelMachine {
   }
 
   public boolean needsBlocks() {
-    return !c.busy.isEmpty() || c.rebalancer.isWaiting() || c.reopening.isDue(c) || !probes.isEmpty() || silentHubs.isDue(c);
+    return !c.busy.isEmpty()
+        || c.rebalancer.isWaiting()
+        || c.reopening.isDue(c)
+        || !probes.isEmpty()
+        || silentHubs.isDue(c);
   }
 
   /**

@@ -123,7 +123,7 @@ public final class ChannelRecord {
         in.isDone() ? UnwrittenRemovals.none() : UnwrittenRemovals.read(in);
     long heardAt = in.isDone() ? 0 : in.count();
     Advances advances = in.isDone() ? Advances.none() : Advances.read(in);
- FundingState funding = in.isDone() ? FundingState.byOwner() : FundingState.read(in);
+    FundingState funding = in.isDone() ? FundingState.byOwner() : FundingState.read(in);
 
     boolean open = claimedAt == 0 && !claimedHere && status.isUsable();
     ChannelState channel =
@@ -133,7 +133,8 @@ public final class ChannelRecord {
             versions,
             new Counted(counted, unapplied, overtaken, lastOvertaken, removalsGiven),
             withdrawals,
-            advances, funding,
+            advances,
+            funding,
             unwritten,
             reason,
             proxies,
@@ -162,7 +163,7 @@ public final class ChannelRecord {
     out.text(channel.reason()).count(channel.proxies());
 
     boolean hasFunding = !channel.funding.is(FundingState.Mode.BY_OWNER);
- boolean hasAdvances =  hasFunding || !channel.advances.isEmpty();
+    boolean hasAdvances = hasFunding || !channel.advances.isEmpty();
     boolean hasTheRest =
         hasAdvances
             || channel.handOffUntil().isPresent()
@@ -180,9 +181,9 @@ public final class ChannelRecord {
     if (hasAdvances) {
       out.put(channel.advances);
     }
- if (hasFunding) {
- out.put(channel.funding);
- }
+    if (hasFunding) {
+      out.put(channel.funding);
+    }
     return out.toBytes();
   }
 }

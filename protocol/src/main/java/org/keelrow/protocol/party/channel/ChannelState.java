@@ -55,7 +55,8 @@ final class ChannelState extends Defended implements ChannelFacts {
       Versions<ChannelVersion, Change> versions,
       Counted counted,
       Withdrawals withdrawals,
-      Advances advances, FundingState funding,
+      Advances advances,
+      FundingState funding,
       UnwrittenRemovals unwritten,
       String reason,
       int proxies,
@@ -69,7 +70,7 @@ final class ChannelState extends Defended implements ChannelFacts {
     this.counted = own(counted);
     this.withdrawals = own(withdrawals);
     this.advances = own(advances);
- this.funding = own(funding);
+    this.funding = own(funding);
     this.unwritten = own(unwritten);
     this.reason = reason;
     this.proxies = proxies;
@@ -101,7 +102,8 @@ final class ChannelState extends Defended implements ChannelFacts {
         new Versions<>(seen.sideOf(account), initial, null),
         new Counted(initial, List.of(), List.of(), 0, List.of()),
         new Withdrawals(null, null, 0),
-        Advances.none(), FundingState.byOwner(),
+        Advances.none(),
+        FundingState.byOwner(),
         UnwrittenRemovals.none(),
         "",
         0,

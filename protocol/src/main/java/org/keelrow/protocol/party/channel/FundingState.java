@@ -1,9 +1,10 @@
 package org.keelrow.protocol.party.channel;
 
-import org.keelrow.protocol.codec.Writable;
-import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.party.core.Stored;
+
 /** What the funding policy must remember of a channel. */
 final class FundingState extends Stored.Part implements Writable {
   /** Only ever appended to. */

@@ -1,19 +1,19 @@
 package org.keelrow.protocol.party.channel;
 
 import java.util.ArrayList;
-import org.keelrow.protocol.party.seam.DepositWanted;
-import org.keelrow.protocol.doc.Side;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.keelrow.protocol.party.core.PartyState;
 import java.util.Comparator;
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.party.core.Requests;
-import java.util.Map;
-import org.keelrow.protocol.command.Policy;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.channel.FundingState.Mode;
+import org.keelrow.protocol.party.core.PartyState;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.seam.DepositWanted;
 
 /**
  * Moves money between the ledger account and open channels, as the policy says. A channel follows
@@ -40,14 +40,18 @@ final class Rebalancer {
   /** Those that wanted a deposit when they were last looked at. */
   private final Set<ChannelState> low = new LinkedHashSet<>();
 
-  /** Matched channels with money of this party's. No status says that a neighbour has become a hub. */
+  /**
+   * Matched channels with money of this party's. No status says that a neighbour has become a hub.
+   */
   private final Set<ChannelState> funded = new LinkedHashSet<>();
 
   private long nextSweep;
 
   /** Whether a change to its balances may call for a deposit or withdrawal. */
   static boolean watches(ChannelContext c, ChannelState channel) {
-    return c.policy().rebalancing().high() > 0 || channel.funding.is(Mode.MATCHED) || c.marksOf(channel.peer()) != null;
+    return c.policy().rebalancing().high() > 0
+        || channel.funding.is(Mode.MATCHED)
+        || c.marksOf(channel.peer()) != null;
   }
 
   static boolean isMatched(ChannelContext c, ChannelState channel) {
@@ -70,8 +74,11 @@ final class Rebalancer {
     if (channel.funding.is(Mode.MATCHED) && channel.proxies() > 0) {
       channel.funding.usedAt(c.height());
     }
-    if (channel.side == Side.FIRST && channel.status().deposited().second() == 0 && channel.isUsable()
-        && channel.inFlight.pingedAt == 0 && c.directory.offer(channel.peer()) != null) {
+    if (channel.side == Side.FIRST
+        && channel.status().deposited().second() == 0
+        && channel.isUsable()
+        && channel.inFlight.pingedAt == 0
+        && c.directory.offer(channel.peer()) != null) {
       SilentHubs.ping(c, channel); // The hub may be waiting to hear this party before it matches.
     }
     long cents = needOf(c, channel).cents;
@@ -86,15 +93,21 @@ final class Rebalancer {
     if (!funded.isEmpty() && c.height() >= nextSweep) {
       nextSweep = c.height() + c.margins.window();
       funded.removeIf(channel -> !channel.isUsable() || !isMatched(c, channel));
-      funded.stream().filter(channel -> c.directory.offer(channel.peer()) != null).forEach(c.busy::add);
+      funded.stream()
+          .filter(channel -> c.directory.offer(channel.peer()) != null)
+          .forEach(c.busy::add);
     }
     if (low.isEmpty()) {
       return;
     }
     low.removeIf(channel -> needOf(c, channel).cents <= 0);
     Map<Integer, Long> underWay = depositsUnderWay(c);
-    List<Need> needs = low.stream().filter(channel -> !underWay.containsKey(channel.id()))
-            .map(channel -> needOf(c, channel)).sorted(Need.NEEDIEST_FIRST).toList();
+    List<Need> needs =
+        low.stream()
+            .filter(channel -> !underWay.containsKey(channel.id()))
+            .map(channel -> needOf(c, channel))
+            .sorted(Need.NEEDIEST_FIRST)
+            .toList();
     for (Need need : needs) {
       if (!need.matched && !deposit(c, need.channel, need.cents)) {
         return;
@@ -105,8 +118,10 @@ final class Rebalancer {
       ChannelState channel = need.channel;
       if (need.matched && c.lastHeard.containsKey(channel.peer())) {
         matches.add(need);
-      } else if (need.matched && c.height() > 2 * channel.inFlight.pingedAt - channel.funding.since()) {
-        // A newcomer with no node could not trade, or sign a withdrawal. Each wait is twice the last.
+      } else if (need.matched
+          && c.height() > 2 * channel.inFlight.pingedAt - channel.funding.since()) {
+        // A newcomer with no node could not trade, or sign a withdrawal. Each wait is twice the
+        // last.
         SilentHubs.ping(c, channel);
       }
     }
@@ -117,15 +132,26 @@ final class Rebalancer {
 
   /** Gives out the policy's share. Channels that nobody uses make way for the others. */
   private static void match(ChannelContext c, List<Need> needs, Map<Integer, Long> underWay) {
-    List<ChannelState> all = c.channels.inMemory().stream().filter(channel -> isMatched(c, channel) && !channel.status().closed()).toList();
-    long tied = all.stream().mapToLong(channel -> tiedUpIn(channel) + Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel))).sum();
+    List<ChannelState> all =
+        c.channels.inMemory().stream()
+            .filter(channel -> isMatched(c, channel) && !channel.status().closed())
+            .toList();
+    long tied =
+        all.stream()
+            .mapToLong(
+                channel ->
+                    tiedUpIn(channel)
+                        + Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
+            .sum();
     double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;
     long left = (long) (share * (Math.max(0, c.port.spareFunds()) + tied)) - tied;
-    long lacking = needs.stream().filter(need -> !isUnused(c, need.channel)).mapToLong(Need::cents).sum();
+    long lacking =
+        needs.stream().filter(need -> !isUnused(c, need.channel)).mapToLong(Need::cents).sum();
     if (lacking > 0 && lacking > left) {
       reclaim(c, all, lacking - left);
     }
-    for (Need need : needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
+    for (Need need :
+        needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
       long cents = Math.min(need.cents, left);
       if (cents < leastMatch(c) || !deposit(c, need.channel, cents)) {
         return;
@@ -136,8 +162,11 @@ final class Rebalancer {
 
   private static void reclaim(ChannelContext c, List<ChannelState> matched, long cents) {
     long wanted = cents - matched.stream().mapToLong(ChannelState::withdrawing).sum();
-    List<ChannelState> unused = matched.stream().filter(channel -> isUnused(c, channel) && isAtRest(channel))
-            .sorted(Comparator.comparingLong(channel -> channel.funding.since())).toList();
+    List<ChannelState> unused =
+        matched.stream()
+            .filter(channel -> isUnused(c, channel) && isAtRest(channel))
+            .sorted(Comparator.comparingLong(channel -> channel.funding.since()))
+            .toList();
     for (ChannelState channel : unused) {
       long free = channel.leastFree(channel.side);
       if (wanted > 0 && free > 0) {
@@ -157,7 +186,9 @@ final class Rebalancer {
       return byMatching(c, channel);
     } else if (channel.funding.is(Mode.REFILLING) && policy.high() == 0) {
       // What the old channel's leases held comes back bit by bit, but not after a whole term.
-      boolean due = c.height() < channel.funding.since() + c.params.lease() && Reopening.isAllowed(c, channel.peer());
+      boolean due =
+          c.height() < channel.funding.since() + c.params.lease()
+              && Reopening.isAllowed(c, channel.peer());
       long total = channel.funding.refillTo();
       return new Need(channel, due ? Math.max(0, total - deposited(channel)) : 0, total, false);
     } else if (channel.funding.is(Mode.REFILLING) || c.isChosen(channel.status())) {
@@ -175,8 +206,13 @@ final class Rebalancer {
   private static Need byMatching(ChannelContext c, ChannelState channel) {
     long free = channel.leastFree(channel.side);
     // Its net deposit stands in for what the neighbour has locked, as far as anything is.
-    long theirs = Math.min(Math.max(net(channel, channel.side.other()), channel.leastFree(channel.side.other())), channel.status().holds() - free);
-    long limit = Math.min(c.policy().rebalancing().matchLimit(), c.policy().lending().capFor(channel.peer()));
+    long theirs =
+        Math.min(
+            Math.max(net(channel, channel.side.other()), channel.leastFree(channel.side.other())),
+            channel.status().holds() - free);
+    long limit =
+        Math.min(
+            c.policy().rebalancing().matchLimit(), c.policy().lending().capFor(channel.peer()));
     // Paths prefer channels that both hubs have funded, so only the owner funds one with a hub.
     long target = c.directory.offer(channel.peer()) == null ? Math.clamp(theirs, 0, limit) : 0;
     if (free > 2 * target && free - target >= leastMatch(c) && deposited(channel) > 0) {
@@ -184,7 +220,11 @@ final class Rebalancer {
     }
     long lacking = target - Math.max(free, tiedUpIn(channel));
     boolean lends = c.directory.offer(c.account) != null && !c.policy().lending().draining();
-    return new Need(channel, lends && lacking >= Math.max(leastMatch(c), target / 10) ? lacking : 0, target, true);
+    return new Need(
+        channel,
+        lends && lacking >= Math.max(leastMatch(c), target / 10) ? lacking : 0,
+        target,
+        true);
   }
 
   /** What this party has put in, as far as it can still be there. */

@@ -1,17 +1,17 @@
 package org.keelrow.protocol.party.channel;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.channel.FundingState.Mode;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ChannelWanted;
-import java.util.LinkedHashMap;
 import org.keelrow.protocol.rules.Refused;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.chain.Item;
-import java.util.Map;
-import org.keelrow.protocol.command.Policy;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.doc.Side;
-import java.util.List;
-import org.keelrow.protocol.party.channel.FundingState.Mode;
 
 /**
  * Brings business back after a hub's absence. The party that left the hub opens a new channel once
@@ -68,7 +68,11 @@ final class Reopening {
     if (!isDue(c)) {
       return;
     }
-    lost.values().removeIf(old -> old.funding.is(Mode.FINISHED) || c.height() > old.claimedAt() + (long) TERMS_TO_WAIT * c.params.lease());
+    lost.values()
+        .removeIf(
+            old ->
+                old.funding.is(Mode.FINISHED)
+                    || c.height() > old.claimedAt() + (long) TERMS_TO_WAIT * c.params.lease());
     List<ChannelState> awaited = lost.values().stream().filter(old -> isAwaited(c, old)).toList();
     int window = c.margins.window();
     nextRound = c.height() + (awaited.isEmpty() ? 2L * window : Math.max(1, window / 4));
@@ -109,15 +113,22 @@ final class Reopening {
   private static long refillOf(ChannelContext c, ChannelState old, Status.Channel next) {
     if (next.first() == c.account) {
       // One that the owner opened has what the owner chose.
-      boolean reopened = c.self.ledgerRequests().stream().anyMatch(request -> request.id() == requestId(old));
+      boolean reopened =
+          c.self.ledgerRequests().stream().anyMatch(request -> request.id() == requestId(old));
       return reopened ? stakeFor(c, old) : 0;
     }
-    boolean wanted = old.funding.is(Mode.LEFT) || (c.directory.offer(c.account) != null && !old.funding.is(Mode.CLOSED_BY_OWNER) && !old.funding.is(Mode.MATCHED));
+    boolean wanted =
+        old.funding.is(Mode.LEFT)
+            || (c.directory.offer(c.account) != null
+                && !old.funding.is(Mode.CLOSED_BY_OWNER)
+                && !old.funding.is(Mode.MATCHED));
     if (!wanted || !isAllowed(c, old.peer())) {
       return 0;
     }
     // A neighbour that comes back with much less than it had gets no more than it brings.
-    return 4 * next.deposited().first() >= stakeIn(old, old.side.other()) ? stakeFor(c, old) : Math.min(stakeFor(c, old), next.deposited().first());
+    return 4 * next.deposited().first() >= stakeIn(old, old.side.other())
+        ? stakeFor(c, old)
+        : Math.min(stakeFor(c, old), next.deposited().first());
   }
 
   /** What this party's policy would have in a channel that replaces this one. */
@@ -126,13 +137,18 @@ final class Reopening {
     if (c.marksOf(old.peer()) instanceof Policy.Marks marks) {
       return (marks.low() + marks.high()) / 2;
     }
-    return usual.high() > 0 ? (usual.low() + usual.high()) / 2 : Math.min(stakeIn(old, old.side), c.policy().lending().capFor(old.peer()));
+    return usual.high() > 0
+        ? (usual.low() + usual.high()) / 2
+        : Math.min(stakeIn(old, old.side), c.policy().lending().capFor(old.peer()));
   }
 
   /** A side that has taken out its winnings has more there than its net deposit says. */
   private static long stakeIn(ChannelState old, Side side) {
     Status.Channel status = old.status();
     long free = old.counted.version().free(status.deposited(), status.withdrawn()).of(side);
-    return Math.clamp(Math.max(Rebalancer.net(old, side), free), 0, Math.min(status.deposited().of(side), In.MAX_CENTS));
+    return Math.clamp(
+        Math.max(Rebalancer.net(old, side), free),
+        0,
+        Math.min(status.deposited().of(side), In.MAX_CENTS));
   }
 }

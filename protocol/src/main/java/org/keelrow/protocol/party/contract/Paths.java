@@ -70,7 +70,15 @@ public final class Paths {
   }
 
   /** The same, among the paths that begin with certain hubs. */
-  public static List<Integer> cheapestVia(IntPredicate mayBeFirst, Directory directory, int from, int to, Amounts stakes, long maxRatePpm, IntPredicate avoid, IntPredicate doubted) {
+  public static List<Integer> cheapestVia(
+      IntPredicate mayBeFirst,
+      Directory directory,
+      int from,
+      int to,
+      Amounts stakes,
+      long maxRatePpm,
+      IntPredicate avoid,
+      IntPredicate doubted) {
     return cheapest(
         directory,
         from,
@@ -78,7 +86,8 @@ public final class Paths {
         stakes,
         maxRatePpm,
         avoid,
-mayBeFirst,        (_, hub) -> doubted.test(hub) ? 1 : 0);
+        mayBeFirst,
+        (_, hub) -> doubted.test(hub) ? 1 : 0);
   }
 
   /** The same for a party that knows which first hubs it has room with, and what has failed. */

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.seam.LeaseToChannel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 
 /**
  * A lease on the ledger: its statuses, answers, claims for a verdict, and closed channels' payouts.
