@@ -589,6 +589,37 @@ try {
     await page.getByLabel('Token').waitFor();
   });
 
+  await step('a transfer with a reference, and a redemption that is returned', async () => {
+    const page = await signIn('charterer');
+    await follow(page, 'Money');
+    await act(page, 'Transfer', { to: 'miller', amount: '12.50', reference: `<b>${run}</b>` });
+    await see(page, `$12.50 from charterer to miller; <b>${run}</b>`);
+    await act(page, 'Redeem', { amount: '7.25', reference: `home-${run}` });
+    await see(card(page, 'Transfers and redemptions'), `home-${run}`);
+    const { redemptions } = await api(nodeOf.publisher, 'GetIssuers', { party: 'publisher' });
+    const order = { action: 'RETURN', issuer: 'publisher', member: 'charterer', redemption: redemptions.at(-1).number, reason: 'no such account' };
+    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: `return-${run}`, sign_order: order });
+    await see(page, `home-${run}; no such account`);
+    await see(page, 'No redemption is open.');
+    await page.close();
+  });
+
+  await step('a fixing that uses most of a collateral warns the desk', async () => {
+    const index = `LOW-${run}`;
+    const post = (value) => api(nodeOf.publisher, 'Execute', {
+      party: 'publisher', request_id: `${index}-${value}`,
+      post_fixings: { confirm: true, values: [{ index, date: new Date().toISOString().slice(0, 10), value, unit: 'TONNE' }] },
+    });
+    await post(2_455_000);
+    const page = await signIn('charterer');
+    await act(page, 'New trade', { ...trade('shipowner', index), index }, 'Open');
+    await see(card(page, 'Positions'), index);
+    await post(2_190_000);
+    await see(page, "over three quarters of this end's collateral");
+    await see(page, 'The fixings use over three quarters of your collateral');
+    await see(card(page, 'Positions'), 'up to 79% used');
+  });
+
   assert.deepEqual(faults, []);
   console.log('No script error, policy violation or outside request.');
 } finally {
