@@ -25,13 +25,16 @@ class CollateralWorkTest {
   private static final int FORWARDS = Integer.getInteger("forwards", 1000);
   private static final int DESK = 0;
   private static final int PUBLISHER = 2;
-  private static final int FIRST_HUB = 3; private static final int HUBS = 3;
+  private static final int FIRST_HUB = 3;
+  private static final int HUBS = 3;
   private static final long PRICE = 100_00;
 
   private final BareParties parties =
       new BareParties(
           new Params(2000, 300, 30, 86_400, Params.AS_MANY_AS_FIT, 0, 1),
-          3, HUBS, Stamps::keyOf,
+          3,
+          HUBS,
+          Stamps::keyOf,
           _ -> Stamps.SCHEME);
   private int posts;
 
@@ -79,13 +82,16 @@ class CollateralWorkTest {
       }
     }
     assertThat(parties.done).isEqualTo(FORWARDS);
-// New leases have work of their own for some windows.
-for (int block = 0; block < 200; block++) { parties.nextBlock(); parties.settle(); }
+    // New leases have work of their own for some windows.
+    for (int block = 0; block < 200; block++) {
+      parties.nextBlock();
+      parties.settle();
+    }
 
     assertThat(publish("the first fixing", PRICE).warnings).isZero();
     for (int n = 1; n <= 5; n++) {
       // A flush reads 256 contracts at most. In a large book, a few leases are due in any block.
-assertThat(publish("a quiet fixing", PRICE - n).flushes).isLessThanOrEqualTo(FORWARDS / 5000);
+      assertThat(publish("a quiet fixing", PRICE - n).flushes).isLessThanOrEqualTo(FORWARDS / 5000);
     }
     for (int n = 1; n <= 3; n++) {
       assertThat(publish("a hundredth pass", PRICE + 99 - 3_00 - n).warnings)

@@ -1,23 +1,31 @@
 package org.keelrow.check.judge;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
-import java.util.List;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartyRef;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.SignOrder;
-import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.TransferFunds;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.keelrow.api.v1.Request;
 import org.keelrow.check.record.Entry;
 
 class PaymentsTest {
-  private static final SignOrder ISSUE = SignOrder.newBuilder().setAction(SignOrder.Action.ISSUE).setIssuer("north").setMember("dan").setAmount(5).setBankReference("IN").build();
+  private static final SignOrder ISSUE =
+      SignOrder.newBuilder()
+          .setAction(SignOrder.Action.ISSUE)
+          .setIssuer("north")
+          .setMember("dan")
+          .setAmount(5)
+          .setBankReference("IN")
+          .build();
 
   private final List<Entry> record = new ArrayList<>();
   private final EventPage.Builder dans = EventPage.newBuilder();
@@ -37,7 +45,11 @@ class PaymentsTest {
 
   @Test
   void aTransferNeedsAnEventAtEachEnd() {
-    done("north", Request.newBuilder().setTransfer(TransferFunds.newBuilder().setTo("dan").setAmount(5).setReference("rent")));
+    done(
+        "north",
+        Request.newBuilder()
+            .setTransfer(
+                TransferFunds.newBuilder().setTo("dan").setAmount(5).setReference("rent")));
     assertThat(broken()).hasSize(2);
     tell(PartyEvent.Kind.LEDGER_BALANCE).setReference("rent");
     assertThat(broken()).singleElement().asString().startsWith("north saw");
@@ -49,14 +61,28 @@ class PaymentsTest {
   }
 
   private PartyEvent.Payment.Builder tell(PartyEvent.Kind kind) {
-    return dans.addEventsBuilder().setNumber(dans.getEventsCount()).setKind(kind).getPaymentBuilder()
-        .setFrom(PartyRef.newBuilder().setName("north")).setTo(PartyRef.newBuilder().setName("dan")).setAmount(5);
+    return dans.addEventsBuilder()
+        .setNumber(dans.getEventsCount())
+        .setKind(kind)
+        .getPaymentBuilder()
+        .setFrom(PartyRef.newBuilder().setName("north"))
+        .setTo(PartyRef.newBuilder().setName("dan"))
+        .setAmount(5);
   }
 
   private List<String> broken() {
     List<Entry> all = new ArrayList<>(record);
-    all.add(new Entry("ListEvents", 3, 4, EventQuery.newBuilder().setParty("dan").build(), dans.build(), ""));
-    all.add(new Entry("GetSummary", 3, 4, PartyQuery.newBuilder().setParty("dan").build(), PartySummary.getDefaultInstance(), ""));
+    all.add(
+        new Entry(
+            "ListEvents", 3, 4, EventQuery.newBuilder().setParty("dan").build(), dans.build(), ""));
+    all.add(
+        new Entry(
+            "GetSummary",
+            3,
+            4,
+            PartyQuery.newBuilder().setParty("dan").build(),
+            PartySummary.getDefaultInstance(),
+            ""));
     return Verdict.of(new History(all)).broken(Promise.FUNDS);
   }
 }

@@ -47,12 +47,15 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
   }
 
   public static Edition read(In in) {
-    List<Issuer> issuers =
-        in.skips(WITH_ISSUERS) ? in.list(Issuer.MAX_COUNT, Issuer::read) : List.of();
+    boolean hasIssuers = in.skips(WITH_ISSUERS);
+    List<Issuer> issuers = hasIssuers ? in.list(Issuer.MAX_COUNT, Issuer::read) : List.of();
     int number = in.id();
     List<String> names = in.list(MAX_CONTRACTS, i -> i.text(MAX_NAME));
     Edition edition = new Edition(number, names, issuers);
     Malformed.unless(edition.contracts.equals(names), "an edition's names are out of order");
+    Malformed.unless(
+        hasIssuers != issuers.isEmpty() && edition.issuers.equals(issuers),
+        "an edition's issuers are missing or out of order");
     return edition;
   }
 

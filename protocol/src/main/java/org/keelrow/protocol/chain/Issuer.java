@@ -27,7 +27,12 @@ public record Issuer(int account, int threshold, List<Integer> signers) implemen
   }
 
   public static Issuer read(In in) {
-    return new Issuer(in.id(), in.id(), in.list(MAX_SIGNERS, In::id));
+    int account = in.id();
+    int threshold = in.id();
+    List<Integer> signers = in.list(MAX_SIGNERS, In::id);
+    var issuer = new Issuer(account, threshold, signers);
+    Malformed.unless(issuer.signers.equals(signers), "an issuer's signers are out of order");
+    return issuer;
   }
 
   public boolean isRetired() {

@@ -3,6 +3,7 @@ package org.keelrow.protocol.chain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -78,7 +79,13 @@ public record Posting(
         in.maybe(each -> Status.read(each, Status.Balance.class)),
         in.list(Integer.MAX_VALUE, each -> Status.read(each, Status.Channel.class)),
         in.list(Integer.MAX_VALUE, Payout::read),
-        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, Payment::read));
+        in.isDone() ? List.of() : readPayments(in));
+  }
+
+  private static List<Payment> readPayments(In in) {
+    List<Payment> payments = in.list(Integer.MAX_VALUE, Payment::read);
+    Malformed.unless(!payments.isEmpty(), "a posting with no payments ends early");
+    return payments;
   }
 
   @Override
