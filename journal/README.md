@@ -62,6 +62,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ledger-archive](ledger-archive.md): Keeping all history as one stream, in which a gap and damage are the same thing.
 - [ledger-memory](ledger-memory.md): Moving finished leases off the heap, into segments that the state lists by hash.
 - [ledger-in-an-exit](ledger-in-an-exit.md): The bytes and CPU of a hand-off at the replicas, and a month's end in pots.
+- [issuers](issuers.md): Showing each payment, gathering signatures on the ledger, and a silent issuer.
+- [collateral-warnings](collateral-warnings.md): Warning a desk by the fixings, without reading its whole book.
 - [ledger-proof](ledger-proof.md): What a block's hash covers, how replicas sign it, and what a node keeps as evidence.
 
 ## Keepers
