@@ -94,3 +94,26 @@ with every log always congested. No drill here filled 2 MB on purpose, so the ga
 
 **A spare thread seals.** Sealing was 14% of a hub's turns in an exit. A shard with more work to do hands a batch of 24 writes or more to a thread that
 sleeps. Always handing over would add a wait in the crew's queue to every save of a full node. What this gains for one hub was not measured.
+
+## What a rebuilt store could still gain
+
+A later profile, of whole-book fixings on five busy cores, was as flat. Signatures were 37% of a traders' process, the rest of the parties' turns 22%, sealing 6%,
+and the store 9%. Profiles from machines with one core had the same shape, with more in sockets. **None of the designs below was built.** The gains are from earlier
+throw-away trials on 0.6.0, from 632 µs. Together they are 13%, which would take 485 µs to about 420, against a goal of 300.
+
+| design | gain | what it needs |
+|---|---|---|
+| Sealing a batch as one | 39 µs | Keepers store, copy and digest single records. So it needs the next two, and a new proof that a copy is whole. |
+| Writing only what changed | 8 µs, and two fifths of the bytes | A record's ciphertext changes throughout, so a keeper cannot apply a change. It would keep chains, until the node wrote the record whole. |
+| The log as the keeper's store | At most 25 µs | An index, its own compaction, and a migration. |
+| No RocksDB for contracts | 12 µs | A killed node would fetch its whole book from its keepers. |
+| A mark in a small sealed record, beside a contract's that stays as it is | Over half of the bytes, on paper | Keepers would defend no mark at all, which weakens a promise. |
+
+**Signatures.** An update makes two and checks two, and each is needed. An end that skipped its check would revoke the base for a version that it might not be able to claim.
+In a warm loop one is made in 9 µs and checked in 37, so their floor is 92 µs. In the fixings they took about 130.
+
+| trial, side by side | result |
+|---|---|
+| Bouncy Castle's check, with the key decoded once | 93 µs against 37 |
+| Keeping the ECDSA engine that signs entries | 3 µs a commit |
+| 8 KB synced by `fdatasync`; `O_DSYNC`; `O_DIRECT` and `fdatasync`; both flags | 186, 184, 170 and 168 µs of CPU, and 0.72 to 0.74 ms each |

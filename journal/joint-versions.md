@@ -41,6 +41,9 @@ reminders. With `-Dsim.far=100`, seeds 0 to 3,399 passed at the first try. These
 A small model of one honest end and a cheat was searched in full, with five versions and two unsaved writes. It holds in 99,852 states. Without the ledger's
 rule it loses a bond. If an end signs a draft while a proposal of its own is out, it loses money, since the draft can stand above a confirmed payment.
 
+On real processes, `keelrow check --seed 7 --seconds 90` held with the round forced on. A drill at 20 ms had a clean audit of 23,984 operations, while its traders were killed
+and wiped, and 48 contracts were claimed at stale versions.
+
 ## Measured
 
 `far-apart.toml` ran once on five cores of a busy machine, and was stopped before its audit. Updates had **a median of 641 ms**, and a p99 of 1,189. Its

@@ -13,4 +13,5 @@ save had also held back later entries for 2 s, and no longer does.
 | By the run's epoch | A node that waits for its keepers makes entries, and has no epoch yet. |
 | **By a receipt in the same atomic write** | Built. It is one record of about 20 bytes for each run that made entries, and is kept for good. |
 
-**Tests.** Three cases of `SegmentsTest` failed while a start ignored the files. They use a log in memory, and no real process was killed for them.
+**Tests.** Three cases of `SegmentsTest` failed while a start ignored the files. In one run on real processes, a node took three commands while all its
+keepers were paused, and was killed 0.6 s after the last answer. The trail then had each of them once.
