@@ -202,6 +202,11 @@ final class Crew {
     }
   }
 
+  /** Whether a thread would be left for chores if every turn that is asked for had one. */
+  synchronized boolean hasSpareThread() {
+    return turnsUnderWay + turns.size() < hands.size();
+  }
+
   synchronized boolean isAtWork() {
     return turnsUnderWay > 0;
   }

@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.function.BooleanSupplier;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,20 +17,28 @@ final class Mailbox {
    */
   static final int MOST_UNREAD = 64;
 
+  /** Fewer messages are checked in less time than another thread takes to wake. */
+  static final int FEWEST_SHARED = 12;
+
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> waitingForRoom = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong messages = new AtomicLong();
 
   /** The weight of the mail that parties have been given and have not read. */
   private final LongSupplier unread;
 
-  Mailbox(LongSupplier unread) {
+  private final BooleanSupplier hasSpareThread;
+
+  Mailbox(LongSupplier unread, BooleanSupplier hasSpareThread) {
     this.unread = unread;
+    this.hasSpareThread = hasSpareThread;
   }
 
   /** Always takes the mail, and returns false if the sender should now wait for room. */
   boolean add(Delivery delivery) {
 
+    messages.addAndGet(delivery.mail().size());
     deliveries.add(delivery);
     return bytes.addAndGet(delivery.bytes()) < FULL_BYTES;
   }
@@ -39,23 +48,34 @@ final class Mailbox {
     resumeIfRoom();
   }
 
-  /** The next delivery. Null if there is none, it is being checked, or too much is unread. */
+  /** The next delivery. Null if there is none, other threads check it, or too much is unread. */
   @Nullable Delivery poll() {
     Delivery next = deliveries.peek();
     if (next == null
-        || !(next.isChecked() || (unread.getAsLong() < MOST_UNREAD && next.leaveUnchecked()))) {
+        || !(next.isChecked()
+            || (unread.getAsLong() < MOST_UNREAD && !isLeftToOthers() && next.leaveUnchecked()))) {
       return null;
     }
     deliveries.remove();
+    messages.addAndGet(-next.mail().size());
     bytes.addAndGet(-next.bytes());
     resumeIfRoom();
     return next;
   }
 
-  /** Whether mail waits that no other thread is checking, and will announce. */
+  /** Whether mail waits that no other thread will check and announce. */
   boolean hasMore() {
     Delivery next = deliveries.peek();
-    return next != null && (!next.isBegun() || next.isChecked());
+    return next != null && (next.isChecked() || !(next.isBegun() || isLeftToOthers()));
+  }
+
+  boolean isEmpty() {
+    return deliveries.isEmpty();
+  }
+
+  /** Checks are most of a busy party's work, and the only part that several threads can share. */
+  private boolean isLeftToOthers() {
+    return messages.get() + unread.getAsLong() >= FEWEST_SHARED && hasSpareThread.getAsBoolean();
   }
 
   private void resumeIfRoom() {

@@ -64,7 +64,7 @@ final class Shard {
     this.tally = tally;
     this.callers = new Callers(tally);
     this.engine = new Engine(params, credits, new NodePorts());
-    this.mailbox = new Mailbox(engine::unread);
+    this.mailbox = new Mailbox(engine::unread, crew::hasSpareThread);
     this.log = new ShardLog(outlets.saver::append, this::onSavedEarly);
     this.crew = crew;
     this.seat = crew.seat(this::turn, this::isLight);
@@ -192,7 +192,7 @@ final class Shard {
     }
 
     hasBacklog = full || cutShort || next != Engine.Next.NEVER;
-    boolean isBusy = cutShort || next != Engine.Next.NEVER;
+    boolean isBusy = cutShort || next != Engine.Next.NEVER || !mailbox.isEmpty();
     if (!(isBusy && log.unsealedWrites() >= WRITES_TO_HAND_OVER && crew.handOver(log::flush))) {
       log.flush();
     }

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,7 +14,7 @@ class MailboxTest {
 
   @Test
   void checkedMailComesOutHoweverMuchIsUnread() {
-    Mailbox mailbox = new Mailbox(() -> Mailbox.MOST_UNREAD);
+    Mailbox mailbox = new Mailbox(() -> Mailbox.MOST_UNREAD, () -> false);
     Delivery delivery = delivery();
     mailbox.add(delivery);
     delivery.check();
@@ -24,7 +26,7 @@ class MailboxTest {
   @Test
   void uncheckedMailStaysUntilThePartiesHaveReadWhatTheyWereGiven() {
     AtomicInteger unread = new AtomicInteger(Mailbox.MOST_UNREAD);
-    Mailbox mailbox = new Mailbox(unread::get);
+    Mailbox mailbox = new Mailbox(unread::get, () -> false);
     mailbox.add(delivery());
     assertThat(mailbox.poll()).isNull();
     assertThat(mailbox.hasMore()).isTrue();
@@ -35,8 +37,26 @@ class MailboxTest {
   }
 
   @Test
+  void aBurstIsLeftToSpareThreadsWhileThereAreAny() {
+    AtomicBoolean spare = new AtomicBoolean(true);
+    Mailbox mailbox = new Mailbox(() -> 0, spare::get);
+    mailbox.add(delivery());
+    assertThat(mailbox.poll()).isNotNull();
+
+    List<Delivery> burst = Stream.generate(this::delivery).limit(Mailbox.FEWEST_SHARED + 1).toList();
+    burst.forEach(mailbox::add);
+    assertThat(mailbox.poll()).isNull();
+    assertThat(mailbox.hasMore()).isFalse();
+    burst.getFirst().check();
+    assertThat(mailbox.poll()).isSameAs(burst.getFirst());
+    assertThat(mailbox.poll()).isNull();
+    spare.set(false);
+    assertThat(mailbox.poll()).isSameAs(burst.get(1));
+  }
+
+  @Test
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
-    Mailbox mailbox = new Mailbox(() -> 0);
+    Mailbox mailbox = new Mailbox(() -> 0, () -> false);
     int added = 1;
     while (mailbox.add(new Delivery(List.of(), 1 << 16, _ -> {}))) {
       assertThat(++added).isLessThan(1000);
