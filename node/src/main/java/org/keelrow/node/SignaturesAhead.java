@@ -34,13 +34,10 @@ final class SignaturesAhead {
 
       @Override
       public Signature sign(Hash digest) {
-        int slot = slotOf(account, digest);
-        Made ahead = made.get(slot);
-        if (ahead == null || ahead.account != account || !ahead.digest.equals(digest)) {
-          return key.sign(digest);
-        }
-        made.compareAndSet(slot, ahead, null);
-        return ahead.signature;
+        Made ahead = made.get(slotOf(account, digest));
+        return ahead != null && ahead.account == account && ahead.digest.equals(digest)
+            ? ahead.signature
+            : key.sign(digest);
       }
     };
   }

@@ -1,11 +1,11 @@
 package org.keelrow.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.message.ChannelMessage;
 
@@ -43,7 +43,8 @@ class MailboxTest {
     mailbox.add(delivery());
     assertThat(mailbox.poll()).isNotNull();
 
-    List<Delivery> burst = Stream.generate(this::delivery).limit(Mailbox.FEWEST_SHARED + 1).toList();
+    List<Delivery> burst =
+        Stream.generate(this::delivery).limit(Mailbox.FEWEST_SHARED + 1).toList();
     burst.forEach(mailbox::add);
     assertThat(mailbox.poll()).isNull();
     assertThat(mailbox.hasMore()).isFalse();

@@ -22,7 +22,8 @@ public sealed interface ChannelMessage extends Message {
           new Accept(
               ChannelVersion.read(in),
               Signature.read(in),
-              in.list(Proposal.MAX_CHANGES, Signature::read));
+              in.list(Proposal.MAX_CHANGES, Signature::read),
+              in.list(Proposal.MAX_CHANGES, Hash::read));
       case 3 -> new Refuse(in.id(), in.count(), Objection.readAll(in));
       case 4 -> new Withdraw(in.count(), Withdrawal.read(in), Signature.read(in));
       case 5 -> new Ping(in.id(), in.flag());
@@ -65,9 +66,18 @@ public sealed interface ChannelMessage extends Message {
     }
   }
 
-  /** The second signature, and one for each removal that the proposer signed. */
-  record Accept(ChannelVersion version, Signature signature, List<Signature> removals)
+  /**
+   * The second signature, and one for each removal that the proposer signed.
+   *
+   * @param closed the leases of those removals, or none. It only lets spare threads check them.
+   */
+  record Accept(
+      ChannelVersion version, Signature signature, List<Signature> removals, List<Hash> closed)
       implements ChannelMessage {
+    public Accept(ChannelVersion version, Signature signature, List<Signature> removals) {
+      this(version, signature, removals, List.of());
+    }
+
     @Override
     public int weight() {
       return 1 + removals.size() / 4;
@@ -81,11 +91,14 @@ public sealed interface ChannelMessage extends Message {
     @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
       signature.isBy(keys.keyOf(from), version.digest(network));
+      for (int i = 0; i < Math.min(removals.size(), closed.size()); i++) {
+        removals.get(i).isBy(keys.keyOf(from), SignedLease.removalDigest(network, closed.get(i)));
+      }
     }
 
     @Override
     public void write(Out out) {
-      out.u8(2).put(version).put(signature).list(removals);
+      out.u8(2).put(version).put(signature).list(removals).list(closed);
     }
   }
 

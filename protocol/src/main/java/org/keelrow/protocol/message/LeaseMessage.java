@@ -77,6 +77,13 @@ public sealed interface LeaseMessage extends Message {
   /** All the signatures, from whoever signed last to everyone. */
   record Complete(LeaseTerms terms, SignedLease signed) implements LeaseMessage {
     @Override
+    public @Nullable Hash toCountersign(Hash network, int to) {
+      return signed.version() instanceof LeaseVersion.Closed
+          ? SignedLease.removalDigest(network, terms.address())
+          : null;
+    }
+
+    @Override
     public void precheck(Hash network, Keyring keys, int from, int to) {
       int position = terms.parties().indexOf(to);
       // An end has seen no signature of a term that comes back from its hub with a mandate.

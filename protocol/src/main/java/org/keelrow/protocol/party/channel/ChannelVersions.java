@@ -17,6 +17,7 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.ShortLived;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.party.seam.ChannelToLease;
 import org.keelrow.protocol.party.seam.ProxyFacts;
@@ -327,11 +328,16 @@ final class ChannelVersions {
   }
 
   private static void sendAcceptance(ChannelContext c, ChannelState channel) {
+    List<Hash> closed = List.of();
+    for (Change change : channel.counted.unapplied()) {
+      closed = change.removal() == null ? closed : ShortLived.add(closed, change.lease());
+    }
     c.outbox.send(
         channel.peer(),
         new ChannelMessage.Accept(
             channel.versions.held(),
             channel.versions.ownSignature(),
-            channel.counted.removalsGiven()));
+            channel.counted.removalsGiven(),
+            closed));
   }
 }
