@@ -10,9 +10,12 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.ForwardOperation;
@@ -104,6 +107,24 @@ class JointVersionsTest {
     world.wires.deliver(drafts.getFirst());
     world.run(1);
     assertThat(world.host(BOB).keepers.disk.peek(key)).isEqualTo(before);
+  }
+
+  @Test
+  void aDraftWhoseOperationCannotBeReadIsIgnored() {
+    ContractVersion base = held(BOB);
+    var next =
+        new ContractVersion(
+            contract, base.number() + 2, base.number(), base.lease(), false, 0, base.state(), true);
+    byte[] unknown = {9};
+    byte[] unwindOfNoLots = {1, 0, 1};
+    for (byte[] operation : List.of(unknown, unwindOfNoLots)) {
+      var step = new Step(Side.FIRST, 1, Step.Kind.APPLY, new Blob(operation), 0, Hash.ZERO);
+      world.wires.deliver(
+          new Wires.Letter(ALICE, BOB, new ContractMessage.Draft(next, List.of(step))));
+      world.run(1);
+    }
+    assertThat(held(BOB)).isEqualTo(base);
+    scene.done(mark(ALICE, PRICE + 1));
   }
 
   private Clients.Request markThatOnlyAliceHolds() {

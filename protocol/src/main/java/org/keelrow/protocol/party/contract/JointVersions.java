@@ -37,12 +37,14 @@ final class JointVersions {
     ContractVersion version = draft.version();
     if (!contract.inFlight.queue.isEmpty()
         || contract.versions.draft() != null
-        || contract.versions.receive(version) != Versions.Reception.CONSIDER
-        || !mayCarry(c, contract, version.number(), draft.steps())) {
+        || contract.versions.receive(version) != Versions.Reception.CONSIDER) {
       return;
     }
     ContractSteps next = new ContractSteps(c, contract);
     try {
+      if (!Refused.ifMalformed(() -> mayCarry(c, contract, version.number(), draft.steps()))) {
+        return;
+      }
       for (Step step : draft.steps()) {
         next.requireConsent(step);
         next.apply(step);
