@@ -12,7 +12,7 @@ import { complain } from './notices.js';
 import { panel } from './panels.js';
 import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
-import { badge, gain, link, meter, paged, searchBox, table, tiles } from './widgets.js';
+import { badge, gain, link, meter, paged, searchBox, table, tiles, warning } from './widgets.js';
 
 const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
 const NEAR_CAP = 0.8;
