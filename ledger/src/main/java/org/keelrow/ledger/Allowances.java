@@ -15,11 +15,18 @@ final class Allowances {
   private final Allowance submissions;
   private final Allowance streams;
   private final Allowance questions;
+private final Allowance pages;
 
   Allowances(long heapBytes) {
     this.submissions = new Allowance("submissions", heapBytes / 8);
     this.streams = new Allowance("followed accounts", heapBytes / 16);
     this.questions = new Allowance("open requests", heapBytes / 32);
+    this.pages = new Allowance("snapshots waiting", heapBytes / 32);
+  }
+
+  /** The pages that a follower names are held only until its snapshot is taken. */
+  Runnable admitPages(Object host, Request.Follow request) {
+    return request.pages() == null || request.pages().size() == 0 ? () -> {} : pages.take(host, request.pages().size());
   }
 
   /** Returns what to run when the request is done with. */
@@ -29,7 +36,7 @@ final class Allowances {
       case Request.Submit(var _, var all) ->
           submissions.take(
               host, BYTES_PER_REQUEST + frameBytes + (long) BYTES_PER_SUBMISSION * all.size());
-      case Request.Follow(var accounts, var _, var _) ->
+      case Request.Follow(var accounts, var _, var _, var _) ->
           streams.take(
               host,
               BYTES_PER_REQUEST

@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.share.ListedNodes;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -60,6 +61,7 @@ final class Chain implements Machine<Chain.Applied> {
       List<Receipt> receipts, long height, Blob outcome, Recording.@Nullable Tip history) {}
 
   final BusyTime applying = new BusyTime();
+final ListedNodes listedNodes = new ListedNodes();
 
   private final RuleBook book;
   private final Genesis genesis;
@@ -99,6 +101,7 @@ final class Chain implements Machine<Chain.Applied> {
     this.feed = feed;
     this.ticker = ticker;
     this.ledger = new Ledger(genesis, Ed25519.SCHEME, book, cold);
+listedNodes.readFrom(ledger);
   }
 
   @Override
@@ -195,6 +198,7 @@ final class Chain implements Machine<Chain.Applied> {
               return made;
             });
     onBlock.accept(block);
+listedNodes.onBlock(block);
     Hash results = feed.add(block);
     outcome.put(results);
     if (history != null) {
@@ -288,8 +292,8 @@ final class Chain implements Machine<Chain.Applied> {
     }
   }
 
-  StatusSnapshot snapshot(@Nullable IntSet accounts) {
-    return locked(state -> state.statusSnapshot(accounts));
+  StatusSnapshot snapshot(@Nullable IntSet accounts, long publicAt) {
+    return locked(state -> state.statusSnapshot(accounts, publicAt));
   }
 
   @Override
@@ -336,7 +340,8 @@ final class Chain implements Machine<Chain.Applied> {
       archive.skipTo(history.tip());
     }
     recording = history;
-    feed.skipTo(ledger.height());
+    listedNodes.readFrom(ledger);
+feed.skipTo(ledger.height());
   }
 
   @Override

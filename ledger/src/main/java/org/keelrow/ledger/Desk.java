@@ -167,6 +167,7 @@ final class Desk implements AutoCloseable {
     Bookmark seen = request.seen();
     Refusal.WRONG_STATE.unless(
         seen == null || log.mayHold(seen), "the ledger lacks blocks that this follower has seen");
+    Refusal.TOO_OLD.unless(request.after() == null || request.pages() == null || feed.goesOnFrom(request.after()), "it needs a snapshot");
     connection.send(Frames.reply(requestId, _ -> {}));
     return new Subscription(
         feed,
@@ -196,7 +197,9 @@ final class Desk implements AutoCloseable {
     return sync().thenApplyAsync(_ -> chain.locked(query), reader).thenCompose(batcher::onceAgreed);
   }
 
-  private ReplicaState state() {
+  boolean leads() { return log.leads(); }
+
+private ReplicaState state() {
     Role role =
         !log.caughtUp() || log.halted() ? Role.STARTING : log.leads() ? Role.LEADER : Role.FOLLOWER;
     return new ReplicaState(role, feed.height());

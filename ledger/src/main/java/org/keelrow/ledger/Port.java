@@ -11,12 +11,19 @@ import org.keelrow.net.FrameHandler;
 
 /** A replica's one port, for clients and other replicas alike: a {@link Session} for each. */
 final class Port implements FrameHandler {
-  private final ReplicaLinks links;
-  private final Function<Connection, Session> opener;
+  /** These take under half of a thread. */
+private static final int HANDSHAKES_A_SECOND = 500;
+
+private final ReplicaLinks links;
+  private final Admission admission;
+private final int threads;
+private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
 
-  Port(ReplicaLinks links, Function<Connection, Session> opener) {
+  Port(ReplicaLinks links, Admission admission, int threads, Function<Connection, Session> opener) {
     this.links = links;
+this.admission = admission;
+this.threads = threads;
     this.opener = opener;
   }
 
@@ -26,12 +33,13 @@ final class Port implements FrameHandler {
 
   @Override
   public void onOpen(Connection connection) {
-    sessions.put(connection, opener.apply(connection));
+    if (links.isReplica(connection.peer()) || links.isOperator(connection.peer()) || admission.admit(connection)) { sessions.put(connection, opener.apply(connection)); } else { connection.close(); }
   }
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
-    Objects.requireNonNull(sessions.get(connection)).receive(frame);
+    Session session = sessions.get(connection);
+if (session != null) { session.receive(frame); }
   }
 
   @Override
@@ -44,7 +52,13 @@ final class Port implements FrameHandler {
 
   @Override
   public void onClose(Connection connection) {
-    Objects.requireNonNull(sessions.remove(connection)).close();
+    admission.release(connection);
+Session session = sessions.remove(connection);
+if (session != null) { session.close(); } }
+
+  @Override
+  public int handshakesPerSecond() {
+    return threads * HANDSHAKES_A_SECOND;
   }
 
   @Override

@@ -36,6 +36,7 @@ final class Session {
   private final ReplicaLinks links;
   private final Desk desk;
   private final Allowances allowances;
+private final Admission admission;
   private final Relay relay = new Relay();
   private final AtomicInteger openRequests = new AtomicInteger();
 
@@ -46,7 +47,8 @@ final class Session {
   private @Nullable Seats seatsTold;
 
   Session(
-      Connection connection, Hash network, ReplicaLinks links, Desk desk, Allowances allowances) {
+      Connection connection, Hash network, ReplicaLinks links, Desk desk, Allowances allowances, Admission admission) {
+this.admission = admission;
     this.allowances = allowances;
     this.connection = connection;
     this.network = network;
@@ -101,11 +103,22 @@ final class Session {
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<? extends Writable> reply = replyTo(request);
     openRequests.incrementAndGet();
+    boolean onlyCalls = endStream == null && !links.isReplica(connection.peer());
+    admission.onBusy(connection);
+    if (subscription != null && request instanceof Request.Probe && desk.leads() && !links.others().isEmpty() && admission.mayMoveOne()) {
+      send(Frames.reply(Frames.MOVE_ON, _ -> {}));
+    }
     reply
         .thenAccept(result -> send(Frames.reply(id, result)))
         .exceptionally(thrown -> refuse(id, thrown))
-        .thenRun(openRequests::decrementAndGet)
+        .thenRun(() -> { if (openRequests.decrementAndGet() == 0 && onlyCalls) { connection.execute(this::noteQuiet); } })
         .thenRun(done);
+  }
+
+  private void noteQuiet() {
+    if (endStream == null && openRequests.get() == 0) {
+      admission.onQuiet(connection);
+    }
   }
 
   private CompletableFuture<? extends Writable> replyTo(Request request) {
@@ -124,14 +137,20 @@ final class Session {
 
   private void follow(long id, Request.Follow request, int frameBytes) {
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
+    admission.onBusy(connection);
+    endStream = () -> {};
+    Refusal.OVERLOADED.unless(admission.admitStream(connection), "this replica has no room for another follower");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<Void> synced = desk.sync();
-    endStream = () -> synced.whenComplete((_, _) -> done.run());
+    var begun = new CompletableFuture<Void>();
+    endStream = () -> synced.whenComplete((_, _) -> { begun.complete(null); done.run(); });
+    var _ = begun.thenRun(allowances.admitPages(connection.host(), request));
     synced
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
                 subscription = desk.subscribe(connection, id, request);
+var _ = subscription.begun().thenRun(() -> begun.complete(null));
               }
             },
             connection::execute)

@@ -21,7 +21,7 @@ final class Candidates {
 
   Candidates(Resolver resolver, Address address, String key, Link.Kind kind) {
     this.address = address;
-    this.lookUp = resolver.lookUp(address, kind == Link.Kind.CONFIGURED || kind == Link.Kind.PROBE);
+    this.lookUp = resolver.lookUp(address, kind.isConfigured() || kind == Link.Kind.PROBE);
     this.book = resolver.book;
     this.key = key;
     this.kind = kind;
@@ -55,7 +55,7 @@ final class Candidates {
     if (at.isUnresolved() || !usesBook()) {
       return true;
     }
-    book.put(key, at.getAddress(), kind == Link.Kind.CONFIGURED);
+    book.put(key, at.getAddress(), kind.isConfigured());
     List<InetAddress> named = lookUp.getNow(List.of());
     if (named.contains(at.getAddress())) {
       return true;

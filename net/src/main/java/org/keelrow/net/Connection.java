@@ -103,6 +103,11 @@ public final class Connection {
     return isOpen() && queuedBytes.get() < WRITABLE_BYTES;
   }
 
+  /** Its handler bounds such connections itself, so others are closed first to make room. */
+  public void keep() {
+    share.keep();
+  }
+
   public boolean isOpen() {
     return channel.isActive();
   }

@@ -17,11 +17,17 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private final Map<InetAddress, Integer> open = new ConcurrentHashMap<>();
 
+  private final HandshakeRate rate;
+
+  ConnectionLimit(int handshakesPerSecond) {
+    this.rate = new HandshakeRate(handshakesPerSecond);
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel child = (Channel) accepted;
     if (child.remoteAddress() instanceof InetSocketAddress remote
-        && open.getOrDefault(remote.getAddress(), 0) < PER_ADDRESS) {
+        && open.getOrDefault(remote.getAddress(), 0) < PER_ADDRESS && rate.admits(remote.getAddress(), System.nanoTime())) {
       InetAddress from = remote.getAddress();
       open.merge(from, 1, Integer::sum);
       child

@@ -45,6 +45,11 @@ public interface FrameHandler {
     return false;
   }
 
+  /** A listener closes further connections before their handshakes, which cost it most. */
+  default int handshakesPerSecond() {
+    return Integer.MAX_VALUE;
+  }
+
   /** The longest frame to accept. A longer one closes the connection before it is read. */
   default int maxFrameBytes(Fingerprint peer) {
     return Connection.MAX_FRAME_BYTES;

@@ -22,11 +22,17 @@ public final class Link implements AutoCloseable {
   enum Kind {
     /** To a process that the config names. */
     CONFIGURED,
-    /** It stands, but a peer gave its address, so it must not crowd out those of the config. */
+    /** The same, but it dials only when it has a frame to send. */
+OCCASIONAL,
+/** It stands, but a peer gave its address, so it must not crowd out those of the config. */
     LISTED,
     ON_DEMAND,
     /** It stands, but uses no earlier address, and its failures are for its owner to report. */
-    PROBE
+    PROBE;
+
+    boolean isConfigured() {
+      return this == CONFIGURED || this == OCCASIONAL;
+    }
   }
 
   /** A way to make one try at a link's endpoint, on the link's thread. */
@@ -65,7 +71,7 @@ public final class Link implements AutoCloseable {
     this.endpoint = endpoint;
     this.handler = handler;
     this.kind = kind;
-    this.standing = kind != Kind.ON_DEMAND;
+    this.standing = kind != Kind.ON_DEMAND && kind != Kind.OCCASIONAL;
   }
 
   synchronized Link through(Dialler other) {
@@ -238,7 +244,7 @@ public final class Link implements AutoCloseable {
     /** A standing link goes to a process that the config names. */
     @Override
     public boolean isTrusted(Fingerprint peer) {
-      return standing;
+      return kind != Kind.ON_DEMAND;
     }
 
     @Override

@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerBudget {
   private static final int MOST_CONNECTIONS = 16_384;
-  private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
+  private static final int MOST_AT_A_REPLICA = 131_072;
+private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
 
   /** An IPv6 customer gets a whole network of this size, so that counts as one address. */
   private static final int ADDRESS_BYTES = 8;
 
   private final long mostBytes;
-  private final int mostConnections;
+  final int mostConnections;
   private final AtomicLong bytes = new AtomicLong();
 
   // Guarded by this. The oldest connection of an address comes first.
@@ -37,14 +38,22 @@ final class PeerBudget {
   private int connections;
 
   PeerBudget(long heapBytes) {
+    this(heapBytes, Descriptors.PEERS.fit(MOST_CONNECTIONS));
+  }
+
+  static PeerBudget ofReplica(long heapBytes) {
+    return new PeerBudget(heapBytes, Descriptors.PEERS_OF_A_REPLICA.fit(MOST_AT_A_REPLICA));
+  }
+
+  private PeerBudget(long heapBytes, int most) {
     this.mostBytes = heapBytes / 4;
     this.mostConnections =
-        Descriptors.PEERS.fit(Math.min(MOST_CONNECTIONS, heapBytes / HEAP_BYTES_A_CONNECTION));
+        (int) Math.min(most, heapBytes / HEAP_BYTES_A_CONNECTION);
   }
 
   synchronized Share admit(Channel channel, @Nullable SocketAddress remote) {
     if (connections >= mostConnections) {
-      largest(_ -> 1).evict("connections");
+      largest(share -> share.kept ? 0 : 1).evict("connections");
     }
     Share share = new Share(channel, addressOf(remote));
     byAddress.computeIfAbsent(share.address, _ -> new LinkedHashSet<>()).add(share);
@@ -90,6 +99,7 @@ final class PeerBudget {
     private final String address;
     private volatile boolean counted = true;
     private volatile boolean evicted;
+private volatile boolean kept;
     private volatile long held; // Changed only under this share's lock.
 
     private Share(Channel channel, String address) {
@@ -103,6 +113,11 @@ final class PeerBudget {
         shed();
       }
       return !evicted;
+    }
+
+    /** Others make way first, when there are too many connections. */
+    void keep() {
+      kept = true;
     }
 
     /** Stops counting the connection, since it has closed or its peer is trusted. */

@@ -76,7 +76,7 @@ final class Reachability {
    * @param misleading the host whose name did not lead there, if any
    */
   synchronized void onAnswered(Link link, InetSocketAddress at, @Nullable Candidates misleading) {
-    if (!spansMachines && link.kind == Link.Kind.CONFIGURED) {
+    if (!spansMachines && link.kind.isConfigured()) {
       spansMachines = at.isUnresolved() || !Resolver.isThisMachine(at.getAddress());
     }
     if (misleading == null) {
@@ -86,7 +86,9 @@ final class Reachability {
     }
   }
 
-  synchronized void onClosed(Link link) {
+  synchronized void forget(Endpoint endpoint) { failures.remove(endpoint); }
+
+synchronized void onClosed(Link link) {
     forgetName(link);
     if (link.kind == Link.Kind.CONFIGURED || link.kind == Link.Kind.LISTED) {
       failures.remove(link.endpoint());
@@ -117,7 +119,7 @@ final class Reachability {
 
   /** A connection can last for months, so the name is asked for again until it is mended. */
   private void watchName(Link link, Candidates host) {
-    var lookUp = transport.resolver.lookUp(host.address, link.kind == Link.Kind.CONFIGURED);
+    var lookUp = transport.resolver.lookUp(host.address, link.kind.isConfigured());
     Runnable judge = () -> judgeName(link, host, lookUp.isDone() ? lookUp.join() : null);
     CompletableFuture.delayedExecutor(transport.patienceMillis(), MILLISECONDS, transport::execute)
         .execute(judge);

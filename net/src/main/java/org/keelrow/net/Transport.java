@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -74,7 +75,8 @@ public final class Transport implements AutoCloseable {
 
   private final Identity identity;
   private final long tickMillis;
-  private final PeerBudget budget = new PeerBudget(Runtime.getRuntime().maxMemory());
+  private final PeerBudget budget;
+private final @Nullable InetAddress source;
   private final EventLoopGroup loops;
   private final SslContext serverTls;
   private final SslContext clientTls;
@@ -92,6 +94,12 @@ public final class Transport implements AutoCloseable {
 
   Transport(
       Identity identity, @Nullable Address proxy, int threads, Duration tick, Resolver resolver) {
+    this(identity, proxy, loopsOf(threads), tick, resolver, new PeerBudget(Runtime.getRuntime().maxMemory()), null);
+  }
+
+  private Transport(Identity identity, @Nullable Address proxy, EventLoopGroup loops, Duration tick, Resolver resolver, PeerBudget budget, @Nullable InetAddress source) {
+    this.budget = budget;
+    this.source = source;
     this.identity = identity;
     this.proxy = proxy;
     this.resolver = resolver;
@@ -105,15 +113,32 @@ public final class Transport implements AutoCloseable {
             SslContextBuilder.forClient()
                 .keyManager(identity.privateKey(), identity.certificate())
                 .endpointIdentificationAlgorithm(null));
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
+    this.loops = loops;
     NetworkProblems.OF_PROCESS.add(reachability);
+  }
+
+  private static EventLoopGroup loopsOf(int threads) {
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
+  }
+
+  /**
+   * Another peer on the same threads, which dials from that address of this machine. It is for a
+   * program that plays a crowd. Closing either closes both.
+   */
+  public Transport as(Identity other, InetAddress from) {
+    return new Transport(other, proxy, loops, Duration.ofMillis(tickMillis), resolver, budget, from);
   }
 
   /** The transport that a config describes. */
   public static Transport of(ProcessConfig config) {
-    return new Transport(Identity.read(config.identity()), config.proxy(), config.threads());
+    long heap = Runtime.getRuntime().maxMemory();
+    return new Transport(Identity.read(config.identity()), config.proxy(), loopsOf(config.threads()), TICK, Resolver.SYSTEM,
+        config.role() == ProcessConfig.Role.LEDGER ? PeerBudget.ofReplica(heap) : new PeerBudget(heap), null);
+  }
+
+  /** How many connections of untrusted peers it can hold. */
+  public int capacity() {
+    return budget.mostConnections;
   }
 
   /** A listening socket. Closing it leaves its connections open. */
@@ -164,7 +189,7 @@ public final class Transport implements AutoCloseable {
             .group(loops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new ConnectionLimit())
+            .handler(new ConnectionLimit(handler.handshakesPerSecond()))
             .childHandler(pipeline(serverTls, null, admits, handler))
             .bind(own)
             .awaitUninterruptibly();
@@ -189,6 +214,16 @@ public final class Transport implements AutoCloseable {
   /** As {@link #connect}, but to an endpoint that a peer has listed, and the config has not. */
   public Link connectToListed(Endpoint endpoint, FrameHandler handler) {
     return dialNow(endpoint, handler, Link.Kind.LISTED);
+  }
+
+  /** As {@link #connectOnDemand}, but to an endpoint that the config names. */
+  public Link connectOccasionally(Endpoint endpoint, FrameHandler handler) {
+    return new Link(this, loops.next(), endpoint, handler, Link.Kind.OCCASIONAL);
+  }
+
+  /** Stops reporting that dials have failed, since it can do without that endpoint. */
+  public void forgetFailures(Endpoint endpoint) {
+    reachability.forget(endpoint);
   }
 
   /** A link that dials only when it has a frame to send. */
@@ -226,7 +261,7 @@ public final class Transport implements AutoCloseable {
         .disableResolver()
         .channel(NioSocketChannel.class)
         .handler(pipeline(clientTls, route, admits, handler))
-        .connect(route.target())
+        .connect(route.target(), source == null ? null : new InetSocketAddress(source, 0))
         .addListener((ChannelFutureListener) Transport::onDialled);
   }
 

@@ -172,7 +172,7 @@ class LedgerAgeBench {
     long started = System.nanoTime();
     var _ = chain.freeze();
     long frozen = System.nanoTime();
-    var _ = chain.snapshot(IntSet.of(0));
+    var _ = chain.snapshot(IntSet.of(0), -1);
     longestImageNanos = Math.max(longestImageNanos, frozen - started);
     longestSnapshotNanos = Math.max(longestSnapshotNanos, System.nanoTime() - frozen);
   }

@@ -1,5 +1,10 @@
 package org.keelrow.ledger.client;
 
+import java.util.concurrent.ThreadFactory;
+import org.keelrow.protocol.codec.Blob;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -35,8 +40,13 @@ public final class Following implements AutoCloseable {
   private static final long PROBE_ID = 1;
   private static final long STREAM_ID = 2;
   private static final long SEATS_ID = 3;
-  private static final long WAKE_MS = 25;
+  
   private static final long RETRY_MS = 50;
+private static final long LONGEST_RETRY_MS = 3000;
+
+/** So many tries come quickly, which is enough to find a replica that is up. */
+private static final int QUICK_TRIES = 4;
+
   private static final int PROBES_PER_THIRD = 8;
 
   /** A stream may have to wait for others' snapshots before it starts. */
@@ -47,7 +57,9 @@ public final class Following implements AutoCloseable {
   private final Network network;
   private final Follower follower;
   private final Consumer<Seats> onSeats;
-  private final Thread thread = Thread.ofPlatform().daemon().name("ledger").unstarted(this::run);
+  private final @Nullable Path directoryFile;
+private final Thread thread;
+private volatile Inbox current = new Inbox();
   private volatile boolean closed;
 
   private final boolean all;
@@ -63,6 +75,9 @@ public final class Following implements AutoCloseable {
   private int failures;
   private @Nullable Bookmark bookmark;
 
+/** It is on the heap only while a snapshot is wanted. */
+private @Nullable DirectoryCopy directory;
+
   Following(
       Transport transport,
       Replicas replicas,
@@ -70,7 +85,9 @@ public final class Following implements AutoCloseable {
       @Nullable Collection<Integer> accounts,
       OptionalLong after,
       Follower follower,
-      Consumer<Seats> onSeats) {
+      Consumer<Seats> onSeats, @Nullable Path directoryFile, ThreadFactory threads) {
+this.directoryFile = directoryFile;
+this.thread = threads.newThread(this::run);
     this.onSeats = onSeats;
     this.transport = transport;
     this.replicas = replicas;
@@ -99,6 +116,7 @@ public final class Following implements AutoCloseable {
       CompletableFuture<Void> earlier = covered;
       covered = new CompletableFuture<>();
       covered.thenRun(() -> earlier.complete(null));
+current.wake();
     }
     return covered.copy();
   }
@@ -122,7 +140,7 @@ public final class Following implements AutoCloseable {
         if (!followAt(replica)) {
           replicas.failed(replica);
           failures++;
-          Thread.sleep(RETRY_MS);
+          Thread.sleep(pauseMs());
         }
       }
     } catch (InterruptedException e) {
@@ -130,18 +148,32 @@ public final class Following implements AutoCloseable {
     }
   }
 
+  /** It grows and is random, so that a whole market does not dial a starting ledger at once. */
+  private long pauseMs() {
+    long longest = Math.clamp(network.params().staleAfterMs() / PROBES_PER_THIRD, RETRY_MS, LONGEST_RETRY_MS);
+    long most = Math.min(RETRY_MS << Math.clamp(failures - (long) QUICK_TRIES, 0, 16), longest);
+    return ThreadLocalRandom.current().nextLong(most / 2, most + 1);
+  }
+
   /** Returns false if the replica failed, and true if there is another reason to start afresh. */
   private boolean followAt(Caller replica) throws InterruptedException {
-    if (!replica.isConnected()) {
+    if (!replica.mayAnswer()) {
       return false;
     }
     var inbox = new Inbox();
-    try (Link link = transport.connectOnDemand(replica.endpoint(), inbox)) {
+current = inbox;
+    try (Link link = transport.connectOccasionally(replica.endpoint(), inbox)) {
       new Session(replica, link, inbox).run();
       return true;
     } catch (IOException e) {
       LOG.debug("Leaving ledger replica {}: {}", replica.endpoint(), e.getMessage());
       return false;
+    }
+  }
+
+  private void openDirectory() {
+    if (directory == null && directoryFile != null) {
+      directory = new DirectoryCopy(directoryFile);
     }
   }
 
@@ -175,12 +207,17 @@ public final class Following implements AutoCloseable {
       this.inbox = inbox;
       long intervalMs = Math.min(network.params().staleAfterMs() / PROBES_PER_THIRD, 1000);
       this.freshness = new Freshness(Duration.ofMillis(intervalMs), ViewClock.now());
+      List<Integer> wanted;
       synchronized (Following.this) {
         this.covering = covered;
-        List<Integer> wanted = followsAll() ? null : List.copyOf(accounts);
-        Long after = covering.isDone() ? height : null;
-        this.request = new Request.Follow(wanted, after, bookmark);
+        wanted = followsAll() ? null : List.copyOf(accounts);
       }
+      if (!covering.isDone()) {
+        openDirectory();
+      }
+      this.request = directory != null
+          ? new Request.Follow(wanted, null, bookmark, directory.begin())
+          : new Request.Follow(wanted, covering.isDone() ? height : null, bookmark, directoryFile == null ? null : Blob.EMPTY);
       // First, since a replica that has been removed answers this and refuses the rest.
       link.send(Frames.request(SEATS_ID, network.id(), new Request.WatchSeats()));
       link.send(Frames.request(STREAM_ID, network.id(), request));
@@ -191,7 +228,7 @@ public final class Following implements AutoCloseable {
         if (freshness.takeTurn(ViewClock.now())) {
           link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
         }
-        byte[] frame = inbox.next(WAKE_MS);
+        byte[] frame = inbox.next(Math.ceilDiv(freshness.quietNanos(ViewClock.now()), 1_000_000));
         if (frame != null) {
           receive(new In(frame));
         } else if (freshness.isOverdue(ViewClock.now(), replicas.patience(failures))) {
@@ -223,6 +260,10 @@ public final class Following implements AutoCloseable {
       List<Status> arrived = new ArrayList<>();
       try {
         long id = Frames.readId(in);
+        if (id == Frames.MOVE_ON) {
+          replicas.spare(replica, () -> { followerFound = true; inbox.wake(); });
+          return;
+        }
         if (id == SEATS_ID) {
           onSeats.accept(Frames.readResult(in, Seats::read));
           return;
@@ -236,9 +277,11 @@ public final class Following implements AutoCloseable {
           return;
         }
         part = Frames.readResult(in, this::readBookmarked);
-        for (In encoded = new In(part.statuses()); !encoded.isDone(); ) {
-          arrived.add(Status.read(encoded));
+        for (Hash page : part.pages()) {
+          Malformed.unless(directory != null, "a page that was not named");
+          decode(requireNonNull(directory).page(page), arrived);
         }
+        decode(part.statuses(), arrived);
         Malformed.unless(
             part.snapshot() ? part.height() >= height : part.height() == height + 1,
             "a block is out of order");
@@ -254,6 +297,7 @@ public final class Following implements AutoCloseable {
       streaming = true;
       lastPartNanos = ViewClock.now();
       midBlock = !part.last();
+if (directory != null) { directory.add(arrived, part.statuses().length); }
       if (part.last() || !follower.takeEarly(part.height(), arrived)) {
         statuses.addAll(arrived);
       }
@@ -267,6 +311,16 @@ public final class Following implements AutoCloseable {
         }
         follower.onBlock(block);
         covering.complete(null);
+        if (directory != null) {
+          directory.save();
+          directory = null;
+        }
+      }
+    }
+
+    private static void decode(byte[] statuses, List<Status> into) {
+      for (In encoded = new In(statuses); !encoded.isDone(); ) {
+        into.add(Status.read(encoded));
       }
     }
 
@@ -288,7 +342,7 @@ public final class Following implements AutoCloseable {
           keep(seen.withDenied(false));
         }
       } catch (Refused why) {
-        if (seen != null && seen.denied()) {
+        if (why.code() == Refusal.TOO_OLD) { openDirectory(); throw new IOException(why.getMessage(), why); } else if (seen != null && seen.denied()) {
           throw new IOException(why.getMessage(), why);
         } else if (seen != null && why.code() == Refusal.WRONG_STATE) {
           LOG.error("No longer following the ledger, since {}", why.detail());
@@ -298,14 +352,14 @@ public final class Following implements AutoCloseable {
         throw why;
       }
       accepted = true;
+failures = 0;
+replicas.onServed();
     }
 
     private void onProbeAnswered(ReplicaState state) {
-      failures = 0;
-      freshness.answered(state.height());
-      if (state.role() == ReplicaState.Role.LEADER) {
-        replicas.spare(replica, () -> followerFound = true);
-      }
+      failures = accepted ? 0 : failures;
+freshness.answered(state.height());
+      
     }
   }
 }

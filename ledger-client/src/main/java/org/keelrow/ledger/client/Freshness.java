@@ -35,6 +35,12 @@ final class Freshness {
     return true;
   }
 
+  /** How long nothing can be due, unless a frame comes. */
+  long quietNanos(long now) {
+    long untilTurn = intervalNanos - (now - sentNanos);
+    return unanswered ? Math.max(untilTurn, intervalNanos / 8) : untilTurn;
+  }
+
   boolean isOverdue(long now, Duration patience) {
     return unanswered && now - sentNanos > patience.toNanos();
   }

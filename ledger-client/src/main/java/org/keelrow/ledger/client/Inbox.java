@@ -1,5 +1,7 @@
 package org.keelrow.ledger.client;
 
+import java.util.Arrays;
+import org.keelrow.net.Fingerprint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -13,7 +15,8 @@ import org.keelrow.net.FrameHandler;
 /** Hands one connection's frames to a thread that may be slow, and stops reading while it is. */
 final class Inbox implements FrameHandler {
   private static final int MAX_BYTES = 8 << 20;
-  private static final byte[] WAKE = new byte[0];
+  private static final byte[] END = new byte[0];
+private static final byte[] WAKE = new byte[1];
 
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -39,13 +42,31 @@ final class Inbox implements FrameHandler {
   @Override
   public void onClose(Connection lost) {
     closed = true;
+    frames.add(END);
+  }
+
+  @Override
+  public boolean onDialFailed() {
+    closed = true;
+    frames.add(END);
+    return true;
+  }
+
+  /** Its probes show whether the replica is there. */
+  @Override
+  public boolean mayRest(Fingerprint peer) {
+    return true;
+  }
+
+  /** Ends a wait for the next frame. */
+  void wake() {
     frames.add(WAKE);
   }
 
   /** The next frame, or null if none came in time. */
   byte @Nullable [] next(long waitMs) throws IOException, InterruptedException {
     byte[] frame = frames.poll(waitMs, MILLISECONDS);
-    if (frame == null) {
+    if (frame == null || Arrays.equals(frame, WAKE)) {
       return null;
     }
     if (frame.length == 0) {

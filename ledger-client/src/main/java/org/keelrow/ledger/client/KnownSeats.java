@@ -61,7 +61,10 @@ public final class KnownSeats {
     return new KnownSeats(config.data(), config.ledger());
   }
 
-  public Seats seats() {
+  /** Another file of that process's data. */
+Path beside(String name) { return file.resolveSibling(name); }
+
+public Seats seats() {
     return seats;
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import java.util.concurrent.ThreadFactory;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -41,7 +42,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LedgerClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerClient.class);
-  private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
+  private static final ThreadFactory THREADS = Thread.ofPlatform().daemon().name("ledger").factory();
+private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
 
   /** As objects and then as events, postings take about twenty times their bytes. */
   private static final long MAX_POSTINGS_BYTES = Runtime.getRuntime().maxMemory() / 128;
@@ -50,25 +52,35 @@ public final class LedgerClient implements AutoCloseable {
   private final Network network;
   private final Replicas replicas;
   private final @Nullable KnownSeats known;
+private final ThreadFactory threads;
   private final List<Outbox> outboxes;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
 
   /** Starts to connect, and keeps to these replicas. The transport stays the caller's to close. */
   public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
-    this(transport, endpoints, null, network);
+    this(transport, endpoints, null, network, THREADS);
   }
 
-  /** The same, but while it follows the ledger, it learns of replicas that come and go. */
+  /**
+   * The same, for a node or a keeper, of which there are very many. It connects only to the replica
+   * that it uses, learns of replicas that come and go, and keeps the directory on disk.
+   */
   public LedgerClient(Transport transport, KnownSeats known, Network network) {
-    this(transport, known.seats().replicas(), known, network);
+    this(transport, known, network, THREADS);
+  }
+
+  /** The same, with each follower on one of these threads. */
+  public LedgerClient(Transport transport, KnownSeats known, Network network, ThreadFactory threads) {
+    this(transport, known.seats().replicas(), known, network, threads);
   }
 
   private LedgerClient(
-      Transport transport, List<Endpoint> endpoints, @Nullable KnownSeats known, Network network) {
+      Transport transport, List<Endpoint> endpoints, @Nullable KnownSeats known, Network network, ThreadFactory threads) {
+this.threads = threads;
     this.known = known;
     this.transport = transport;
     this.network = network;
-    this.replicas = new Replicas(transport, endpoints, network);
+    this.replicas = new Replicas(transport, endpoints, network, known == null);
     this.outboxes = Stream.of(Traffic.values()).map(kind -> new Outbox(replicas, kind)).toList();
   }
 
@@ -101,7 +113,7 @@ public final class LedgerClient implements AutoCloseable {
   private Following start(
       @Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
     var following =
-        new Following(transport, replicas, network, accounts, after, follower, this::learn);
+        new Following(transport, replicas, network, accounts, after, follower, this::learn, known == null || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) ? null : known.beside("directory"), threads);
     followings.add(following);
     return following;
   }

@@ -32,12 +32,19 @@ final class Replicas implements AutoCloseable {
 
   private final Transport transport;
   private final Hash network;
+private final boolean standing;
   private volatile List<Caller> callers = List.of();
   private final long firstPatienceMs;
   private final AtomicReference<Caller> chosen = new AtomicReference<>();
   private volatile boolean closed;
 
-  Replicas(Transport transport, List<Endpoint> endpoints, Network network) {
+  Replicas(Transport transport, List<Endpoint> endpoints, Network network) { this(transport, endpoints, network, true); }
+
+/**
+   * @param standing whether to stay connected to all, as only a few of the ledger's clients can
+   */
+  Replicas(Transport transport, List<Endpoint> endpoints, Network network, boolean standing) {
+    this.standing = standing;
     this.transport = transport;
     this.network = network.id();
     this.firstPatienceMs = Math.clamp(network.params().staleAfterMs() / 3, 750, 3000);
@@ -56,12 +63,28 @@ final class Replicas implements AutoCloseable {
             .map(
                 to ->
                     Objects.requireNonNullElseGet(
-                        before.remove(to), () -> new Caller(transport, to, network)))
+                        before.remove(to), () -> connect(to)))
             .toList();
     if (chosen.get() == null || !lists(chosen.get())) {
       chosen.set(any());
     }
     before.values().forEach(Caller::close);
+  }
+
+  private Caller connect(Endpoint replica) {
+    var caller = new Caller(transport, replica, network, standing);
+    if (!standing && replica.address().literal() == null) {
+      // So that it has an address to fail over to, should names fail later.
+      var _ = caller.call(new Request.Describe(), ReplicaState::read, GIVE_UP);
+    }
+    return caller;
+  }
+
+  /** One serves it. Those that it no longer dials may be back too, for all it knows. */
+  void onServed() {
+    if (!standing) {
+      callers.forEach(caller -> transport.forgetFailures(caller.endpoint()));
+    }
   }
 
   boolean lists(Caller replica) {
@@ -88,12 +111,12 @@ final class Replicas implements AutoCloseable {
     return callers.get(replica);
   }
 
-  /** The replica in use, or the next one that is connected. */
+  /** The replica in use, or the next one that may answer. */
   Caller choice() {
     Caller first = requireNonNull(chosen.get());
     Caller replica = first;
     for (int i = 0; i < callers.size(); i++) {
-      if (replica.isConnected()) {
+      if (replica.mayAnswer()) {
         chosen.compareAndSet(first, replica);
         return replica;
       }

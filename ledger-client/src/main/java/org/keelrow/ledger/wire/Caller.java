@@ -18,16 +18,26 @@ import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 
-/** A standing connection to one replica, for requests that have one reply each. */
+/** A connection to one replica, for requests that have one reply each. */
 public final class Caller implements AutoCloseable {
   private final Hash network;
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
   private final Link link;
+private final boolean standing;
 
+  /** It dials now, and again whenever it is not connected. */
   public Caller(Transport transport, Endpoint replica, Hash network) {
+    this(transport, replica, network, true);
+  }
+
+  /**
+   * @param standing false to dial only for a call, and to hang up when none comes for long
+   */
+  public Caller(Transport transport, Endpoint replica, Hash network, boolean standing) {
     this.network = network;
-    this.link = transport.connect(replica, new Replies());
+    this.standing = standing;
+    this.link = standing ? transport.connect(replica, new Replies()) : transport.connectOccasionally(replica, new Replies());
   }
 
   public Endpoint endpoint() {
@@ -38,13 +48,17 @@ public final class Caller implements AutoCloseable {
     return link.connection() != null;
   }
 
+  /** False if it is known that a call would fail. */
+  public boolean mayAnswer() {
+    return !standing || isConnected();
+  }
+
   /** Fails with the replica's refusal, a lost or missing connection, or a timeout. */
   public <T> CompletableFuture<T> call(Request request, Function<In, T> reader, Duration limit) {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<In>();
     waiting.put(id, reply);
-    Connection connection = link.connection();
-    if (connection == null || !connection.send(Frames.request(id, network, request))) {
+    if (!mayAnswer() || !link.send(Frames.request(id, network, request))) {
       reply.completeExceptionally(unreachable());
     }
     return reply
@@ -72,9 +86,15 @@ public final class Caller implements AutoCloseable {
       }
     }
 
-    /** Every process has one of these to each replica, and seldom uses it. */
+    /** Most processes seldom use it. */
     @Override
     public boolean mayRest(Fingerprint peer) {
+      return true;
+    }
+
+    @Override
+    public boolean onDialFailed() {
+      waiting.values().forEach(reply -> reply.completeExceptionally(unreachable()));
       return true;
     }
 

@@ -21,6 +21,9 @@ public final class Frames {
   /** The longest request from a client. */
   public static final int MAX_CLIENT_BYTES = 1 << 20;
 
+  /** The id of an empty frame by which a leader asks a follower of blocks to use another replica. */
+  public static final long MOVE_ON = Integer.MAX_VALUE;
+
   private static final int MAX_DETAIL_CHARS = 500;
 
   private Frames() {}

@@ -67,9 +67,11 @@ public sealed interface Request extends Writable {
    *
    * @param accounts absent for all
    * @param after the last block that the client has; absent to start with a snapshot
+   * @param pages the first eight bytes of the hash of each {@link DirectoryPage} that it has; absent if it keeps none.
+   *     With {@code after} it is empty, and asks for the refusal {@code TOO_OLD} in place of a snapshot.
    */
-  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen)
-      implements Request {
+  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen, @Nullable Blob pages) implements Request {
+public static final int MAX_PAGES = 32_768;
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
@@ -78,11 +80,15 @@ public sealed interface Request extends Writable {
      */
     public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
 
+    public Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) {
+      this(accounts, after, seen, null);
+    }
+
     private static Follow read(In in) {
       return new Follow(
           in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)),
           in.maybe(In::count),
-          in.maybe(Bookmark::read));
+          in.maybe(Bookmark::read), in.maybe(i -> Blob.read(i, Long.BYTES * MAX_PAGES)));
     }
 
     @Override
@@ -95,7 +101,7 @@ public sealed interface Request extends Writable {
       if (after != null) {
         out.count(after);
       }
-      out.maybe(seen);
+      out.maybe(seen).maybe(pages);
     }
   }
 

@@ -30,6 +30,11 @@ public final class Feed {
     return height;
   }
 
+  /** Whether a follower at that height needs no snapshot. */
+  public synchronized boolean goesOnFrom(long after) {
+    return after >= height || recent.containsKey(after + 1);
+  }
+
   public Duration sinceLastBlock() {
     return Duration.ofNanos(System.nanoTime() - releasedNanos);
   }

@@ -1,20 +1,46 @@
 package org.keelrow.ledger.feed;
 
-import java.util.Iterator;
-import org.keelrow.ledger.wire.BlockPart;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.DirectoryPage;
+import org.keelrow.protocol.crypto.Hash;
+import java.util.Iterator;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.keelrow.protocol.codec.Out;
-
-/** Cuts a block into parts, each only when it can be sent. */
-record Parts(Block header, Iterator<byte[]> statuses) {
+import java.util.Queue;
+/**
+ * Cuts a block into parts, each only when it can be sent.
+ *
+ * @param directory comes first, in a snapshot
+ * @param held the pages that the follower has, which are only named
+ */
+record Parts(Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses) {
   private static final int PART_BYTES = 128 << 10;
 
+  Parts(Block header, Iterator<byte[]> statuses) {
+    this(header, new ArrayDeque<>(0), LongSet.of(), statuses);
+  }
+
   BlockPart next() {
-    Out out = new Out();
-    while (statuses.hasNext() && out.size() < PART_BYTES) {
-      out.raw(statuses.next());
+    List<Hash> named = new ArrayList<>();
+    while (isHeldNext()) {
+      named.add(directory.remove().hash());
     }
-    return new BlockPart(
-        header.height(), header.snapshot(), header.byLane(), out.toBytes(), !statuses.hasNext());
+    Out out = new Out();
+    while (hasMore() && !isHeldNext() && out.size() < PART_BYTES) {
+      out.raw(directory.isEmpty() ? statuses.next() : directory.remove().statuses().bytes());
+    }
+    return new BlockPart(header.height(), header.snapshot(), header.byLane(), named, out.toBytes(), !hasMore());
+  }
+
+  private boolean isHeldNext() {
+    return !directory.isEmpty() && held.contains(directory.element().hash().w0());
+  }
+
+  private boolean hasMore() {
+    return !directory.isEmpty() || statuses.hasNext();
   }
 }

@@ -1,15 +1,20 @@
 package org.keelrow.ledger.feed;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.ledger.wire.Request.Follow;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.chain.Block;
+import java.util.Collections;
+import org.keelrow.ledger.wire.DirectoryPage;
+import org.keelrow.protocol.codec.In;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.ledger.StatusSnapshot;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
  * Encodes followers' snapshots, for one thread. The public statuses are most of each, and when a
@@ -17,37 +22,35 @@ import org.keelrow.protocol.ledger.StatusSnapshot;
  */
 final class SnapshotEncoder {
   private long height = -1;
-  private List<byte[]> directory = List.of();
+  private List<Status> directory = List.of();
+  private @Nullable List<DirectoryPage> pages;
 
-  /** For a follower of these accounts, or of all. */
-  Parts encode(StatusSnapshot whole, @Nullable IntSet accounts) {
-    Block snapshot = whole.head();
-    Block header = new Block(snapshot.height(), true, snapshot.byLane(), List.of());
-    boolean ownOnly = accounts != null && accounts.contains(Follow.WITHOUT_DIRECTORY);
-    List<Status> own =
-        snapshot.statuses().stream()
-            .filter(
-                status ->
-                    ownOnly
-                        ? !Collections.disjoint(accounts, status.accounts())
-                        : !status.isPublic())
-            .toList();
-    List<byte[]> shared = ownOnly ? List.of() : directoryOf(snapshot);
-    Stream<byte[]> rest = Stream.concat(own.stream(), whole.records().get()).map(Status::encode);
-    return new Parts(header, Stream.concat(shared.stream(), rest).iterator());
+  /** At which it has the public statuses already. */
+  long height() {
+    return height;
   }
 
-  private List<byte[]> directoryOf(Block snapshot) {
+  /** For a follower of these accounts, or of all, which has those pages of the directory. */
+  Parts encode(StatusSnapshot whole, @Nullable IntSet accounts, Blob held) {
+    Block snapshot = whole.head();
     if (snapshot.height() != height) {
-      Stream<Status> shared = snapshot.statuses().stream().filter(Status::isPublic);
-      Parts parts = new Parts(snapshot, shared.map(Status::encode).iterator());
-      List<byte[]> pieces = new ArrayList<>();
-      while (parts.statuses().hasNext()) {
-        pieces.add(parts.next().statuses());
-      }
-      directory = pieces;
       height = snapshot.height();
+      directory = snapshot.statuses().stream().filter(Status::isPublic).toList();
+      pages = null;
     }
-    return directory;
+    Block header = new Block(height, true, snapshot.byLane(), List.of());
+    List<Status> own = snapshot.statuses().stream().filter(status -> !status.isPublic()).toList();
+    Stream<byte[]> rest = Stream.concat(own.stream(), whole.records().get()).map(Status::encode);
+    if (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) {
+      List<Status> theirs = directory.stream().filter(status -> !Collections.disjoint(accounts, status.accounts())).toList();
+      return new Parts(header, Stream.concat(theirs.stream().map(Status::encode), rest).iterator());
+    }
+    if (pages == null) {
+      pages = DirectoryPage.cut(directory);
+    }
+    long[] names = new long[held.size() / Long.BYTES];
+    In in = new In(held.bytes());
+    Arrays.setAll(names, _ -> in.i64());
+    return new Parts(header, new ArrayDeque<>(pages), new LongOpenHashSet(names), rest.iterator());
   }
 }

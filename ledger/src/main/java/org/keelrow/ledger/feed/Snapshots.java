@@ -1,5 +1,6 @@
 package org.keelrow.ledger.feed;
 
+import org.keelrow.protocol.codec.Blob;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,23 +27,27 @@ public final class Snapshots implements AutoCloseable {
   /** Each byte that is sent adds so much to that limit, since a hub's grows with its age. */
   private static final int NANOS_A_BYTE = 500;
 
-  /** The state at this moment, for a follower of some accounts or, with null, of all. */
+  /** The state at this moment, for a follower of some accounts or, with null, of all. The public statuses may be left out, if that is the height. */
   @FunctionalInterface
   public interface Source {
-    StatusSnapshot snapshot(@Nullable IntSet accounts);
+    StatusSnapshot snapshot(@Nullable IntSet accounts, long publicAt);
   }
 
   /** One follower's snapshot. */
   final class Sending {
     private final Client client;
     private final @Nullable IntSet accounts;
-    private final AtomicLong extraNanos = new AtomicLong();
+    private volatile Blob pages;
+private final AtomicLong extraNanos = new AtomicLong();
     final CompletableFuture<Parts> taken = new CompletableFuture<>();
 
     /** To be completed once it is sent or unwanted. It fails if sending takes too long. */
     final CompletableFuture<Void> done = new CompletableFuture<>();
 
-    private Sending(Client client, @Nullable IntSet accounts) {
+    private Sending(Client client, @Nullable IntSet accounts, Blob held) {
+this.pages = held;
+// One that is no longer wanted may stay in the queue, where nothing counts its bytes.
+var _ = done.whenComplete((_, _) -> pages = Blob.EMPTY);
       this.client = client;
       this.accounts = accounts;
     }
@@ -62,7 +67,7 @@ public final class Snapshots implements AutoCloseable {
       limitTo(SENDING_LIMIT.toNanos());
       done.whenComplete((_, _) -> release(client));
       if (!done.isDone()) {
-        taken.complete(encoder.encode(source.snapshot(accounts), accounts));
+        taken.complete(encoder.encode(source.snapshot(accounts, encoder.height()), accounts, pages));
       }
     }
 
@@ -96,8 +101,8 @@ public final class Snapshots implements AutoCloseable {
   }
 
   /** Takes a snapshot when there is room. */
-  synchronized Sending take(Client client, @Nullable IntSet accounts) {
-    var sending = new Sending(client, accounts);
+  synchronized Sending take(Client client, @Nullable IntSet accounts, Blob pages) {
+    var sending = new Sending(client, accounts, pages);
     waiting.add(client, sending);
     startNext();
     return sending;

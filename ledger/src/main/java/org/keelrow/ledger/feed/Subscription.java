@@ -1,5 +1,7 @@
 package org.keelrow.ledger.feed;
 
+import org.keelrow.protocol.codec.Blob;
+import java.util.concurrent.CompletableFuture;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Function;
@@ -19,7 +21,12 @@ public final class Subscription implements AutoCloseable {
   private final Function<BlockPart, byte[]> framing;
   private final @Nullable IntSet accounts;
 
-  /** The last block sent in full. */
+  private final CompletableFuture<Void> begun = new CompletableFuture<>();
+
+/** Those that the follower has, until its snapshot is asked for. */
+private Blob pages;
+
+/** The last block sent in full. */
   private long sent;
 
   private @Nullable Parts sending;
@@ -43,11 +50,15 @@ public final class Subscription implements AutoCloseable {
     this.framing = framing;
     this.accounts = request.accounts() == null ? null : new IntOpenHashSet(request.accounts());
     this.sent = request.after() == null ? NOTHING_YET : request.after();
-    feed.add(this);
+    this.pages = request.after() == null && request.pages() != null ? request.pages() : Blob.EMPTY;
+feed.add(this);
     wake();
   }
 
-  /** There may be more to send, or room for it. Any thread may call this. */
+  /** Done once it has sent anything. */
+public CompletableFuture<Void> begun() { return begun; }
+
+/** There may be more to send, or room for it. Any thread may call this. */
   public void wake() {
     connection.execute(this::pump);
   }
@@ -64,6 +75,7 @@ public final class Subscription implements AutoCloseable {
         return;
       }
       connection.send(framing.apply(part));
+begun.complete(null);
       if (part.last()) {
         sent = part.height();
         sending = null;
@@ -76,7 +88,8 @@ public final class Subscription implements AutoCloseable {
     if (sending == null && sent < feed.height()) {
       EncodedBlock next = feed.at(sent + 1);
       if (next == null) {
-        snapshot = snapshots.take(Client.on(connection), accounts);
+        snapshot = snapshots.take(Client.on(connection), accounts, pages);
+pages = Blob.EMPTY;
         snapshot.done.exceptionally(this::giveUp);
         askForPart(snapshot);
       } else {

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.feed;
 
+import org.keelrow.protocol.codec.Blob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ class SnapshotEncoderTest {
   private Parts encode(long height, int account) {
     List<Integer> byLane = Collections.nCopies(Lane.values().length, 0);
     var head = new Block(height, true, byLane, statuses(height, account));
-    return encoder.encode(new StatusSnapshot(head, Stream::empty), null);
+    return encoder.encode(new StatusSnapshot(head, Stream::empty), null, Blob.EMPTY);
   }
 
   private static List<Status> read(Parts parts) {
@@ -36,7 +37,7 @@ class SnapshotEncoderTest {
 
   @Test
   void followersAtOneHeightShareThePublicBytesAndNothingElse() {
-    assertThat(encode(7, 1).statuses().next()).isSameAs(encode(7, 2).statuses().next());
+    assertThat(encode(7, 1).directory().element()).isSameAs(encode(7, 2).directory().element());
     assertThat(read(encode(7, 3))).isEqualTo(statuses(7, 3));
     assertThat(read(encode(8, 3))).isEqualTo(statuses(8, 3));
   }

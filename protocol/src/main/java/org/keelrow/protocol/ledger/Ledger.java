@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
@@ -222,7 +223,13 @@ public final class Ledger {
 
   /** The same for these accounts or for all, with the long part of the work left for later. */
   public StatusSnapshot statusSnapshot(@Nullable IntSet accounts) {
-    List<Status> head = state.statuses(accounts == null ? IntSets.fromTo(0, accounts()) : accounts);
+    return statusSnapshot(accounts, -1);
+  }
+
+  /** The same, but without the public statuses if this is the height of those that its caller has. */
+  public StatusSnapshot statusSnapshot(@Nullable IntSet accounts, long publicAt) {
+    List<Status> head = publicAt == height ? new ArrayList<>() : state.publicStatuses();
+    head.addAll(state.balances(accounts == null ? IntSets.fromTo(0, accounts()) : accounts));
     return new StatusSnapshot(
         new Block(height, true, Collections.nCopies(Lane.values().length, 0), head),
         state.records(accounts));

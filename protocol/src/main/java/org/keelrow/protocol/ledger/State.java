@@ -200,13 +200,17 @@ final class State {
     };
   }
 
-  /** The public statuses, and these accounts' balances. */
-  List<Status> statuses(Collection<Integer> wanted) {
+  List<Status> publicStatuses() {
     List<Status> statuses = new ArrayList<>(calendar());
     statuses.addAll(accounts.listings());
     channels.all().forEach(held -> statuses.add(held.status()));
     statuses.addAll(accounts.directory().fixings().all());
-    wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
+    return statuses;
+}
+
+List<Status> balances(Collection<Integer> wanted) {
+List<Status> statuses = new ArrayList<>();
+wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
     return statuses;
   }
 

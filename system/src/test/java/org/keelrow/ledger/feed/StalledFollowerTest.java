@@ -1,5 +1,6 @@
 package org.keelrow.ledger.feed;
 
+import org.keelrow.protocol.codec.Blob;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -41,7 +42,7 @@ class StalledFollowerTest {
     var stalled = new CompletableFuture<Boolean>();
     try (var transport = new Transport(Identity.generate(), null, 2);
         var snapshots =
-            new Snapshots(_ -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
+            new Snapshots((_, _) -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
       var replica =
           transport.listen(
               Address.loopback(0),
@@ -81,10 +82,10 @@ class StalledFollowerTest {
     BlockingQueue<String> taken = new LinkedBlockingQueue<>();
     List<CompletableFuture<Void>> unsent = new ArrayList<>();
     try (var snapshots =
-        new Snapshots(_ -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
+        new Snapshots((_, _) -> new StatusSnapshot(block(0, List.of()), Stream::empty))) {
       for (int i = 0; i <= 100; i++) {
         String host = i < 100 ? "greedy" : "other";
-        Snapshots.Sending sending = snapshots.take(new Client(host, i), null);
+        Snapshots.Sending sending = snapshots.take(new Client(host, i), null, Blob.EMPTY);
         unsent.add(sending.done);
         sending.taken.thenRun(() -> taken.add(host));
       }
