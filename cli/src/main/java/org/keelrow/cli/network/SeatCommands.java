@@ -58,8 +58,7 @@ abstract class SeatCommands implements Callable<Integer> {
     SeatChange changeAt(Site site) {
       KnownSeats known = new LedgerSeats(site).known();
       for (Endpoint card : cards) {
-        if (Stream.concat(Stream.of(known.seats()), known.earlier().stream())
-            .allMatch(seats -> seats.of(card.fingerprint()).isEmpty())) {
+        if (known.seats().of(card.fingerprint()).isEmpty() && !known.hasLeft(card.fingerprint())) {
           throw Failure.refused("The ledger has no replica " + card + ". See 'keelrow cards'.");
         }
       }

@@ -1,5 +1,8 @@
 package org.keelrow.ledger.client;
 
+import org.keelrow.net.Fingerprint;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,6 +30,7 @@ public final class KnownSeats {
   private static final int MOST_EARLIER = 64;
 
   private final Path file;
+private final boolean mayStartOver;
   private volatile Seats seats;
 
   // Guarded by this.
@@ -40,6 +44,16 @@ public final class KnownSeats {
    * @param listed by the config, which may have been edited since the file was written
    */
   public KnownSeats(Path data, List<Endpoint> listed) {
+    this(data, listed, true);
+  }
+
+  /** A replica never goes back to its config alone, since it would then count another majority. */
+  public static KnownSeats ofReplica(Path data, List<Endpoint> listed) {
+    return new KnownSeats(data, listed, false);
+  }
+
+  private KnownSeats(Path data, List<Endpoint> listed, boolean mayStartOver) {
+    this.mayStartOver = mayStartOver;
     this.file = data.resolve("replicas");
     this.configured = listed;
     this.seats = Seats.founding(listed);
@@ -58,7 +72,7 @@ public final class KnownSeats {
   }
 
   public static KnownSeats of(ProcessConfig config) {
-    return new KnownSeats(config.data(), config.ledger());
+    return new KnownSeats(config.data(), config.ledger(), config.role() != ProcessConfig.Role.LEDGER);
   }
 
   /** Another file of that process's data. */
@@ -101,26 +115,31 @@ public Seats seats() {
     PlainFiles.write(file, RecordFrames.frame(0, out.toBytes()));
   }
 
-  /**
-   * Takes an edit of the config. If that lists as many replicas as are known, a new card takes the
-   * seat at its place. Any other edit with a new card makes it go by the config alone.
-   */
+  /** Takes an edit of the config. A new card that fits no seat makes it go by the config alone. */
   public synchronized void configure(List<Endpoint> listed) {
-    List<Endpoint> added = new ArrayList<>(listed);
-    added.removeAll(configured);
-    added.removeAll(seats.replicas());
-    configured = listed;
-    if (!learnt || (!added.isEmpty() && listed.size() != seats.seats().size())) {
-      seats = Seats.founding(listed);
-      learnt = false;
-      return;
-    }
     List<Seats.Seat> next = new ArrayList<>(seats.seats());
-    for (Endpoint card : added) {
-      int place =
-          seats.of(card.fingerprint()).map(seats.seats()::indexOf).orElse(listed.indexOf(card));
-      next.set(place, next.get(place).heldBy(card));
+    for (Endpoint card : listed) {
+      if (!configured.contains(card) && !hasLeft(card.fingerprint())) {
+        Optional<Seats.Seat> seat = seats.of(card.fingerprint()).or(() -> replacedBy(card, listed));
+        seat.ifPresent(old -> next.set(seats.seats().indexOf(old), old.heldBy(card)));
+        learnt &= seat.isPresent() || !mayStartOver;
+      }
     }
-    seats = new Seats(seats.version(), next);
+    configured = listed;
+    seats = learnt ? new Seats(seats.version(), next) : Seats.founding(listed);
+  }
+
+  /** Whether that replica once had a seat, and has none now. */
+  public synchronized boolean hasLeft(Fingerprint replica) {
+    return seats.of(replica).isEmpty() && earlier.stream().anyMatch(then -> then.of(replica).isPresent());
+  }
+
+  /** The one that stood at its place, among today's seats or else in the config. */
+  private Optional<Seats.Seat> replacedBy(Endpoint card, List<Endpoint> listed) {
+    return Stream.of(seats.replicas(), configured)
+        .filter(before -> before.size() == listed.size())
+        .flatMap(before -> seats.of(before.get(listed.indexOf(card)).fingerprint()).stream())
+        .filter(seat -> Seats.founding(listed).of(seat.fingerprint()).isEmpty())
+        .findFirst();
   }
 }

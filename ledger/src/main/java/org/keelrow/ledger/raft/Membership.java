@@ -38,7 +38,7 @@ public final class Membership {
   public Membership(
       Path data, List<Endpoint> listed, Fingerprint identity, @Nullable Integer seat) {
     requireDistinct(listed);
-    this.known = new KnownSeats(data, listed);
+    this.known = KnownSeats.ofReplica(data, listed);
     this.identity = identity;
     this.founder = seat == null;
     this.configured = listed.size();
@@ -100,8 +100,7 @@ public final class Membership {
   }
 
   public boolean wasRemoved() {
-    return !isSeated()
-        && known.earlier().stream().anyMatch(seats -> seats.of(identity).isPresent());
+    return known.hasLeft(identity);
   }
 
   /** The settled seats, and then any later ones that a log is known to hold. */

@@ -1,0 +1,45 @@
+package org.keelrow.ledger.client;
+
+import org.keelrow.net.Address;
+import org.junit.jupiter.api.BeforeEach;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.crypto.Hash;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class KnownSeatsTest {
+  private final List<Endpoint> cards = IntStream.range(1, 7).mapToObj(port -> new Endpoint(Address.loopback(port), Fingerprint.of(new Hash(port, 0, 0, 0).encode()))).toList();
+  private final Seats five = new Seats(1, Seats.founding(cards.subList(0, 5)).seats());
+
+  @TempDir Path data;
+
+  @BeforeEach
+  void grow() {
+    new KnownSeats(data, cards.subList(0, 3)).learn(five);
+  }
+
+  @Test
+  void anEditOfTheFoundersListChangesOneSeatAndKeepsTheNewcomers() {
+    var moved = new Endpoint(Address.loopback(99), cards.get(0).fingerprint());
+    Seats seats = KnownSeats.ofReplica(data, List.of(moved, cards.get(5), cards.get(2))).seats();
+    assertThat(seats.replicas()).containsExactly(moved, cards.get(5), cards.get(2), cards.get(3), cards.get(4));
+  }
+
+  @Test
+  void aListThatFitsNoSeatIsTakenByAMemberAndNotByAReplica() {
+    List<Endpoint> other = cards.subList(5, 6);
+    assertThat(new KnownSeats(data, other).seats().replicas()).isEqualTo(other);
+    assertThat(KnownSeats.ofReplica(data, other).seats()).isEqualTo(five);
+  }
+
+  @Test
+  void anOlderListIsIgnored() {
+    var known = new KnownSeats(data, cards.subList(0, 3));
+    known.learn(Seats.founding(cards.subList(0, 3)));
+    assertThat(known.seats()).isEqualTo(five);
+  }
+}
