@@ -44,7 +44,9 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** Works out the reply to each kind of request. */
 final class Desk implements AutoCloseable {
-  private final ReplicatedLog<?> log;
+  final KeeperRoll keepers;
+
+private final ReplicatedLog<?> log;
   private final Batcher batcher;
   private final Intake intake;
   private final Chain chain;
@@ -73,6 +75,7 @@ final class Desk implements AutoCloseable {
       Upgrades upgrades,
       SeatChanges seats) {
     this.seats = seats;
+this.keepers = new KeeperRoll(seats.links(), chain);
     this.upgrades = upgrades;
     this.log = log;
     this.batcher = batcher;
@@ -109,7 +112,9 @@ final class Desk implements AutoCloseable {
                 return _ -> {};
               });
       case Request.Probe _ -> probe();
-      case Request.AskTime _ ->
+      case Request.AskKeepers _ -> CompletableFuture.supplyAsync(keepers::report, reader);
+case Request.RequireKeepers _ -> keepers.requireAll().<Writable>thenApply(_ -> _ -> {});
+case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
@@ -126,7 +131,7 @@ final class Desk implements AutoCloseable {
                 return out -> out.maybe(held);
               });
 
-      case Request.Follow _, Request.WatchSeats _, Request.Collect _, Request.Return _ ->
+      case Request.Follow _, Request.WatchSeats _, Request.ListKeepers _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import org.keelrow.net.Endpoint;
+import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ this.admission = admission;
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         follow(id, follow, frame.length);
-      } else if (request instanceof Request.WatchSeats) {
+      } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) { desk.keepers.add(connection, keepers); } else if (request instanceof Request.WatchSeats) {
         seatsWatch = id;
         tellSeats();
       } else {
@@ -150,6 +152,7 @@ this.admission = admission;
             () -> {
               if (connection.isOpen()) {
                 subscription = desk.subscribe(connection, id, request);
+desk.keepers.add(connection, List.of());
 var _ = subscription.begun().thenRun(() -> begun.complete(null));
               }
             },
@@ -190,6 +193,7 @@ var _ = subscription.begun().thenRun(() -> begun.complete(null));
 
   void close() {
     relay.close();
+desk.keepers.remove(connection);
     if (subscription != null) {
       subscription.close();
     }

@@ -1,5 +1,9 @@
 package org.keelrow.ledger;
 
+import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.chain.Profile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,9 +116,7 @@ class UpgradeTest {
 
   /** Such a keeper cannot greet a replica, so to the ledger it is one that has never come. */
   @Test
-  @ExpectedToFail(
-      value = "read-7: the ledger lists no keeper, so it cannot miss one",
-      withExceptions = AssertionError.class)
+  
   void theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease() throws Exception {
     try (TestNetwork net = stored()) {
       for (int seat = 0; seat < 3; seat++) {
@@ -122,7 +124,26 @@ class UpgradeTest {
       }
       net.settle();
 
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keeper");
+      try (var node = new Transport(Identity.generate(), null, 1);
+          var keeper = new Transport(Identity.generate(), null, 1);
+          var atNode = new LedgerClient(node, net.seats.subList(1, 2), net.network);
+          var atKeeper = new LedgerClient(keeper, net.seats.subList(2, 3), net.network)) {
+        var profile = new Profile("party-0", "", In.decode(node.identity().fingerprint().bytes(), Hash::read), null);
+        var recorder = new Recorder();
+        atNode.followAll(recorder);
+        net.client.submit(net.tx(0, new Item.Publish(1, profile))).get();
+        Await.until("its listing", () -> recorder.statuses(Status.Listing.class).stream().anyMatch(listing -> listing.profile().equals(profile)));
+        var card = new Endpoint(net.unusedAddress(), keeper.identity().fingerprint());
+        atNode.listKeepers(List.of(card));
+        recorder.awaitCurrent();
+        recorder.awaitCurrent();
+        assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keeper").hasMessageContaining(card.toString());
+
+        var watch = new Recorder();
+        atKeeper.followWithoutDirectory(watch);
+        watch.awaitCurrent();
+        assertThat(upgrade(net).edition()).isEqualTo(FULL.latest());
+      }
     }
   }
 
@@ -159,7 +180,8 @@ class UpgradeTest {
 
     try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
         var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
-      return client.upgrade().get();
+      client.requireKeepers().get();
+return client.upgrade().get();
     }
   }
 

@@ -66,21 +66,10 @@ public final class ReplicaCommands {
       description =
           "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
               + " once every replica has this release")
-  void upgrade(@Mixin IssuerOption issuers, @Mixin SiteOption folder, @Mixin Screen screen) {
-
-    Site site = folder.existing();
-    ProcessConfig replica =
-        site.homes().stream()
-            .map(Home::config)
-            .filter(config -> config.role() == ProcessConfig.Role.LEDGER)
-            .findFirst()
-            .orElseThrow(
-                () -> Failure.refused(site.folder() + " has no replica. Run it where one is."));
-    Identity identity = Identity.read(replica.identity());
-    List<Endpoint> itself = List.of(new Endpoint(replica.listen(), identity.fingerprint()));
-    try (var transport = new Transport(identity, null, 1);
-        var ledger = new LedgerClient(transport, itself, site.genesis().network())) {
-      Status.Rules rules = ledger.upgrade(issuers.named()).join();
+  void upgrade(@Option(names = "--without-absent", description = "Do not wait for keepers that are down or on an earlier release") boolean withoutAbsent, @Mixin IssuerOption issuers, @Mixin SiteOption folder, @Mixin Screen screen) throws InterruptedException {
+try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
+if (!withoutAbsent) { operator.awaitKeepers(); }
+Status.Rules rules = operator.ledger.upgrade(issuers.named()).join();
       screen.say(
           "The ledger follows %s from block %s on."
               .formatted(rules.edition(), Words.number(rules.from())));
@@ -89,11 +78,7 @@ public final class ReplicaCommands {
       }
     } catch (CompletionException e) {
       if (e.getCause() instanceof Refused why) {
-        throw why.code() == Refusal.OVERLOADED
-            ? new Failure(
-                Failure.Exit.UNAVAILABLE,
-                replica.name() + " is down or has no quorum. It is safe to run this again.")
-            : Failure.refused("Nothing was changed, since " + why.detail() + ".");
+        throw ReplicaOperator.failure(why);
       }
       throw e;
     }

@@ -1,5 +1,8 @@
 package org.keelrow.cli.network;
 
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import org.keelrow.protocol.rules.Refusal;
 import java.util.Comparator;
 import java.util.List;
 import org.keelrow.cli.text.Failure;
@@ -18,7 +21,9 @@ import org.keelrow.protocol.rules.Refused;
 
 /** A client of one replica on this machine, with that replica's own identity. */
 final class ReplicaOperator implements AutoCloseable {
-  final LedgerClient ledger;
+  private static final int KEEPERS_WAIT_S = 15;
+
+final LedgerClient ledger;
   private final Transport transport;
 
   /** Picks a replica that has a seat and is not leaving, and prefers one that runs. */
@@ -40,6 +45,23 @@ final class ReplicaOperator implements AutoCloseable {
     this.transport = new Transport(Identity.read(replica.config().identity()), null, 1);
     this.ledger =
         new LedgerClient(transport, List.of(replica.endpoint()), site.genesis().network());
+  }
+
+  /** Gives keepers that are starting a while to follow the ledger. */
+  void awaitKeepers() throws InterruptedException {
+    for (int second = 0; ; second++) {
+      try {
+        ledger.requireKeepers().join();
+        return;
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof Refused why) || why.code() != Refusal.NOT_READY) {
+          throw e;
+        } else if (second == KEEPERS_WAIT_S) {
+          throw Failure.refused("Nothing was changed, since " + why.detail() + ". Upgrade and start them or, if they are gone, give --without-absent.");
+        }
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   static Failure failure(Refused why) {

@@ -1,5 +1,7 @@
 package org.keelrow.ledger.client;
 
+import org.keelrow.net.Endpoint;
+import java.util.function.Supplier;
 import java.util.concurrent.ThreadFactory;
 import org.keelrow.protocol.codec.Blob;
 import java.nio.file.Path;
@@ -40,6 +42,7 @@ public final class Following implements AutoCloseable {
   private static final long PROBE_ID = 1;
   private static final long STREAM_ID = 2;
   private static final long SEATS_ID = 3;
+private static final long KEEPERS_ID = 4;
   
   private static final long RETRY_MS = 50;
 private static final long LONGEST_RETRY_MS = 3000;
@@ -58,6 +61,7 @@ private static final int QUICK_TRIES = 4;
   private final Follower follower;
   private final Consumer<Seats> onSeats;
   private final @Nullable Path directoryFile;
+private final Supplier<List<Endpoint>> keepers;
 private final Thread thread;
 private volatile Inbox current = new Inbox();
   private volatile boolean closed;
@@ -85,7 +89,8 @@ private @Nullable DirectoryCopy directory;
       @Nullable Collection<Integer> accounts,
       OptionalLong after,
       Follower follower,
-      Consumer<Seats> onSeats, @Nullable Path directoryFile, ThreadFactory threads) {
+      Consumer<Seats> onSeats, @Nullable Path directoryFile, Supplier<List<Endpoint>> keepers, ThreadFactory threads) {
+this.keepers = keepers;
 this.directoryFile = directoryFile;
 this.thread = threads.newThread(this::run);
     this.onSeats = onSeats;
@@ -195,7 +200,8 @@ current = inbox;
     private List<Status> statuses = new ArrayList<>();
     private final MessageDigest shown = Hash.sha256();
     private @Nullable BlockHeader header;
-    private boolean accepted;
+    private List<Endpoint> keepersListed = List.of();
+private boolean accepted;
     private boolean midBlock;
     private boolean streaming;
     private long lastPartNanos = ViewClock.now();
@@ -227,6 +233,10 @@ current = inbox;
       while (!closed && !shouldMakeWay()) {
         if (freshness.takeTurn(ViewClock.now())) {
           link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
+        }
+        if (accepted && !keepers.get().equals(keepersListed)) {
+          keepersListed = keepers.get();
+          link.send(Frames.request(KEEPERS_ID, network.id(), new Request.ListKeepers(keepersListed)));
         }
         byte[] frame = inbox.next(Math.ceilDiv(freshness.quietNanos(ViewClock.now()), 1_000_000));
         if (frame != null) {

@@ -55,6 +55,7 @@ private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
 private final ThreadFactory threads;
   private final List<Outbox> outboxes;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
+private volatile List<Endpoint> keepers = List.of();
 
   /** Starts to connect, and keeps to these replicas. The transport stays the caller's to close. */
   public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
@@ -113,7 +114,7 @@ this.threads = threads;
   private Following start(
       @Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
     var following =
-        new Following(transport, replicas, network, accounts, after, follower, this::learn, known == null || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) ? null : known.beside("directory"), threads);
+        new Following(transport, replicas, network, accounts, after, follower, this::learn, known == null || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) ? null : known.beside("directory"), () -> keepers, threads);
     followings.add(following);
     return following;
   }
@@ -127,6 +128,16 @@ this.threads = threads;
       }
       replicas.use(known.seats().replicas());
     }
+  }
+
+  /** Tells the replica that it follows who its keepers are, so that a new edition waits for them. */
+  public void listKeepers(List<Endpoint> own) {
+    keepers = own.stream().limit(Request.ListKeepers.MAX_COUNT).toList();
+  }
+
+  /** Fails with {@code NOT_READY} if a new edition would leave a listed keeper behind. Only an operator may ask. */
+  public CompletableFuture<Boolean> requireKeepers() {
+    return replicas.call(new Request.RequireKeepers(), In::isDone);
   }
 
   /** Takes the replicas of a config that has been edited. */

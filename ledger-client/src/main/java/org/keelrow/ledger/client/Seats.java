@@ -42,7 +42,7 @@ public record Seats(long version, List<Seat> seats) implements Writable {
     }
 
     public static Seat read(In in) {
-      return new Seat(in.id(), endpoint(in), in.count());
+      return new Seat(in.id(), readCard(in), in.count());
     }
 
     public Fingerprint fingerprint() {
@@ -56,8 +56,7 @@ public record Seats(long version, List<Seat> seats) implements Writable {
     @Override
     public void write(Out out) {
       out.count(number)
-          .text(holder.address().toString())
-          .bytes(fingerprint().bytes())
+          .put(card(holder))
           .count(sinceMs);
     }
   }
@@ -84,14 +83,18 @@ public record Seats(long version, List<Seat> seats) implements Writable {
     return read;
   }
 
-  private static Endpoint endpoint(In in) {
+  public static Writable card(Endpoint process) {
+    return out -> out.text(process.address().toString()).bytes(process.fingerprint().bytes());
+  }
+
+  public static Endpoint readCard(In in) {
     try {
       String text = in.text(LONGEST_ADDRESS);
       Address address = Address.parse(text);
       Malformed.unless(address.toString().equals(text), "a port with leading zeros");
       return new Endpoint(address, Fingerprint.of(in.bytes(Fingerprint.BYTES)));
     } catch (IllegalArgumentException e) {
-      throw new Malformed("not a replica's card");
+      throw new Malformed("not a card");
     }
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.wire;
 
+import org.keelrow.net.Endpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
@@ -46,6 +47,9 @@ public sealed interface Request extends Writable {
       case 19 -> new WatchSeats();
       case 20 -> new ChangeSeats(Seats.read(in));
       case 21 -> new AskWhole();
+      case 22 -> new ListKeepers(in.list(ListKeepers.MAX_COUNT, Seats::readCard));
+      case 23 -> new AskKeepers();
+      case 24 -> new RequireKeepers();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -209,6 +213,32 @@ public static final int MAX_PAGES = 32_768;
     @Override
     public void write(Out out) {
       out.u8(19);
+    }
+  }
+
+  /** No reply. A node names its keepers on the connection on which it follows. */
+  record ListKeepers(List<Endpoint> keepers) implements Request {
+    public static final int MAX_COUNT = 6;
+
+    @Override
+    public void write(Out out) {
+      out.u8(22).list(keepers.stream().map(Seats::card).toList());
+    }
+  }
+
+  /** The keepers that nodes have listed at the replica, and who follows it. */
+  record AskKeepers() implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(23);
+    }
+  }
+
+  /** Nothing, or the refusal {@code NOT_READY} if a new edition would leave a keeper behind. */
+  record RequireKeepers() implements FromOperator {
+    @Override
+    public void write(Out out) {
+      out.u8(24);
     }
   }
 
