@@ -1,18 +1,21 @@
 package org.keelrow.ledger;
 
-import org.keelrow.net.Connection;
 import java.time.Duration;
-import org.keelrow.net.Fingerprint;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Places;
-import java.util.function.Predicate;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Problem;
-import java.util.SequencedMap;
+
 /** Decides which clients a replica holds, when there are more than it has room for. */
 final class Admission {
-  /** A connection that follows nothing and has been quiet for so long is dialled again if needed. */
+  /**
+   * A connection that follows nothing and has been quiet for so long is dialled again if needed.
+   */
   private static final Duration IDLE = Duration.ofSeconds(2);
 
   private static final Duration WARNS_FOR = Duration.ofMinutes(1);
@@ -41,7 +44,9 @@ final class Admission {
 
   synchronized boolean admit(Connection connection) {
     Map.Entry<Connection, Long> quietest = quietSince.firstEntry();
-    if (connections.isFull() && quietest != null && System.nanoTime() - quietest.getValue() > IDLE.toNanos()) {
+    if (connections.isFull()
+        && quietest != null
+        && System.nanoTime() - quietest.getValue() > IDLE.toNanos()) {
       release(quietest.getKey());
       quietest.getKey().close();
     }
@@ -53,12 +58,20 @@ final class Admission {
     return true;
   }
 
+  boolean hasRoomToSpare(int listedNodes) {
+    return listedNodes <= mostStreams / 8;
+  }
+
   boolean admitStream(Connection connection) {
     return take(streams, connection);
   }
 
   private boolean take(Places<Connection> places, Connection connection) {
-    boolean taken = places.take(connection, connection.host(), isMember.test(connection.peer()) ? connection.peer() : null);
+    boolean taken =
+        places.take(
+            connection,
+            connection.host(),
+            isMember.test(connection.peer()) ? connection.peer() : null);
     if (!taken) {
       refusedNanos = System.nanoTime();
     }
@@ -93,7 +106,11 @@ final class Admission {
   }
 
   @Nullable Problem problem() {
-    return System.nanoTime() - refusedNanos >= WARNS_FOR.toNanos() ? null
-        : Problem.warning("clients_refused", "has turned clients away, since it has room for only %d followers. Raise its heap or its limit of open files".formatted(mostStreams));
+    return System.nanoTime() - refusedNanos >= WARNS_FOR.toNanos()
+        ? null
+        : Problem.warning(
+            "clients_refused",
+            "has turned clients away, since it has room for only %d followers. Raise its heap or its limit of open files"
+                .formatted(mostStreams));
   }
 }

@@ -15,7 +15,7 @@ final class Allowances {
   private final Allowance submissions;
   private final Allowance streams;
   private final Allowance questions;
-private final Allowance pages;
+  private final Allowance pages;
 
   Allowances(long heapBytes) {
     this.submissions = new Allowance("submissions", heapBytes / 8);
@@ -26,7 +26,9 @@ private final Allowance pages;
 
   /** The pages that a follower names are held only until its snapshot is taken. */
   Runnable admitPages(Object host, Request.Follow request) {
-    return request.pages() == null || request.pages().size() == 0 ? () -> {} : pages.take(host, request.pages().size());
+    return request.pages() == null || request.pages().size() == 0
+        ? () -> {}
+        : pages.take(host, request.pages().size());
   }
 
   /** Returns what to run when the request is done with. */

@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.share.ListedNodes;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -22,6 +21,7 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.history.ChainHead;
 import org.keelrow.ledger.history.Step;
 import org.keelrow.ledger.raft.Machine;
+import org.keelrow.ledger.share.ListedNodes;
 import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Block;
@@ -61,7 +61,7 @@ final class Chain implements Machine<Chain.Applied> {
       List<Receipt> receipts, long height, Blob outcome, Recording.@Nullable Tip history) {}
 
   final BusyTime applying = new BusyTime();
-final ListedNodes listedNodes = new ListedNodes();
+  final ListedNodes listedNodes = new ListedNodes();
 
   private final RuleBook book;
   private final Genesis genesis;
@@ -101,7 +101,7 @@ final ListedNodes listedNodes = new ListedNodes();
     this.feed = feed;
     this.ticker = ticker;
     this.ledger = new Ledger(genesis, Ed25519.SCHEME, book, cold);
-listedNodes.readFrom(ledger);
+    listedNodes.readFrom(ledger);
   }
 
   @Override
@@ -198,7 +198,7 @@ listedNodes.readFrom(ledger);
               return made;
             });
     onBlock.accept(block);
-listedNodes.onBlock(block);
+    listedNodes.onBlock(block);
     Hash results = feed.add(block);
     outcome.put(results);
     if (history != null) {
@@ -341,7 +341,7 @@ listedNodes.onBlock(block);
     }
     recording = history;
     listedNodes.readFrom(ledger);
-feed.skipTo(ledger.height());
+    feed.skipTo(ledger.height());
   }
 
   @Override

@@ -46,7 +46,7 @@ import org.keelrow.protocol.rules.Refusal;
 final class Desk implements AutoCloseable {
   final KeeperRoll keepers;
 
-private final ReplicatedLog<?> log;
+  private final ReplicatedLog<?> log;
   private final Batcher batcher;
   private final Intake intake;
   private final Chain chain;
@@ -75,7 +75,7 @@ private final ReplicatedLog<?> log;
       Upgrades upgrades,
       SeatChanges seats) {
     this.seats = seats;
-this.keepers = new KeeperRoll(seats.links(), chain);
+    this.keepers = new KeeperRoll(seats.links(), chain);
     this.upgrades = upgrades;
     this.log = log;
     this.batcher = batcher;
@@ -93,6 +93,7 @@ this.keepers = new KeeperRoll(seats.links(), chain);
   CompletableFuture<? extends Writable> answer(Client client, Request request) {
     return switch (request) {
       case Request.FromReplica(byte[] call) -> serveReplica(call).thenApply(Blob::new);
+      case Request.Greet _ -> serveReplica(Call.TERM.with(new byte[0])).thenApply(Blob::new);
       case Request.Submit submit ->
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
@@ -113,8 +114,8 @@ this.keepers = new KeeperRoll(seats.links(), chain);
               });
       case Request.Probe _ -> probe();
       case Request.AskKeepers _ -> CompletableFuture.supplyAsync(keepers::report, reader);
-case Request.RequireKeepers _ -> keepers.requireAll().<Writable>thenApply(_ -> _ -> {});
-case Request.AskTime _ ->
+      case Request.RequireKeepers _ -> keepers.requireAll().<Writable>thenApply(_ -> _ -> {});
+      case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
@@ -131,7 +132,11 @@ case Request.AskTime _ ->
                 return out -> out.maybe(held);
               });
 
-      case Request.Follow _, Request.WatchSeats _, Request.ListKeepers _, Request.Collect _, Request.Return _ ->
+      case Request.Follow _,
+          Request.WatchSeats _,
+          Request.ListKeepers _,
+          Request.Collect _,
+          Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }
@@ -172,7 +177,9 @@ case Request.AskTime _ ->
     Bookmark seen = request.seen();
     Refusal.WRONG_STATE.unless(
         seen == null || log.mayHold(seen), "the ledger lacks blocks that this follower has seen");
-    Refusal.TOO_OLD.unless(request.after() == null || request.pages() == null || feed.goesOnFrom(request.after()), "it needs a snapshot");
+    Refusal.TOO_OLD.unless(
+        request.after() == null || request.pages() == null || feed.goesOnFrom(request.after()),
+        "it needs a snapshot");
     connection.send(Frames.reply(requestId, _ -> {}));
     return new Subscription(
         feed,
@@ -202,9 +209,15 @@ case Request.AskTime _ ->
     return sync().thenApplyAsync(_ -> chain.locked(query), reader).thenCompose(batcher::onceAgreed);
   }
 
-  boolean leads() { return log.leads(); }
+  int listedNodes() {
+    return chain.listedNodes.count();
+  }
 
-private ReplicaState state() {
+  boolean leads() {
+    return log.leads();
+  }
+
+  private ReplicaState state() {
     Role role =
         !log.caughtUp() || log.halted() ? Role.STARTING : log.leads() ? Role.LEADER : Role.FOLLOWER;
     return new ReplicaState(role, feed.height());

@@ -1,23 +1,24 @@
 package org.keelrow.ledger;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.ledger.wire.Request;
-import org.keelrow.ledger.client.Seats;
-import java.util.stream.Stream;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.rules.Refusal;
+
 /**
- * The keepers that members' nodes list, and who follows this replica. A keeper of an earlier release
- * cannot follow, and would answer no dispute under a new edition.
+ * The keepers that members' nodes list, and who follows this replica. A keeper of an earlier
+ * release cannot follow, and would answer no dispute under a new edition.
  */
 final class KeeperRoll {
   private static final int MOST_SHOWN = 8;
@@ -25,7 +26,9 @@ final class KeeperRoll {
   /** What one replica has seen. */
   record Report(List<Endpoint> listed, List<Fingerprint> following) implements Writable {
     static Report read(In in) {
-      return new Report(in.list(Integer.MAX_VALUE, Seats::readCard), in.list(Integer.MAX_VALUE, each -> Fingerprint.of(each.raw(Fingerprint.BYTES))));
+      return new Report(
+          in.list(Integer.MAX_VALUE, Seats::readCard),
+          in.list(Integer.MAX_VALUE, each -> Fingerprint.of(each.raw(Fingerprint.BYTES))));
     }
 
     @Override
@@ -54,26 +57,43 @@ final class KeeperRoll {
   }
 
   Report report() {
-    return new Report(followers.values().stream().flatMap(List::stream).distinct().toList(), followers.keySet().stream().map(Connection::peer).toList());
+    return new Report(
+        followers.values().stream().flatMap(List::stream).distinct().toList(),
+        followers.keySet().stream().map(Connection::peer).toList());
   }
 
-  /** Refuses with {@code NOT_READY} if a new edition is due, and a listed keeper follows no replica. */
+  /**
+   * Refuses with {@code NOT_READY} if a new edition is due, and a listed keeper follows no replica.
+   */
   CompletableFuture<Void> requireAll() {
     if (chain.editions().inForce().number() >= chain.editions().supported().number()) {
       return CompletableFuture.completedFuture(null);
     }
     // The upgrade itself names a replica that is silent.
-    List<CompletableFuture<Report>> asked = links.others().stream()
-        .map(seat -> links.ask(seat, new Request.AskKeepers(), Report::read).exceptionally(_ -> new Report(List.of(), List.of()))).toList();
+    List<CompletableFuture<Report>> asked =
+        links.others().stream()
+            .map(
+                seat ->
+                    links
+                        .ask(seat, new Request.AskKeepers(), Report::read)
+                        .exceptionally(_ -> new Report(List.of(), List.of())))
+            .toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-        .thenRun(() -> requireAll(Stream.concat(Stream.of(report()), asked.stream().map(CompletableFuture::join)).toList()));
+        .thenRun(
+            () ->
+                requireAll(
+                    Stream.concat(Stream.of(report()), asked.stream().map(CompletableFuture::join))
+                        .toList()));
   }
 
   private static void requireAll(List<Report> reports) {
     Map<Fingerprint, Endpoint> absent = new LinkedHashMap<>();
-    reports.forEach(report -> report.listed.forEach(keeper -> absent.put(keeper.fingerprint(), keeper)));
+    reports.forEach(
+        report -> report.listed.forEach(keeper -> absent.put(keeper.fingerprint(), keeper)));
     reports.forEach(report -> report.following.forEach(absent::remove));
-    Refusal.NOT_READY.unless(absent.isEmpty(),
-        "not every keeper follows the ledger with this release (%d missing, such as %s)".formatted(absent.size(), absent.values().stream().limit(MOST_SHOWN).toList()));
+    Refusal.NOT_READY.unless(
+        absent.isEmpty(),
+        "not every keeper follows the ledger with this release (%d missing, such as %s)"
+            .formatted(absent.size(), absent.values().stream().limit(MOST_SHOWN).toList()));
   }
 }

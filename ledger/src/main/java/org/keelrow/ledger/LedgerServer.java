@@ -128,17 +128,23 @@ public final class LedgerServer implements AutoCloseable {
             new Upgrades(links, log, chain),
             new SeatChanges(membership, links, log, archive::isWhole));
     var admission = new Admission(transport.capacity(), chain.listedNodes::contains);
-var figures = new Figures(chain, intake, archive);
+    var figures = new Figures(chain, intake, archive);
     problems
         .watch(this::problem)
         .watch(cold::problem)
         .watch(log::slowness)
-        .watch(this::replicasAway).watch(admission::problem)
+        .watch(this::replicasAway)
+        .watch(admission::problem)
         .watch(this::oldEdition)
         .watch(archive::problem);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     var allowances = new Allowances(Runtime.getRuntime().maxMemory());
-    this.port = new Port(links, admission, config.threads(), from -> new Session(from, network, links, desk, allowances, admission));
+    this.port =
+        new Port(
+            links,
+            admission,
+            config.threads(),
+            from -> new Session(from, network, links, desk, allowances, admission));
     transport.listen(config.listen(), _ -> true, port);
     loops.repeat("batches", batcher::appendNext);
     for (int i = 0; i < config.threads(); i++) {

@@ -1,7 +1,6 @@
 package org.keelrow.ledger;
 
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.keelrow.ledger.wire.Frames;
@@ -12,18 +11,18 @@ import org.keelrow.net.FrameHandler;
 /** A replica's one port, for clients and other replicas alike: a {@link Session} for each. */
 final class Port implements FrameHandler {
   /** These take under half of a thread. */
-private static final int HANDSHAKES_A_SECOND = 500;
+  private static final int HANDSHAKES_A_SECOND = 500;
 
-private final ReplicaLinks links;
+  private final ReplicaLinks links;
   private final Admission admission;
-private final int threads;
-private final Function<Connection, Session> opener;
+  private final int threads;
+  private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
 
   Port(ReplicaLinks links, Admission admission, int threads, Function<Connection, Session> opener) {
     this.links = links;
-this.admission = admission;
-this.threads = threads;
+    this.admission = admission;
+    this.threads = threads;
     this.opener = opener;
   }
 
@@ -33,13 +32,21 @@ this.threads = threads;
 
   @Override
   public void onOpen(Connection connection) {
-    if (links.isReplica(connection.peer()) || links.isOperator(connection.peer()) || admission.admit(connection)) { sessions.put(connection, opener.apply(connection)); } else { connection.close(); }
+    if (links.isReplica(connection.peer())
+        || links.isOperator(connection.peer())
+        || admission.admit(connection)) {
+      sessions.put(connection, opener.apply(connection));
+    } else {
+      connection.close();
+    }
   }
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     Session session = sessions.get(connection);
-if (session != null) { session.receive(frame); }
+    if (session != null) {
+      session.receive(frame);
+    }
   }
 
   @Override
@@ -53,8 +60,11 @@ if (session != null) { session.receive(frame); }
   @Override
   public void onClose(Connection connection) {
     admission.release(connection);
-Session session = sessions.remove(connection);
-if (session != null) { session.close(); } }
+    Session session = sessions.remove(connection);
+    if (session != null) {
+      session.close();
+    }
+  }
 
   @Override
   public int handshakesPerSecond() {

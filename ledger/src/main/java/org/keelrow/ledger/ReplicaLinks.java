@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
@@ -134,7 +135,10 @@ final class ReplicaLinks implements Peers {
     Relay relay =
         holder == null || holder.isConnected() ? null : relays.get(holder.endpoint().fingerprint());
     return relay == null
-        ? ask(peer, new Request.FromReplica(request), in -> in.bytes(Frames.MAX_BYTES))
+        ? ask(
+            peer,
+            Call.of(request) == Call.TERM ? new Request.Greet() : new Request.FromReplica(request),
+            in -> in.bytes(Frames.MAX_BYTES))
         : relay.call(request, CALL_LIMIT);
   }
 

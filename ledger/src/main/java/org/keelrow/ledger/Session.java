@@ -1,20 +1,18 @@
 package org.keelrow.ledger;
 
-import org.keelrow.net.Endpoint;
-import java.util.List;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.feed.Subscription;
-import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -38,7 +36,7 @@ final class Session {
   private final ReplicaLinks links;
   private final Desk desk;
   private final Allowances allowances;
-private final Admission admission;
+  private final Admission admission;
   private final Relay relay = new Relay();
   private final AtomicInteger openRequests = new AtomicInteger();
 
@@ -49,8 +47,13 @@ private final Admission admission;
   private @Nullable Seats seatsTold;
 
   Session(
-      Connection connection, Hash network, ReplicaLinks links, Desk desk, Allowances allowances, Admission admission) {
-this.admission = admission;
+      Connection connection,
+      Hash network,
+      ReplicaLinks links,
+      Desk desk,
+      Allowances allowances,
+      Admission admission) {
+    this.admission = admission;
     this.allowances = allowances;
     this.connection = connection;
     this.network = network;
@@ -68,14 +71,16 @@ this.admission = admission;
           replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
       Request request = Frames.readRequest(in, network);
       Refusal.DECLINED.unless(
-          replica || !isOnlyForReplicas(request), "only replicas may send this");
+          replica || !(request instanceof Request.AmongReplicas), "only replicas may send this");
       Refusal.DECLINED.unless(
           !(request instanceof Request.FromOperator) || links.isOperator(connection.peer()),
           "only the operator may do that, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         follow(id, follow, frame.length);
-      } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) { desk.keepers.add(connection, keepers); } else if (request instanceof Request.WatchSeats) {
+      } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) {
+        desk.keepers.add(connection, keepers);
+      } else if (request instanceof Request.WatchSeats) {
         seatsWatch = id;
         tellSeats();
       } else {
@@ -84,12 +89,6 @@ this.admission = admission;
     } catch (Refused | Malformed e) {
       refuse(id, e);
     }
-  }
-
-  private static boolean isOnlyForReplicas(Request request) {
-    return request instanceof Request.FromReplica(byte[] call)
-        ? !Arrays.equals(call, Call.TERM.with(new byte[0]))
-        : request instanceof Request.AmongReplicas;
   }
 
   /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
@@ -107,13 +106,22 @@ this.admission = admission;
     openRequests.incrementAndGet();
     boolean onlyCalls = endStream == null && !links.isReplica(connection.peer());
     admission.onBusy(connection);
-    if (subscription != null && request instanceof Request.Probe && desk.leads() && !links.others().isEmpty() && admission.mayMoveOne()) {
+    if (subscription != null
+        && request instanceof Request.Probe
+        && desk.leads()
+        && !links.others().isEmpty()
+        && admission.mayMoveOne()) {
       send(Frames.reply(Frames.MOVE_ON, _ -> {}));
     }
     reply
         .thenAccept(result -> send(Frames.reply(id, result)))
         .exceptionally(thrown -> refuse(id, thrown))
-        .thenRun(() -> { if (openRequests.decrementAndGet() == 0 && onlyCalls) { connection.execute(this::noteQuiet); } })
+        .thenRun(
+            () -> {
+              if (openRequests.decrementAndGet() == 0 && onlyCalls) {
+                connection.execute(this::noteQuiet);
+              }
+            })
         .thenRun(done);
   }
 
@@ -141,19 +149,29 @@ this.admission = admission;
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
     admission.onBusy(connection);
     endStream = () -> {};
-    Refusal.OVERLOADED.unless(admission.admitStream(connection), "this replica has no room for another follower");
+    Refusal.OVERLOADED.unless(
+        admission.admitStream(connection), "this replica has no room for another follower");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<Void> synced = desk.sync();
     var begun = new CompletableFuture<Void>();
-    endStream = () -> synced.whenComplete((_, _) -> { begun.complete(null); done.run(); });
+    endStream =
+        () ->
+            synced.whenComplete(
+                (_, _) -> {
+                  begun.complete(null);
+                  done.run();
+                });
     var _ = begun.thenRun(allowances.admitPages(connection.host(), request));
     synced
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
                 subscription = desk.subscribe(connection, id, request);
-desk.keepers.add(connection, List.of());
-var _ = subscription.begun().thenRun(() -> begun.complete(null));
+                desk.keepers.add(connection, List.of());
+                if (admission.hasRoomToSpare(desk.listedNodes())) {
+                  send(Frames.reply(Frames.ROOM_TO_SPARE, _ -> {}));
+                }
+                var _ = subscription.begun().thenRun(() -> begun.complete(null));
               }
             },
             connection::execute)
@@ -193,7 +211,7 @@ var _ = subscription.begun().thenRun(() -> begun.complete(null));
 
   void close() {
     relay.close();
-desk.keepers.remove(connection);
+    desk.keepers.remove(connection);
     if (subscription != null) {
       subscription.close();
     }

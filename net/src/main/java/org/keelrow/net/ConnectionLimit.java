@@ -27,7 +27,8 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel child = (Channel) accepted;
     if (child.remoteAddress() instanceof InetSocketAddress remote
-        && open.getOrDefault(remote.getAddress(), 0) < PER_ADDRESS && rate.admits(remote.getAddress(), System.nanoTime())) {
+        && open.getOrDefault(remote.getAddress(), 0) < PER_ADDRESS
+        && rate.admits(remote.getAddress(), System.nanoTime())) {
       InetAddress from = remote.getAddress();
       open.merge(from, 1, Integer::sum);
       child

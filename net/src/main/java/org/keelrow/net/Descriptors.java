@@ -10,8 +10,8 @@ import java.lang.management.ManagementFactory;
  */
 public enum Descriptors {
   PEERS(8),
-/** A replica has no API. */
-PEERS_OF_A_REPLICA(15),
+  /** A replica has no API. */
+  PEERS_OF_A_REPLICA(15),
   API_WITH_A_TOKEN(4),
   API_WITH_NO_TOKEN(2),
   /** Connections that have made way for others, and have not closed yet. */

@@ -1,8 +1,9 @@
 package org.keelrow.net;
 
-import java.util.HashSet;
 import java.net.InetAddress;
+import java.util.HashSet;
 import java.util.Set;
+
 /**
  * Spreads a listener's handshakes over time, so that a crowd which dials at once does not hold up
  * those that are connected. Half of each turn is kept for addresses that have had none in it.

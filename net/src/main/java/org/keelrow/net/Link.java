@@ -23,8 +23,8 @@ public final class Link implements AutoCloseable {
     /** To a process that the config names. */
     CONFIGURED,
     /** The same, but it dials only when it has a frame to send. */
-OCCASIONAL,
-/** It stands, but a peer gave its address, so it must not crowd out those of the config. */
+    OCCASIONAL,
+    /** It stands, but a peer gave its address, so it must not crowd out those of the config. */
     LISTED,
     ON_DEMAND,
     /** It stands, but uses no earlier address, and its failures are for its owner to report. */

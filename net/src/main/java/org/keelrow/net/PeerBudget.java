@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerBudget {
   private static final int MOST_CONNECTIONS = 16_384;
   private static final int MOST_AT_A_REPLICA = 131_072;
-private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
+  private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
 
   /** An IPv6 customer gets a whole network of this size, so that counts as one address. */
   private static final int ADDRESS_BYTES = 8;
@@ -47,8 +47,7 @@ private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
 
   private PeerBudget(long heapBytes, int most) {
     this.mostBytes = heapBytes / 4;
-    this.mostConnections =
-        (int) Math.min(most, heapBytes / HEAP_BYTES_A_CONNECTION);
+    this.mostConnections = (int) Math.min(most, heapBytes / HEAP_BYTES_A_CONNECTION);
   }
 
   synchronized Share admit(Channel channel, @Nullable SocketAddress remote) {
@@ -99,7 +98,7 @@ private static final int HEAP_BYTES_A_CONNECTION = 32 << 10;
     private final String address;
     private volatile boolean counted = true;
     private volatile boolean evicted;
-private volatile boolean kept;
+    private volatile boolean kept;
     private volatile long held; // Changed only under this share's lock.
 
     private Share(Channel channel, String address) {

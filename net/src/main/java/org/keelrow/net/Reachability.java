@@ -86,9 +86,11 @@ final class Reachability {
     }
   }
 
-  synchronized void forget(Endpoint endpoint) { failures.remove(endpoint); }
+  synchronized void forget(Endpoint endpoint) {
+    failures.remove(endpoint);
+  }
 
-synchronized void onClosed(Link link) {
+  synchronized void onClosed(Link link) {
     forgetName(link);
     if (link.kind == Link.Kind.CONFIGURED || link.kind == Link.Kind.LISTED) {
       failures.remove(link.endpoint());

@@ -1,6 +1,5 @@
 package org.keelrow.net;
 
-import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -76,7 +75,7 @@ public final class Transport implements AutoCloseable {
   private final Identity identity;
   private final long tickMillis;
   private final PeerBudget budget;
-private final @Nullable InetAddress source;
+  private final @Nullable InetAddress source;
   private final EventLoopGroup loops;
   private final SslContext serverTls;
   private final SslContext clientTls;
@@ -94,10 +93,24 @@ private final @Nullable InetAddress source;
 
   Transport(
       Identity identity, @Nullable Address proxy, int threads, Duration tick, Resolver resolver) {
-    this(identity, proxy, loopsOf(threads), tick, resolver, new PeerBudget(Runtime.getRuntime().maxMemory()), null);
+    this(
+        identity,
+        proxy,
+        loopsOf(threads),
+        tick,
+        resolver,
+        new PeerBudget(Runtime.getRuntime().maxMemory()),
+        null);
   }
 
-  private Transport(Identity identity, @Nullable Address proxy, EventLoopGroup loops, Duration tick, Resolver resolver, PeerBudget budget, @Nullable InetAddress source) {
+  private Transport(
+      Identity identity,
+      @Nullable Address proxy,
+      EventLoopGroup loops,
+      Duration tick,
+      Resolver resolver,
+      PeerBudget budget,
+      @Nullable InetAddress source) {
     this.budget = budget;
     this.source = source;
     this.identity = identity;
@@ -118,7 +131,8 @@ private final @Nullable InetAddress source;
   }
 
   private static EventLoopGroup loopsOf(int threads) {
-    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
   }
 
   /**
@@ -126,14 +140,23 @@ private final @Nullable InetAddress source;
    * program that plays a crowd. Closing either closes both.
    */
   public Transport as(Identity other, InetAddress from) {
-    return new Transport(other, proxy, loops, Duration.ofMillis(tickMillis), resolver, budget, from);
+    return new Transport(
+        other, proxy, loops, Duration.ofMillis(tickMillis), resolver, budget, from);
   }
 
   /** The transport that a config describes. */
   public static Transport of(ProcessConfig config) {
     long heap = Runtime.getRuntime().maxMemory();
-    return new Transport(Identity.read(config.identity()), config.proxy(), loopsOf(config.threads()), TICK, Resolver.SYSTEM,
-        config.role() == ProcessConfig.Role.LEDGER ? PeerBudget.ofReplica(heap) : new PeerBudget(heap), null);
+    return new Transport(
+        Identity.read(config.identity()),
+        config.proxy(),
+        loopsOf(config.threads()),
+        TICK,
+        Resolver.SYSTEM,
+        config.role() == ProcessConfig.Role.LEDGER
+            ? PeerBudget.ofReplica(heap)
+            : new PeerBudget(heap),
+        null);
   }
 
   /** How many connections of untrusted peers it can hold. */

@@ -77,8 +77,8 @@ public final class NodeMain implements AutoCloseable {
   private NodeMain serve(Tenure tenure, Future<?> portIsFree) throws Exception {
     Node node = new Node(booted.withStandby(edited.standby()), tenure);
     node.useKeepers(edited.keepers());
-node.ledger().configure(edited.ledger());
-node.ledger().listKeepers(edited.keepers());
+    node.ledger().configure(edited.ledger());
+    node.ledger().listKeepers(edited.keepers());
     node.problems().watch(applications::problem);
     node.fenced().thenRun(() -> exitUnlessPaired(node));
     var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
@@ -134,7 +134,7 @@ node.ledger().listKeepers(edited.keepers());
 
   private void onEdited(Node node, ProcessConfig config) {
     node.ledger().configure(config.ledger());
-node.ledger().listKeepers(config.keepers());
+    node.ledger().listKeepers(config.keepers());
     node.useKeepers(config.keepers());
     node.useStandby(config.standby());
     edited = config;

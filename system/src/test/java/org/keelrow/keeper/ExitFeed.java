@@ -24,14 +24,15 @@ record ExitFeed(Hash network, int handOffs) implements FrameHandler {
   public void onFrame(Connection from, byte[] frame) {
     In in = new In(frame);
     long id = Frames.readId(in);
-    if (Frames.readRequest(in, network) instanceof Request.Follow) {
+    Request request = Frames.readRequest(in, network);
+    if (request instanceof Request.Follow) {
       from.send(Frames.reply(id, _ -> {}));
       var bookmark = new Bookmark(HEIGHT, Hash.ZERO, false);
       for (int first = 0; first < handOffs; first += A_PART) {
         BlockPart part = part(first, Math.min(first + A_PART, handOffs));
         from.send(Frames.reply(id, out -> out.put(part).put(bookmark).maybe(null)));
       }
-    } else {
+    } else if (!(request instanceof Request.WatchSeats)) {
       from.send(Frames.reply(id, new ReplicaState(ReplicaState.Role.FOLLOWER, HEIGHT)));
     }
   }

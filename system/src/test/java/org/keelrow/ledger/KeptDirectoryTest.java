@@ -1,27 +1,29 @@
 package org.keelrow.ledger;
 
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.ledger.wire.BlockPart;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Files;
-import org.keelrow.ledger.wire.Frames;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.ledger.client.KnownSeats;
-import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.net.Link;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import org.keelrow.protocol.codec.Out;
 import java.nio.file.Path;
-import org.keelrow.ledger.wire.RecordFrames;
-import org.keelrow.ledger.wire.Request;
-import org.keelrow.protocol.chain.Status;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.RecordFrames;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Link;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+
 /** What a member's client is sent, and holds open, on a ledger with many accounts. */
 @Timeout(120)
 class KeptDirectoryTest {
@@ -37,7 +39,8 @@ class KeptDirectoryTest {
       Path copy = folder.resolve("member/directory");
       assertThat(directory(net, true)).hasSize(ACCOUNTS + TestNetwork.MAX_CHANNELS);
       var _ = net.client.submit(net.tx(7, new Item.OpenChannel(0, 8, 500))).get();
-      Await.until("the channel", () -> TestNetwork.balance(net.client, 7).free() < TestNetwork.BALANCE);
+      Await.until(
+          "the channel", () -> TestNetwork.balance(net.client, 7).free() < TestNetwork.BALANCE);
 
       assertThat(bytesSentTo(net, copy)).isLessThan(Files.size(copy) / 4);
       assertThat(directory(net, true)).isEqualTo(directory(net, false));
@@ -52,19 +55,27 @@ class KeptDirectoryTest {
       client.follow(List.of(0), recorder);
       recorder.awaitCurrent();
     }
-    return recorder.blocks().getFirst().statuses().stream().filter(status -> status instanceof Status.Listing || status instanceof Status.Channel).toList();
+    return recorder.blocks().getFirst().statuses().stream()
+        .filter(status -> status instanceof Status.Listing || status instanceof Status.Channel)
+        .toList();
   }
 
   private LedgerClient member(TestNetwork net) {
-    return new LedgerClient(net.transport, new KnownSeats(folder.resolve("member"), net.seats), net.network);
+    return new LedgerClient(
+        net.transport, new KnownSeats(folder.resolve("member"), net.seats), net.network);
   }
 
   private static long bytesSentTo(TestNetwork net, Path copy) throws Exception {
     Out names = new Out();
-    RecordFrames.readWhole(() -> Files.newInputStream(copy), 0, Long.MAX_VALUE).forEach(page -> names.i64(Hash.of(page.bytes()).w0()));
+    RecordFrames.readWhole(() -> Files.newInputStream(copy), 0, Long.MAX_VALUE)
+        .forEach(page -> names.i64(Hash.of(page.bytes()).w0()));
     var frames = new LinkedBlockingQueue<byte[]>();
     try (Link link = net.transport.connect(net.seats.getFirst(), (_, frame) -> frames.add(frame))) {
-      link.send(Frames.request(1, net.network.id(), new Request.Follow(List.of(0), null, null, new Blob(names.toBytes()))));
+      link.send(
+          Frames.request(
+              1,
+              net.network.id(),
+              new Request.Follow(List.of(0), null, null, new Blob(names.toBytes()))));
       long bytes = frames.take().length;
       for (boolean last = false; !last; ) {
         byte[] frame = frames.take();

@@ -1,9 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.net.Endpoint;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.chain.Profile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,19 +21,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.proof.Verification;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
@@ -116,7 +115,6 @@ class UpgradeTest {
 
   /** Such a keeper cannot greet a replica, so to the ledger it is one that has never come. */
   @Test
-  
   void theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease() throws Exception {
     try (TestNetwork net = stored()) {
       for (int seat = 0; seat < 3; seat++) {
@@ -128,16 +126,24 @@ class UpgradeTest {
           var keeper = new Transport(Identity.generate(), null, 1);
           var atNode = new LedgerClient(node, net.seats.subList(1, 2), net.network);
           var atKeeper = new LedgerClient(keeper, net.seats.subList(2, 3), net.network)) {
-        var profile = new Profile("party-0", "", In.decode(node.identity().fingerprint().bytes(), Hash::read), null);
+        var profile =
+            new Profile(
+                "party-0", "", In.decode(node.identity().fingerprint().bytes(), Hash::read), null);
         var recorder = new Recorder();
         atNode.followAll(recorder);
         net.client.submit(net.tx(0, new Item.Publish(1, profile))).get();
-        Await.until("its listing", () -> recorder.statuses(Status.Listing.class).stream().anyMatch(listing -> listing.profile().equals(profile)));
+        Await.until(
+            "its listing",
+            () ->
+                recorder.statuses(Status.Listing.class).stream()
+                    .anyMatch(listing -> listing.profile().equals(profile)));
         var card = new Endpoint(net.unusedAddress(), keeper.identity().fingerprint());
         atNode.listKeepers(List.of(card));
         recorder.awaitCurrent();
         recorder.awaitCurrent();
-        assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keeper").hasMessageContaining(card.toString());
+        assertThatThrownBy(() -> upgrade(net))
+            .hasMessageContaining("keeper")
+            .hasMessageContaining(card.toString());
 
         var watch = new Recorder();
         atKeeper.followWithoutDirectory(watch);
@@ -181,7 +187,7 @@ class UpgradeTest {
     try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
         var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
       client.requireKeepers().get();
-return client.upgrade().get();
+      return client.upgrade().get();
     }
   }
 

@@ -12,13 +12,8 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.KnownSeats;
-import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Identity;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,10 +61,20 @@ public final class ReplicaCommands {
       description =
           "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
               + " once every replica has this release")
-  void upgrade(@Option(names = "--without-absent", description = "Do not wait for keepers that are down or on an earlier release") boolean withoutAbsent, @Mixin IssuerOption issuers, @Mixin SiteOption folder, @Mixin Screen screen) throws InterruptedException {
-try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
-if (!withoutAbsent) { operator.awaitKeepers(); }
-Status.Rules rules = operator.ledger.upgrade(issuers.named()).join();
+  void upgrade(
+      @Option(
+              names = "--without-absent",
+              description = "Do not wait for keepers that are down or on an earlier release")
+          boolean withoutAbsent,
+      @Mixin IssuerOption issuers,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen)
+      throws InterruptedException {
+    try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
+      if (!withoutAbsent) {
+        operator.awaitKeepers();
+      }
+      Status.Rules rules = operator.ledger.upgrade(issuers.named()).join();
       screen.say(
           "The ledger follows %s from block %s on."
               .formatted(rules.edition(), Words.number(rules.from())));

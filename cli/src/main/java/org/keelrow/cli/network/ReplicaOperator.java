@@ -1,10 +1,9 @@
 package org.keelrow.cli.network;
 
-import java.util.concurrent.CompletionException;
 import java.time.Duration;
-import org.keelrow.protocol.rules.Refusal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LedgerSeats;
@@ -17,13 +16,14 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
 /** A client of one replica on this machine, with that replica's own identity. */
 final class ReplicaOperator implements AutoCloseable {
   private static final int KEEPERS_WAIT_S = 15;
 
-final LedgerClient ledger;
+  final LedgerClient ledger;
   private final Transport transport;
 
   /** Picks a replica that has a seat and is not leaving, and prefers one that runs. */
@@ -57,7 +57,10 @@ final LedgerClient ledger;
         if (!(e.getCause() instanceof Refused why) || why.code() != Refusal.NOT_READY) {
           throw e;
         } else if (second == KEEPERS_WAIT_S) {
-          throw Failure.refused("Nothing was changed, since " + why.detail() + ". Upgrade and start them or, if they are gone, give --without-absent.");
+          throw Failure.refused(
+              "Nothing was changed, since "
+                  + why.detail()
+                  + ". Upgrade and start them or, if they are gone, give --without-absent.");
         }
       }
       Thread.sleep(Duration.ofSeconds(1));

@@ -1,25 +1,26 @@
 package org.keelrow.ledger.client;
 
-import java.util.ArrayList;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.net.Causes;
-import org.keelrow.ledger.wire.DirectoryPage;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import org.keelrow.protocol.crypto.Hash;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.keelrow.protocol.codec.Malformed;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.codec.Out;
-import java.nio.file.Path;
-import org.keelrow.net.PlainFiles;
+import org.keelrow.ledger.wire.DirectoryPage;
 import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Causes;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.chain.Status;
-import java.io.UncheckedIOException;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The directory as a follower's last snapshot had it, on disk. A page is used only where a replica
  * names its hash, so an old or damaged file costs nothing but a longer snapshot.
@@ -32,9 +33,9 @@ final class DirectoryCopy {
 
   private final Path file;
   private Blob names;
-private @Nullable Map<Hash, Blob> pages;
+  private @Nullable Map<Hash, Blob> pages;
   private final List<Status> arrived = new ArrayList<>();
-private long sentBytes;
+  private long sentBytes;
 
   DirectoryCopy(Path file) {
     this.file = file;
@@ -60,8 +61,10 @@ private long sentBytes;
   }
 
   byte[] page(Hash hash) {
-    if (pages == null) { pages = read(); }
-Blob page = pages.get(hash);
+    if (pages == null) {
+      pages = read();
+    }
+    Blob page = pages.get(hash);
     if (page == null) {
       names = Blob.EMPTY;
       throw new Malformed("a page of the directory is not the one on disk");
@@ -70,13 +73,15 @@ Blob page = pages.get(hash);
   }
 
   void add(List<Status> part, int bytesSent) {
-sentBytes += bytesSent;
+    sentBytes += bytesSent;
     part.stream().filter(Status::isPublic).forEach(arrived::add);
   }
 
   /** The snapshot is whole. */
   void save() {
-if (sentBytes < LEAST_NEW_BYTES) { return; }
+    if (sentBytes < LEAST_NEW_BYTES) {
+      return;
+    }
     Out out = new Out();
     long newBytes = 0;
     for (DirectoryPage page : DirectoryPage.cut(arrived)) {

@@ -1,13 +1,9 @@
 package org.keelrow.ledger.client;
 
-import org.keelrow.net.Endpoint;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadFactory;
-import org.keelrow.protocol.codec.Blob;
-import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,17 +13,22 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
@@ -42,13 +43,13 @@ public final class Following implements AutoCloseable {
   private static final long PROBE_ID = 1;
   private static final long STREAM_ID = 2;
   private static final long SEATS_ID = 3;
-private static final long KEEPERS_ID = 4;
-  
-  private static final long RETRY_MS = 50;
-private static final long LONGEST_RETRY_MS = 3000;
+  private static final long KEEPERS_ID = 4;
 
-/** So many tries come quickly, which is enough to find a replica that is up. */
-private static final int QUICK_TRIES = 4;
+  private static final long RETRY_MS = 50;
+  private static final long LONGEST_RETRY_MS = 3000;
+
+  /** So many tries come quickly, which is enough to find a replica that is up. */
+  private static final int QUICK_TRIES = 4;
 
   private static final int PROBES_PER_THIRD = 8;
 
@@ -61,9 +62,9 @@ private static final int QUICK_TRIES = 4;
   private final Follower follower;
   private final Consumer<Seats> onSeats;
   private final @Nullable Path directoryFile;
-private final Supplier<List<Endpoint>> keepers;
-private final Thread thread;
-private volatile Inbox current = new Inbox();
+  private final Supplier<List<Endpoint>> keepers;
+  private final Thread thread;
+  private volatile Inbox current = new Inbox();
   private volatile boolean closed;
 
   private final boolean all;
@@ -79,8 +80,8 @@ private volatile Inbox current = new Inbox();
   private int failures;
   private @Nullable Bookmark bookmark;
 
-/** It is on the heap only while a snapshot is wanted. */
-private @Nullable DirectoryCopy directory;
+  /** It is on the heap only while a snapshot is wanted. */
+  private @Nullable DirectoryCopy directory;
 
   Following(
       Transport transport,
@@ -89,10 +90,13 @@ private @Nullable DirectoryCopy directory;
       @Nullable Collection<Integer> accounts,
       OptionalLong after,
       Follower follower,
-      Consumer<Seats> onSeats, @Nullable Path directoryFile, Supplier<List<Endpoint>> keepers, ThreadFactory threads) {
-this.keepers = keepers;
-this.directoryFile = directoryFile;
-this.thread = threads.newThread(this::run);
+      Consumer<Seats> onSeats,
+      @Nullable Path directoryFile,
+      Supplier<List<Endpoint>> keepers,
+      ThreadFactory threads) {
+    this.keepers = keepers;
+    this.directoryFile = directoryFile;
+    this.thread = threads.newThread(this::run);
     this.onSeats = onSeats;
     this.transport = transport;
     this.replicas = replicas;
@@ -121,7 +125,7 @@ this.thread = threads.newThread(this::run);
       CompletableFuture<Void> earlier = covered;
       covered = new CompletableFuture<>();
       covered.thenRun(() -> earlier.complete(null));
-current.wake();
+      current.wake();
     }
     return covered.copy();
   }
@@ -155,7 +159,8 @@ current.wake();
 
   /** It grows and is random, so that a whole market does not dial a starting ledger at once. */
   private long pauseMs() {
-    long longest = Math.clamp(network.params().staleAfterMs() / PROBES_PER_THIRD, RETRY_MS, LONGEST_RETRY_MS);
+    long longest =
+        Math.clamp(network.params().staleAfterMs() / PROBES_PER_THIRD, RETRY_MS, LONGEST_RETRY_MS);
     long most = Math.min(RETRY_MS << Math.clamp(failures - (long) QUICK_TRIES, 0, 16), longest);
     return ThreadLocalRandom.current().nextLong(most / 2, most + 1);
   }
@@ -166,7 +171,7 @@ current.wake();
       return false;
     }
     var inbox = new Inbox();
-current = inbox;
+    current = inbox;
     try (Link link = transport.connectOccasionally(replica.endpoint(), inbox)) {
       new Session(replica, link, inbox).run();
       return true;
@@ -201,7 +206,8 @@ current = inbox;
     private final MessageDigest shown = Hash.sha256();
     private @Nullable BlockHeader header;
     private List<Endpoint> keepersListed = List.of();
-private boolean accepted;
+    private boolean accepted;
+    private boolean roomToSpare;
     private boolean midBlock;
     private boolean streaming;
     private long lastPartNanos = ViewClock.now();
@@ -221,9 +227,14 @@ private boolean accepted;
       if (!covering.isDone()) {
         openDirectory();
       }
-      this.request = directory != null
-          ? new Request.Follow(wanted, null, bookmark, directory.begin())
-          : new Request.Follow(wanted, covering.isDone() ? height : null, bookmark, directoryFile == null ? null : Blob.EMPTY);
+      this.request =
+          directory != null
+              ? new Request.Follow(wanted, null, bookmark, directory.begin())
+              : new Request.Follow(
+                  wanted,
+                  covering.isDone() ? height : null,
+                  bookmark,
+                  directoryFile == null ? null : Blob.EMPTY);
       // First, since a replica that has been removed answers this and refuses the rest.
       link.send(Frames.request(SEATS_ID, network.id(), new Request.WatchSeats()));
       link.send(Frames.request(STREAM_ID, network.id(), request));
@@ -236,7 +247,8 @@ private boolean accepted;
         }
         if (accepted && !keepers.get().equals(keepersListed)) {
           keepersListed = keepers.get();
-          link.send(Frames.request(KEEPERS_ID, network.id(), new Request.ListKeepers(keepersListed)));
+          link.send(
+              Frames.request(KEEPERS_ID, network.id(), new Request.ListKeepers(keepersListed)));
         }
         byte[] frame = inbox.next(Math.ceilDiv(freshness.quietNanos(ViewClock.now()), 1_000_000));
         if (frame != null) {
@@ -270,8 +282,18 @@ private boolean accepted;
       List<Status> arrived = new ArrayList<>();
       try {
         long id = Frames.readId(in);
+        if (id == Frames.ROOM_TO_SPARE) {
+          roomToSpare = true;
+          replicas.onServed(true);
+          return;
+        }
         if (id == Frames.MOVE_ON) {
-          replicas.spare(replica, () -> { followerFound = true; inbox.wake(); });
+          replicas.spare(
+              replica,
+              () -> {
+                followerFound = true;
+                inbox.wake();
+              });
           return;
         }
         if (id == SEATS_ID) {
@@ -307,7 +329,9 @@ private boolean accepted;
       streaming = true;
       lastPartNanos = ViewClock.now();
       midBlock = !part.last();
-if (directory != null) { directory.add(arrived, part.statuses().length); }
+      if (directory != null) {
+        directory.add(arrived, part.statuses().length);
+      }
       if (part.last() || !follower.takeEarly(part.height(), arrived)) {
         statuses.addAll(arrived);
       }
@@ -352,7 +376,10 @@ if (directory != null) { directory.add(arrived, part.statuses().length); }
           keep(seen.withDenied(false));
         }
       } catch (Refused why) {
-        if (why.code() == Refusal.TOO_OLD) { openDirectory(); throw new IOException(why.getMessage(), why); } else if (seen != null && seen.denied()) {
+        if (why.code() == Refusal.TOO_OLD) {
+          openDirectory();
+          throw new IOException(why.getMessage(), why);
+        } else if (seen != null && seen.denied()) {
           throw new IOException(why.getMessage(), why);
         } else if (seen != null && why.code() == Refusal.WRONG_STATE) {
           LOG.error("No longer following the ledger, since {}", why.detail());
@@ -362,14 +389,15 @@ if (directory != null) { directory.add(arrived, part.statuses().length); }
         throw why;
       }
       accepted = true;
-failures = 0;
-replicas.onServed();
+      failures = 0;
     }
 
     private void onProbeAnswered(ReplicaState state) {
       failures = accepted ? 0 : failures;
-freshness.answered(state.height());
-      
+      freshness.answered(state.height());
+      if (accepted) {
+        replicas.onServed(roomToSpare);
+      }
     }
   }
 }

@@ -1,22 +1,22 @@
 package org.keelrow.ledger.client;
 
-import java.util.Arrays;
-import org.keelrow.net.Fingerprint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Connection;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 
 /** Hands one connection's frames to a thread that may be slow, and stops reading while it is. */
 final class Inbox implements FrameHandler {
   private static final int MAX_BYTES = 8 << 20;
   private static final byte[] END = new byte[0];
-private static final byte[] WAKE = new byte[1];
+  private static final byte[] WAKE = new byte[1];
 
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final AtomicLong bytes = new AtomicLong();

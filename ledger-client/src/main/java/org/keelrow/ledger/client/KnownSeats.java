@@ -1,8 +1,5 @@
 package org.keelrow.ledger.client;
 
-import org.keelrow.net.Fingerprint;
-import java.util.Optional;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,8 +7,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.codec.In;
@@ -30,7 +30,7 @@ public final class KnownSeats {
   private static final int MOST_EARLIER = 64;
 
   private final Path file;
-private final boolean mayStartOver;
+  private final boolean mayStartOver;
   private volatile Seats seats;
 
   // Guarded by this.
@@ -72,13 +72,16 @@ private final boolean mayStartOver;
   }
 
   public static KnownSeats of(ProcessConfig config) {
-    return new KnownSeats(config.data(), config.ledger(), config.role() != ProcessConfig.Role.LEDGER);
+    return new KnownSeats(
+        config.data(), config.ledger(), config.role() != ProcessConfig.Role.LEDGER);
   }
 
   /** Another file of that process's data. */
-Path beside(String name) { return file.resolveSibling(name); }
+  Path beside(String name) {
+    return file.resolveSibling(name);
+  }
 
-public Seats seats() {
+  public Seats seats() {
     return seats;
   }
 
@@ -131,7 +134,8 @@ public Seats seats() {
 
   /** Whether that replica once had a seat, and has none now. */
   public synchronized boolean hasLeft(Fingerprint replica) {
-    return seats.of(replica).isEmpty() && earlier.stream().anyMatch(then -> then.of(replica).isPresent());
+    return seats.of(replica).isEmpty()
+        && earlier.stream().anyMatch(then -> then.of(replica).isPresent());
   }
 
   /** The one that stood at its place, among today's seats or else in the config. */

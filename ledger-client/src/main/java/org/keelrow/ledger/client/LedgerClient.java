@@ -1,6 +1,5 @@
 package org.keelrow.ledger.client;
 
-import java.util.concurrent.ThreadFactory;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class LedgerClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerClient.class);
-  private static final ThreadFactory THREADS = Thread.ofPlatform().daemon().name("ledger").factory();
-private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().daemon().name("ledger").factory();
+  private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
 
   /** As objects and then as events, postings take about twenty times their bytes. */
   private static final long MAX_POSTINGS_BYTES = Runtime.getRuntime().maxMemory() / 128;
@@ -52,10 +53,10 @@ private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
   private final Network network;
   private final Replicas replicas;
   private final @Nullable KnownSeats known;
-private final ThreadFactory threads;
+  private final ThreadFactory threads;
   private final List<Outbox> outboxes;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
-private volatile List<Endpoint> keepers = List.of();
+  private volatile List<Endpoint> keepers = List.of();
 
   /** Starts to connect, and keeps to these replicas. The transport stays the caller's to close. */
   public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
@@ -71,13 +72,18 @@ private volatile List<Endpoint> keepers = List.of();
   }
 
   /** The same, with each follower on one of these threads. */
-  public LedgerClient(Transport transport, KnownSeats known, Network network, ThreadFactory threads) {
+  public LedgerClient(
+      Transport transport, KnownSeats known, Network network, ThreadFactory threads) {
     this(transport, known.seats().replicas(), known, network, threads);
   }
 
   private LedgerClient(
-      Transport transport, List<Endpoint> endpoints, @Nullable KnownSeats known, Network network, ThreadFactory threads) {
-this.threads = threads;
+      Transport transport,
+      List<Endpoint> endpoints,
+      @Nullable KnownSeats known,
+      Network network,
+      ThreadFactory threads) {
+    this.threads = threads;
     this.known = known;
     this.transport = transport;
     this.network = network;
@@ -114,7 +120,20 @@ this.threads = threads;
   private Following start(
       @Nullable Collection<Integer> accounts, OptionalLong after, Follower follower) {
     var following =
-        new Following(transport, replicas, network, accounts, after, follower, this::learn, known == null || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) ? null : known.beside("directory"), () -> keepers, threads);
+        new Following(
+            transport,
+            replicas,
+            network,
+            accounts,
+            after,
+            follower,
+            this::learn,
+            known == null
+                    || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY))
+                ? null
+                : known.beside("directory"),
+            () -> keepers,
+            threads);
     followings.add(following);
     return following;
   }
@@ -130,12 +149,17 @@ this.threads = threads;
     }
   }
 
-  /** Tells the replica that it follows who its keepers are, so that a new edition waits for them. */
+  /**
+   * Tells the replica that it follows who its keepers are, so that a new edition waits for them.
+   */
   public void listKeepers(List<Endpoint> own) {
     keepers = own.stream().limit(Request.ListKeepers.MAX_COUNT).toList();
   }
 
-  /** Fails with {@code NOT_READY} if a new edition would leave a listed keeper behind. Only an operator may ask. */
+  /**
+   * Fails with {@code NOT_READY} if a new edition would leave a listed keeper behind. Only an
+   * operator may ask.
+   */
   public CompletableFuture<Boolean> requireKeepers() {
     return replicas.call(new Request.RequireKeepers(), In::isDone);
   }

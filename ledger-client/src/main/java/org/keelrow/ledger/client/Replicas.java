@@ -28,23 +28,32 @@ import org.keelrow.protocol.rules.Refused;
 final class Replicas implements AutoCloseable {
   private static final Duration GIVE_UP = Duration.ofSeconds(15);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
+  private static final Duration INTRODUCE_AGAIN = Duration.ofMinutes(1);
   private static final long RETRY_MS = 50;
 
   private final Transport transport;
   private final Hash network;
-private final boolean standing;
+  private final boolean standing;
+
+  /** Whether it is connected to every replica that is up. */
+  private volatile boolean inTouch;
+
   private volatile List<Caller> callers = List.of();
   private final long firstPatienceMs;
   private final AtomicReference<Caller> chosen = new AtomicReference<>();
   private volatile boolean closed;
+  private volatile long introducedNanos = System.nanoTime() - INTRODUCE_AGAIN.toNanos();
 
-  Replicas(Transport transport, List<Endpoint> endpoints, Network network) { this(transport, endpoints, network, true); }
+  Replicas(Transport transport, List<Endpoint> endpoints, Network network) {
+    this(transport, endpoints, network, true);
+  }
 
-/**
+  /**
    * @param standing whether to stay connected to all, as only a few of the ledger's clients can
    */
   Replicas(Transport transport, List<Endpoint> endpoints, Network network, boolean standing) {
     this.standing = standing;
+    this.inTouch = standing;
     this.transport = transport;
     this.network = network.id();
     this.firstPatienceMs = Math.clamp(network.params().staleAfterMs() / 3, 750, 3000);
@@ -63,7 +72,7 @@ private final boolean standing;
             .map(
                 to ->
                     Objects.requireNonNullElseGet(
-                        before.remove(to), () -> connect(to)))
+                        before.remove(to), () -> new Caller(transport, to, network, standing)))
             .toList();
     if (chosen.get() == null || !lists(chosen.get())) {
       chosen.set(any());
@@ -71,19 +80,25 @@ private final boolean standing;
     before.values().forEach(Caller::close);
   }
 
-  private Caller connect(Endpoint replica) {
-    var caller = new Caller(transport, replica, network, standing);
-    if (!standing && replica.address().literal() == null) {
-      // So that it has an address to fail over to, should names fail later.
-      var _ = caller.call(new Request.Describe(), ReplicaState::read, GIVE_UP);
+  /**
+   * One replica serves it. Where there is room, it keeps in touch with the others too. Otherwise it
+   * dials only those that it never has, so as to have their addresses if names fail later.
+   */
+  void onServed(boolean roomToSpare) {
+    if (standing) {
+      return;
     }
-    return caller;
-  }
-
-  /** One serves it. Those that it no longer dials may be back too, for all it knows. */
-  void onServed() {
-    if (!standing) {
-      callers.forEach(caller -> transport.forgetFailures(caller.endpoint()));
+    inTouch = roomToSpare;
+    boolean due = System.nanoTime() - introducedNanos > INTRODUCE_AGAIN.toNanos();
+    for (Caller caller : callers) {
+      if (roomToSpare
+          ? !caller.isConnected()
+          : due && !caller.wasReached() && caller.endpoint().address().literal() == null) {
+        introducedNanos = System.nanoTime();
+        var _ = caller.call(new Request.Describe(), ReplicaState::read, GIVE_UP);
+      } else if (!roomToSpare) {
+        transport.forgetFailures(caller.endpoint());
+      }
     }
   }
 
@@ -116,7 +131,7 @@ private final boolean standing;
     Caller first = requireNonNull(chosen.get());
     Caller replica = first;
     for (int i = 0; i < callers.size(); i++) {
-      if (replica.mayAnswer()) {
+      if (replica.isConnected() || !inTouch) {
         chosen.compareAndSet(first, replica);
         return replica;
       }
@@ -126,6 +141,7 @@ private final boolean standing;
   }
 
   void failed(Caller replica) {
+    inTouch = standing;
     chosen.compareAndSet(replica, after(replica));
   }
 

@@ -55,9 +55,7 @@ public record Seats(long version, List<Seat> seats) implements Writable {
 
     @Override
     public void write(Out out) {
-      out.count(number)
-          .put(card(holder))
-          .count(sinceMs);
+      out.count(number).put(card(holder)).count(sinceMs);
     }
   }
 

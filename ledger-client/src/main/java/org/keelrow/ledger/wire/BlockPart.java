@@ -1,11 +1,11 @@
 package org.keelrow.ledger.wire;
 
-import org.keelrow.protocol.crypto.Hash;
 import java.util.List;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * A piece of a block, which can be far larger than a frame.
@@ -15,9 +15,15 @@ import org.keelrow.protocol.codec.Writable;
  * @param last whether the block ends here
  */
 public record BlockPart(
-    long height, boolean snapshot, List<Integer> byLane, List<Hash> pages, byte[] statuses, boolean last)
+    long height,
+    boolean snapshot,
+    List<Integer> byLane,
+    List<Hash> pages,
+    byte[] statuses,
+    boolean last)
     implements Writable {
-  public BlockPart(long height, boolean snapshot, List<Integer> byLane, byte[] statuses, boolean last) {
+  public BlockPart(
+      long height, boolean snapshot, List<Integer> byLane, byte[] statuses, boolean last) {
     this(height, snapshot, byLane, List.of(), statuses, last);
   }
 
@@ -26,7 +32,8 @@ public record BlockPart(
         in.count(),
         in.flag(),
         in.list(Lane.values().length, In::id),
-        in.list(Integer.MAX_VALUE, Hash::read), in.bytes(Frames.MAX_BYTES),
+        in.list(Integer.MAX_VALUE, Hash::read),
+        in.bytes(Frames.MAX_BYTES),
         in.flag());
   }
 

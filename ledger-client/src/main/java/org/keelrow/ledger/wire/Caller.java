@@ -24,7 +24,8 @@ public final class Caller implements AutoCloseable {
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
   private final Link link;
-private final boolean standing;
+  private final boolean standing;
+  private volatile boolean reached;
 
   /** It dials now, and again whenever it is not connected. */
   public Caller(Transport transport, Endpoint replica, Hash network) {
@@ -37,7 +38,10 @@ private final boolean standing;
   public Caller(Transport transport, Endpoint replica, Hash network, boolean standing) {
     this.network = network;
     this.standing = standing;
-    this.link = standing ? transport.connect(replica, new Replies()) : transport.connectOccasionally(replica, new Replies());
+    this.link =
+        standing
+            ? transport.connect(replica, new Replies())
+            : transport.connectOccasionally(replica, new Replies());
   }
 
   public Endpoint endpoint() {
@@ -46,6 +50,10 @@ private final boolean standing;
 
   public boolean isConnected() {
     return link.connection() != null;
+  }
+
+  public boolean wasReached() {
+    return reached;
   }
 
   /** False if it is known that a call would fail. */
@@ -79,6 +87,7 @@ private final boolean standing;
   private final class Replies implements FrameHandler {
     @Override
     public void onFrame(Connection connection, byte[] frame) {
+      reached = true;
       In in = new In(frame);
       CompletableFuture<In> reply = waiting.get(Frames.readId(in));
       if (reply != null) {

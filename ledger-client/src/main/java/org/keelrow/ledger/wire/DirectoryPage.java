@@ -1,15 +1,17 @@
 package org.keelrow.ledger.wire;
 
-import java.util.zip.CRC32C;
 import java.util.ArrayList;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.crypto.Hash;
 import java.util.List;
-import org.keelrow.protocol.codec.Out;
+import java.util.zip.CRC32C;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+
 /**
  * A run of a snapshot's public statuses, which a follower need not be sent twice. Where a page ends
- * depends only on its own statuses, so a change or an insertion leaves the other pages as they were.
+ * depends only on its own statuses, so a change or an insertion leaves the other pages as they
+ * were.
  *
  * @param statuses encoded one after another
  */
@@ -30,7 +32,9 @@ public record DirectoryPage(Hash hash, Blob statuses) {
       page.raw(status);
       checksum.reset();
       checksum.update(status);
-      if (checksum.getValue() % USUAL_STATUSES == 0 || page.size() >= FULL_BYTES || i == directory.size() - 1) {
+      if (checksum.getValue() % USUAL_STATUSES == 0
+          || page.size() >= FULL_BYTES
+          || i == directory.size() - 1) {
         pages.add(of(page.toBytes()));
         page = new Out();
       }

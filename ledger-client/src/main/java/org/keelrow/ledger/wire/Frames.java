@@ -21,8 +21,13 @@ public final class Frames {
   /** The longest request from a client. */
   public static final int MAX_CLIENT_BYTES = 1 << 20;
 
-  /** The id of an empty frame by which a leader asks a follower of blocks to use another replica. */
+  /**
+   * The id of an empty frame by which a leader asks a follower of blocks to use another replica.
+   */
   public static final long MOVE_ON = Integer.MAX_VALUE;
+
+  /** The same, by which a small network's replica lets it stay connected to all of them. */
+  public static final long ROOM_TO_SPARE = MOVE_ON - 1;
 
   private static final int MAX_DETAIL_CHARS = 500;
 

@@ -1,11 +1,11 @@
 package org.keelrow.ledger.wire;
 
-import org.keelrow.net.Endpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
+import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.chain.Issuer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
@@ -50,6 +50,7 @@ public sealed interface Request extends Writable {
       case 22 -> new ListKeepers(in.list(ListKeepers.MAX_COUNT, Seats::readCard));
       case 23 -> new AskKeepers();
       case 24 -> new RequireKeepers();
+      case 25 -> new Greet();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -71,11 +72,17 @@ public sealed interface Request extends Writable {
    *
    * @param accounts absent for all
    * @param after the last block that the client has; absent to start with a snapshot
-   * @param pages the first eight bytes of the hash of each {@link DirectoryPage} that it has; absent if it keeps none.
-   *     With {@code after} it is empty, and asks for the refusal {@code TOO_OLD} in place of a snapshot.
+   * @param pages the first eight bytes of the hash of each {@link DirectoryPage} that it has;
+   *     absent if it keeps none. With {@code after} it is empty, and asks for the refusal {@code
+   *     TOO_OLD} in place of a snapshot.
    */
-  record Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen, @Nullable Blob pages) implements Request {
-public static final int MAX_PAGES = 32_768;
+  record Follow(
+      @Nullable List<Integer> accounts,
+      @Nullable Long after,
+      @Nullable Bookmark seen,
+      @Nullable Blob pages)
+      implements Request {
+    public static final int MAX_PAGES = 32_768;
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
@@ -92,7 +99,8 @@ public static final int MAX_PAGES = 32_768;
       return new Follow(
           in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)),
           in.maybe(In::count),
-          in.maybe(Bookmark::read), in.maybe(i -> Blob.read(i, Long.BYTES * MAX_PAGES)));
+          in.maybe(Bookmark::read),
+          in.maybe(i -> Blob.read(i, Long.BYTES * MAX_PAGES)));
     }
 
     @Override
@@ -239,6 +247,14 @@ public static final int MAX_PAGES = 32_768;
     @Override
     public void write(Out out) {
       out.u8(24);
+    }
+  }
+
+  /** The replica's term and seats, which a newcomer needs before any replica knows it. */
+  record Greet() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(25);
     }
   }
 

@@ -1,23 +1,25 @@
 package org.keelrow.ledger.feed;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.ledger.wire.BlockPart;
-import org.keelrow.ledger.wire.DirectoryPage;
-import org.keelrow.protocol.crypto.Hash;
 import java.util.Iterator;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.keelrow.protocol.codec.Out;
 import java.util.Queue;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.DirectoryPage;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+
 /**
  * Cuts a block into parts, each only when it can be sent.
  *
  * @param directory comes first, in a snapshot
  * @param held the pages that the follower has, which are only named
  */
-record Parts(Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses) {
+record Parts(
+    Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses) {
   private static final int PART_BYTES = 128 << 10;
 
   Parts(Block header, Iterator<byte[]> statuses) {
@@ -33,7 +35,8 @@ record Parts(Block header, Queue<DirectoryPage> directory, LongSet held, Iterato
     while (hasMore() && !isHeldNext() && out.size() < PART_BYTES) {
       out.raw(directory.isEmpty() ? statuses.next() : directory.remove().statuses().bytes());
     }
-    return new BlockPart(header.height(), header.snapshot(), header.byLane(), named, out.toBytes(), !hasMore());
+    return new BlockPart(
+        header.height(), header.snapshot(), header.byLane(), named, out.toBytes(), !hasMore());
   }
 
   private boolean isHeldNext() {

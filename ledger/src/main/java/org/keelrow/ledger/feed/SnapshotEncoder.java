@@ -1,20 +1,20 @@
 package org.keelrow.ledger.feed;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.chain.Block;
 import java.util.Collections;
-import org.keelrow.ledger.wire.DirectoryPage;
-import org.keelrow.protocol.codec.In;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.ledger.wire.Request;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.ledger.StatusSnapshot;
 import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.DirectoryPage;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /**
  * Encodes followers' snapshots, for one thread. The public statuses are most of each, and when a
@@ -42,7 +42,10 @@ final class SnapshotEncoder {
     List<Status> own = snapshot.statuses().stream().filter(status -> !status.isPublic()).toList();
     Stream<byte[]> rest = Stream.concat(own.stream(), whole.records().get()).map(Status::encode);
     if (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) {
-      List<Status> theirs = directory.stream().filter(status -> !Collections.disjoint(accounts, status.accounts())).toList();
+      List<Status> theirs =
+          directory.stream()
+              .filter(status -> !Collections.disjoint(accounts, status.accounts()))
+              .toList();
       return new Parts(header, Stream.concat(theirs.stream().map(Status::encode), rest).iterator());
     }
     if (pages == null) {

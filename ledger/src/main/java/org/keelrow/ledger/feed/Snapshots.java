@@ -1,6 +1,5 @@
 package org.keelrow.ledger.feed;
 
-import org.keelrow.protocol.codec.Blob;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.keelrow.ledger.raft.Background;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.share.FairQueue;
 import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /** Takes followers' snapshots one at a time, and bounds how many are held while being sent. */
@@ -27,7 +27,10 @@ public final class Snapshots implements AutoCloseable {
   /** Each byte that is sent adds so much to that limit, since a hub's grows with its age. */
   private static final int NANOS_A_BYTE = 500;
 
-  /** The state at this moment, for a follower of some accounts or, with null, of all. The public statuses may be left out, if that is the height. */
+  /**
+   * The state at this moment, for a follower of some accounts or, with null, of all. The public
+   * statuses may be left out, if that is the height.
+   */
   @FunctionalInterface
   public interface Source {
     StatusSnapshot snapshot(@Nullable IntSet accounts, long publicAt);
@@ -38,16 +41,16 @@ public final class Snapshots implements AutoCloseable {
     private final Client client;
     private final @Nullable IntSet accounts;
     private volatile Blob pages;
-private final AtomicLong extraNanos = new AtomicLong();
+    private final AtomicLong extraNanos = new AtomicLong();
     final CompletableFuture<Parts> taken = new CompletableFuture<>();
 
     /** To be completed once it is sent or unwanted. It fails if sending takes too long. */
     final CompletableFuture<Void> done = new CompletableFuture<>();
 
     private Sending(Client client, @Nullable IntSet accounts, Blob held) {
-this.pages = held;
-// One that is no longer wanted may stay in the queue, where nothing counts its bytes.
-var _ = done.whenComplete((_, _) -> pages = Blob.EMPTY);
+      this.pages = held;
+      // One that is no longer wanted may stay in the queue, where nothing counts its bytes.
+      var _ = done.whenComplete((_, _) -> pages = Blob.EMPTY);
       this.client = client;
       this.accounts = accounts;
     }
@@ -67,7 +70,8 @@ var _ = done.whenComplete((_, _) -> pages = Blob.EMPTY);
       limitTo(SENDING_LIMIT.toNanos());
       done.whenComplete((_, _) -> release(client));
       if (!done.isDone()) {
-        taken.complete(encoder.encode(source.snapshot(accounts, encoder.height()), accounts, pages));
+        taken.complete(
+            encoder.encode(source.snapshot(accounts, encoder.height()), accounts, pages));
       }
     }
 

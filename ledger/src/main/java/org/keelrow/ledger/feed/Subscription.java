@@ -1,15 +1,15 @@
 package org.keelrow.ledger.feed;
 
-import org.keelrow.protocol.codec.Blob;
-import java.util.concurrent.CompletableFuture;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
+import org.keelrow.protocol.codec.Blob;
 
 /** One follower's place in the {@link Feed}. All its state belongs to the connection's thread. */
 public final class Subscription implements AutoCloseable {
@@ -23,10 +23,10 @@ public final class Subscription implements AutoCloseable {
 
   private final CompletableFuture<Void> begun = new CompletableFuture<>();
 
-/** Those that the follower has, until its snapshot is asked for. */
-private Blob pages;
+  /** Those that the follower has, until its snapshot is asked for. */
+  private Blob pages;
 
-/** The last block sent in full. */
+  /** The last block sent in full. */
   private long sent;
 
   private @Nullable Parts sending;
@@ -51,14 +51,16 @@ private Blob pages;
     this.accounts = request.accounts() == null ? null : new IntOpenHashSet(request.accounts());
     this.sent = request.after() == null ? NOTHING_YET : request.after();
     this.pages = request.after() == null && request.pages() != null ? request.pages() : Blob.EMPTY;
-feed.add(this);
+    feed.add(this);
     wake();
   }
 
   /** Done once it has sent anything. */
-public CompletableFuture<Void> begun() { return begun; }
+  public CompletableFuture<Void> begun() {
+    return begun;
+  }
 
-/** There may be more to send, or room for it. Any thread may call this. */
+  /** There may be more to send, or room for it. Any thread may call this. */
   public void wake() {
     connection.execute(this::pump);
   }
@@ -75,7 +77,7 @@ public CompletableFuture<Void> begun() { return begun; }
         return;
       }
       connection.send(framing.apply(part));
-begun.complete(null);
+      begun.complete(null);
       if (part.last()) {
         sent = part.height();
         sending = null;
@@ -89,7 +91,7 @@ begun.complete(null);
       EncodedBlock next = feed.at(sent + 1);
       if (next == null) {
         snapshot = snapshots.take(Client.on(connection), accounts, pages);
-pages = Blob.EMPTY;
+        pages = Blob.EMPTY;
         snapshot.done.exceptionally(this::giveUp);
         askForPart(snapshot);
       } else {

@@ -1,15 +1,17 @@
 package org.keelrow.ledger.share;
 
-import org.keelrow.protocol.chain.Block;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.crypto.Hash;
-import java.util.HashMap;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.ledger.Ledger;
-import java.util.Map;
+import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
-import static java.util.Objects.requireNonNull;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Ledger;
+
 /** The nodes that accounts' listings name. One thread changes it, and any may ask. */
 public final class ListedNodes {
   private final Map<Integer, Hash> byAccount = new HashMap<>();
@@ -17,6 +19,10 @@ public final class ListedNodes {
 
   public boolean contains(Fingerprint node) {
     return accountsAt.containsKey(In.decode(node.bytes(), Hash::read));
+  }
+
+  public int count() {
+    return accountsAt.size();
   }
 
   public void readFrom(Ledger ledger) {

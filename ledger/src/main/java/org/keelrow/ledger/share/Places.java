@@ -1,19 +1,20 @@
 package org.keelrow.ledger.share;
 
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded number of connections. When they are all taken, a newcomer is refused, unless a stranger
- * makes way: any stranger for a member, and one of a far more crowded address for another stranger.
- * So members stay, and nobody who was put out can put out another in turn. Any thread may call.
+ * A bounded number of connections. When they are all taken, a newcomer is refused, unless a
+ * stranger makes way: any stranger for a member, and one of a far more crowded address for another
+ * stranger. So members stay, and nobody who was put out can put out another in turn. Any thread may
+ * call.
  *
  * @param <C> a connection
  */
@@ -44,9 +45,13 @@ public final class Places<C> {
   public synchronized boolean take(C connection, Object host, @Nullable Object member) {
     Object counted = member != null && members.getOrDefault(member, 0) < PER_MEMBER ? member : null;
     if (isFull()) {
-      int least = counted != null ? 1 : strangers.getOrDefault(host, new LinkedHashSet<>()).size() + 2;
-      Optional<C> leaver = strangers.values().stream().max(Comparator.comparingInt(Set::size))
-          .filter(crowd -> crowd.size() >= least).map(SequencedSet::getLast);
+      int least =
+          counted != null ? 1 : strangers.getOrDefault(host, new LinkedHashSet<>()).size() + 2;
+      Optional<C> leaver =
+          strangers.values().stream()
+              .max(Comparator.comparingInt(Set::size))
+              .filter(crowd -> crowd.size() >= least)
+              .map(SequencedSet::getLast);
       if (leaver.isEmpty()) {
         return false;
       }
@@ -68,7 +73,8 @@ public final class Places<C> {
     if (holder != null && holder.member != null) {
       members.computeIfPresent(holder.member, (_, count) -> count > 1 ? count - 1 : null);
     } else if (holder != null) {
-      strangers.computeIfPresent(holder.host, (_, crowd) -> crowd.remove(connection) && crowd.isEmpty() ? null : crowd);
+      strangers.computeIfPresent(
+          holder.host, (_, crowd) -> crowd.remove(connection) && crowd.isEmpty() ? null : crowd);
     }
   }
 }

@@ -1,18 +1,26 @@
 package org.keelrow.ledger.client;
 
-import org.keelrow.net.Address;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.crypto.Hash;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class KnownSeatsTest {
-  private final List<Endpoint> cards = IntStream.range(1, 7).mapToObj(port -> new Endpoint(Address.loopback(port), Fingerprint.of(new Hash(port, 0, 0, 0).encode()))).toList();
+  private final List<Endpoint> cards =
+      IntStream.range(1, 7)
+          .mapToObj(
+              port ->
+                  new Endpoint(
+                      Address.loopback(port), Fingerprint.of(new Hash(port, 0, 0, 0).encode())))
+          .toList();
   private final Seats five = new Seats(1, Seats.founding(cards.subList(0, 5)).seats());
 
   @TempDir Path data;
@@ -26,7 +34,8 @@ class KnownSeatsTest {
   void anEditOfTheFoundersListChangesOneSeatAndKeepsTheNewcomers() {
     var moved = new Endpoint(Address.loopback(99), cards.get(0).fingerprint());
     Seats seats = KnownSeats.ofReplica(data, List.of(moved, cards.get(5), cards.get(2))).seats();
-    assertThat(seats.replicas()).containsExactly(moved, cards.get(5), cards.get(2), cards.get(3), cards.get(4));
+    assertThat(seats.replicas())
+        .containsExactly(moved, cards.get(5), cards.get(2), cards.get(3), cards.get(4));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.keelrow.ledger.feed;
 
-import org.keelrow.protocol.codec.Blob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.ledger.StatusSnapshot;
 

@@ -1,9 +1,11 @@
 package org.keelrow.ledger.share;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class PlacesTest {
   private final List<String> evicted = new ArrayList<>();
 

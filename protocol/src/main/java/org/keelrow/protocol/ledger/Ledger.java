@@ -1,10 +1,10 @@
 package org.keelrow.protocol.ledger;
 
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -226,7 +226,9 @@ public final class Ledger {
     return statusSnapshot(accounts, -1);
   }
 
-  /** The same, but without the public statuses if this is the height of those that its caller has. */
+  /**
+   * The same, but without the public statuses if this is the height of those that its caller has.
+   */
   public StatusSnapshot statusSnapshot(@Nullable IntSet accounts, long publicAt) {
     List<Status> head = publicAt == height ? new ArrayList<>() : state.publicStatuses();
     head.addAll(state.balances(accounts == null ? IntSets.fromTo(0, accounts()) : accounts));

@@ -206,11 +206,11 @@ final class State {
     channels.all().forEach(held -> statuses.add(held.status()));
     statuses.addAll(accounts.directory().fixings().all());
     return statuses;
-}
+  }
 
-List<Status> balances(Collection<Integer> wanted) {
-List<Status> statuses = new ArrayList<>();
-wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
+  List<Status> balances(Collection<Integer> wanted) {
+    List<Status> statuses = new ArrayList<>();
+    wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
     return statuses;
   }
 

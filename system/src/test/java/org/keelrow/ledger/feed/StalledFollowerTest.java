@@ -1,6 +1,5 @@
 package org.keelrow.ledger.feed;
 
-import org.keelrow.protocol.codec.Blob;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -25,6 +24,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.ledger.StatusSnapshot;
 
 /** Followers that stop reading. */
