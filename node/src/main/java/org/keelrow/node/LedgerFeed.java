@@ -71,7 +71,8 @@ final class LedgerFeed implements Follower {
 
   /**
    * The first snapshot, if the node made it as a standby. Parties get it only once it is current,
-   * since the other copy may have saved what it did about later blocks.
+   * since the other copy may have saved what it did about later blocks. The directory has it
+   * already.
    */
   private @Nullable LatestStatuses inherited;
 
@@ -143,8 +144,7 @@ final class LedgerFeed implements Follower {
         followed.add(listing.account());
       }
     }
-    noteNodes(block);
-    directory.apply(block);
+    toDirectory(block);
   }
 
   /** Whether it waits for the node's parties, and not for the ledger. */
@@ -188,13 +188,22 @@ final class LedgerFeed implements Follower {
   public void onBlock(Block arrived) {
     if (inherited != null && !arrived.snapshot()) {
       inherited.add(arrived);
+      toDirectory(arrived);
       return;
     }
     inherited = null;
     Block block = loaded.isDone() ? arrived : first.endingWith(arrived);
-    noteNodes(block);
     sentry.onBlock(block, followed::contains);
+    toDirectory(block);
+    toParties(block);
+  }
+
+  private void toDirectory(Block block) {
+    noteNodes(block);
     directory.apply(block);
+  }
+
+  private void toParties(Block block) {
     Map<Integer, Setup> loading = new HashMap<>();
     List<Integer> toFollow = new ArrayList<>();
     for (Status status : block.statuses()) {
@@ -224,7 +233,10 @@ final class LedgerFeed implements Follower {
   @Override
   public void onCurrent(long asOfNanos) {
     if (inherited != null) {
-      onBlock(inherited.snapshot());
+      Block block = first.endingWith(inherited.snapshot());
+      inherited = null;
+      sentry.onBlock(block, followed::contains);
+      toParties(block);
     }
     // The start must not end here, or those parts would be lost. This is said again soon.
     if (first.isMidBlock()) {

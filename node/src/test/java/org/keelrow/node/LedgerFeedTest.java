@@ -114,8 +114,9 @@ class LedgerFeedTest {
     withSilentLedger(
         ledger -> {
           LedgerFeed feed = feed(data, ledger);
-          var loaded =
-              feed.start(ledger, new Block(7, true, List.of(), List.of(channel(0), channel(1))));
+          Block standbys = new Block(7, true, List.of(), List.of(channel(0), channel(1)));
+          feed.onDirectory(standbys);
+          var loaded = feed.start(ledger, standbys);
           Status claimed = channel(1, new Status.Window(2, 8, 20));
           feed.onBlock(new Block(8, false, List.of(), List.of(claimed, channel(2))));
           assertThat(feed.height()).as("the last block that parties were given").isZero();
