@@ -17,9 +17,9 @@ import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
- * A standby's head start: all that a node's parties would rebuild from their leases and contracts,
- * kept up as the records change. A party that starts from it reads only its channels, and what is
- * in dispute. One thread at a time.
+ * A standby's head start: all that a node's parties would rebuild from their channels, leases and
+ * contracts, kept up as the records change. A party that starts from it reads only what is in
+ * dispute. One thread at a time.
  */
 public final class Preload {
   /** One party's part. */
@@ -52,6 +52,7 @@ public final class Preload {
         RecordIndex<?> index = of(account).of(kind);
         Router.scan(store, account, kind, (key, value) -> index.add(Views.address(key), value));
       }
+      Router.scan(store, account, Records.Kind.CHANNEL, of(account).slots::putChannel);
       of(account).slots.rehash();
     }
   }
@@ -63,6 +64,11 @@ public final class Preload {
     List<Indexed> changed = writes.stream().flatMap(Preload::indexed).distinct().toList();
     changed.forEach(each -> of(each.account).of(each.kind).remove(each.address));
     apply.run();
+    for (Write write : writes) {
+      if (isOf(Records.Kind.CHANNEL, write.key())) {
+        of(Records.account(write.key())).slots.putChannel(write.key(), write.value());
+      }
+    }
     changed.forEach(
         each ->
             of(each.account)
@@ -88,13 +94,15 @@ public final class Preload {
         });
   }
 
+  private static boolean isOf(Records.Kind kind, byte[] key) {
+    return Records.account(key) != Records.LOG_ACCOUNT && key[Integer.BYTES] == kind.ordinal();
+  }
+
   /** A contract is read together with its terms, which a large batch may write apart from it. */
   private static Stream<Indexed> indexed(Write write) {
     byte[] key = write.key();
     return Stream.of(Records.Kind.LEASE, Records.Kind.CONTRACT, Records.Kind.TERMS)
-        .filter(
-            kind ->
-                Records.account(key) != Records.LOG_ACCOUNT && key[Integer.BYTES] == kind.ordinal())
+        .filter(kind -> isOf(kind, key))
         .map(
             kind ->
                 new Indexed(

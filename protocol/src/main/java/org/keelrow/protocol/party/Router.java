@@ -68,9 +68,8 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
         (key, value) -> contracts.restore(Views.address(key), value));
   }
 
-  /** The same, reading only the channels and what a standby has left to it. */
+  /** The same, reading only what a standby has left to it. */
   void restore(Store store, int party, Preload.Indexes preload, boolean draining) {
-    scan(store, party, Records.Kind.CHANNEL, (_, value) -> channels.restore(value));
     channels.restore(preload.slots()).forEach(preload.leases()::leaveToStart);
     if (draining) {
       preload.leases().visitAll();

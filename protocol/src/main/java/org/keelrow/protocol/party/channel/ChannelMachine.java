@@ -65,7 +65,10 @@ public final class ChannelMachine {
 
   /** Takes in a stored channel at a start, before any lease. */
   public void restore(byte[] value) {
-    ChannelState channel = ChannelRecord.decode(c.account, value);
+    restore(ChannelRecord.decode(c.account, value));
+  }
+
+  private void restore(ChannelState channel) {
     c.channels.hold(channel);
     if (!c.isChosen(channel.status())) {
       unchosen.add(channel.id());
@@ -76,8 +79,9 @@ public final class ChannelMachine {
     channel.markReady();
   }
 
-  /** Gives the restored channels a standby's trees, and returns the leases to read all the same. */
+  /** Takes in a standby's channels and trees, and returns the leases to read all the same. */
   public List<Hash> restore(SlotIndex slots) {
+    slots.takeChannels().forEach(this::restore);
     List<Hash> affected = new ArrayList<>();
     c.channels.inMemory().forEach(channel -> slots.giveTo(channel, affected::add));
     return affected;
