@@ -2,7 +2,7 @@ package org.keelrow.protocol.party.core;
 
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Map;
+import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.keelrow.protocol.crypto.Hash;
@@ -20,8 +20,13 @@ public final class Agenda {
   /** Nothing is due before this height. It spares most flushes a read of the entries. */
   private long idleUntil = Long.MIN_VALUE;
 
-  /** Entries that a standby made. They join the heap when they are due. */
+  /** Entries that a standby made. They join the heap as their turn comes. */
   private final NavigableMap<Long, Set<Hash>> inherited;
+
+  /** The rest of one height's. A whole book may be due at once, and mail must not wait for it. */
+  private Iterator<Hash> joining = Collections.emptyIterator();
+
+  private long joiningHeight;
 
   public Agenda() {
     this(Collections.emptyNavigableMap());
@@ -58,14 +63,17 @@ public final class Agenda {
     if (height < idleUntil) {
       return false;
     }
-    while (!inherited.isEmpty() && inherited.firstKey() <= height) {
-      Map.Entry<Long, Set<Hash>> due = inherited.pollFirstEntry();
-      due.getValue().forEach(address -> add(due.getKey(), address));
+    while (!joining.hasNext() && !inherited.isEmpty()) {
+      joiningHeight = inherited.firstKey();
+      joining = inherited.pollFirstEntry().getValue().iterator();
+    }
+    if (joining.hasNext() && joiningHeight <= height && (size == 0 || entries[0] > joiningHeight)) {
+      add(joiningHeight, joining.next());
     }
     idleUntil =
         Math.min(
             size > 0 ? entries[0] : Long.MAX_VALUE,
-            inherited.isEmpty() ? Long.MAX_VALUE : inherited.firstKey());
+            joining.hasNext() ? joiningHeight : Long.MAX_VALUE);
     return size > 0 && entries[0] <= height;
   }
 
