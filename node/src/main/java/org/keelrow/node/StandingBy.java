@@ -12,6 +12,7 @@ import org.keelrow.keeper.client.Start;
 import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
@@ -45,6 +46,8 @@ final class StandingBy implements FollowedLog.Copy {
   private volatile @Nullable Problem problem;
   private long endedNanos = System.nanoTime();
   private long checkedNanos = endedNanos;
+  private long writesRead;
+  private long bytesRead;
   private long complainAt = System.nanoTime() + LATE_NANOS;
 
   StandingBy(
@@ -121,9 +124,11 @@ final class StandingBy implements FollowedLog.Copy {
       long began = System.nanoTime();
       preload = loader.get();
       LOG.info(
-          "Standing by, after {} ms to check the disk, {} ms to catch up and {} ms to load",
+          "Standing by, after {} ms to check the disk, {} ms to catch up on {} writes of {} MB and {} ms to load",
           Duration.ofNanos(checkedNanos - endedNanos).toMillis(),
           Duration.ofNanos(began - checkedNanos).toMillis(),
+          writesRead,
+          bytesRead >> 20,
           Duration.ofNanos(System.nanoTime() - began).toMillis());
     }
     isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
@@ -145,6 +150,8 @@ final class StandingBy implements FollowedLog.Copy {
   @Override
   public void onWrites(List<Write> writes, Runnable apply) {
     if (preload == null) {
+      writesRead += writes.size();
+      bytesRead += Writes.size(writes);
       apply.run();
     } else {
       preload.onWrites(writes, apply);
