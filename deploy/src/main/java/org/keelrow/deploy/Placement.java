@@ -315,20 +315,29 @@ public final class Placement {
   }
 
   /**
-   * Keepers' machines that can all be lost at once: none has a replica, and no two have keepers of
-   * one node. They come in a mixed order, which is the same each time.
+   * Machines that can all be lost at once: none has a replica, and no two have keepers or copies of
+   * one node. Those with keepers are first. They come in a mixed order, which is the same each
+   * time.
    */
   public List<Machine> machinesApart() {
     List<String> mixed = new ArrayList<>(keepers);
     Collections.shuffle(mixed, new Random(0));
+    mixed.addAll(nodes);
+    Collections.shuffle(mixed.subList(keepers.size(), mixed.size()), new Random(0));
     Set<Machine> ruledOut = new HashSet<>(replicas.stream().map(this::machineOf).toList());
     List<Machine> apart = new ArrayList<>();
-    for (String keeper : mixed) {
-      if (!ruledOut.contains(machineOf(keeper))) {
-        apart.add(machineOf(keeper));
-        keepersOf.values().stream()
-            .filter(its -> its.contains(keeper))
-            .forEach(its -> its.forEach(other -> ruledOut.add(machineOf(other))));
+    List<List<Machine>> groups = new ArrayList<>();
+    for (String node : nodes) {
+      groups.add(keeping(node));
+      if (machines.get(Standbys.nameFor(node)) instanceof Machine standby) {
+        groups.add(List.of(machineOf(node), standby));
+      }
+    }
+    for (String process : mixed) {
+      Machine machine = machineOf(process);
+      if (ruledOut.add(machine)) {
+        apart.add(machine);
+        groups.stream().filter(group -> group.contains(machine)).forEach(ruledOut::addAll);
       }
     }
     return apart;
