@@ -70,6 +70,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 - [history-segments](history-segments.md): Moving history out of the live records, so that starts do not grow with age.
 - [keeper-quorum](keeper-quorum.md): Three keepers of four, why no save is lost, and what the fourth costs.
+- [sites](sites.md): Placing a network over three sites, and moving lost keepers with one command.
 - [standbys](standbys.md): A second copy of a node that stays warm, and when it takes over.
 - [keeper-protocol](keeper-protocol.md): The keeper's log, disk, heap and watchtower in detail, with its benchmarks.
 - [keeper-log](keeper-log.md): A log with one writer, on two keepers of three.

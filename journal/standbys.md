@@ -14,7 +14,7 @@ is 5 s and 7 s with 390,000 leases, and 1 s for a planned move. Three of those 5
 | Checking the disk against its digest | the book | Done at the standby's boot, and kept up by each entry |
 | Reading what the disk lacks | the absence | The last few entries |
 | Reading every lease for the totals, Merkle trees and agenda | the book | Kept up by `Preload` |
-| Reading the channels | the neighbours | Still done |
+| Reading the channels | the neighbours | Kept decoded, but still compared with the ledger's statuses |
 | A snapshot from the ledger | the market | Made from the standby's own view |
 | Publishing a new address | a block | Both addresses are listed |
 | Peers' dials | the neighbours | Done before, since the standby listens |
@@ -36,7 +36,7 @@ ledger has not seen, and at the takeover each channel names the leases on which 
 The agenda never cancels an entry, since a needless visit does nothing. That fails for a follower: every lease is once in mid-round, so a takeover
 would visit them all. The index therefore keeps a set for each height, which the agenda takes in when that height comes.
 
-One party in three restarts from such an index in the party simulator, under all of its checks.
+One party in three restarts from such an index in the party simulator, under all of its checks. Its standby's disk is current, old or empty.
 
 ## Following only what is saved
 
@@ -114,6 +114,33 @@ other 47 s went, so the log now gives each stage.
 | No second check of a disk that the process has just served from, and no wait for the API's port | That wait was about 3 s. |
 | Building the index from the scan's values, with no second read | not measured |
 | Resuming the standby's own stream of blocks, in place of a snapshot | not measured |
+
+## Where a takeover's time goes
+
+A hub with 40,000 leases and 30,000 traders in its market took 60 opens a second, with all 12 processes on four cores. It was paused once and moved three
+times, under a profiler. There was one run before these changes and one after, with other work on the same build between them. The figures are CPU samples
+over those four takeovers, in the methods that each change touches.
+
+| change | before | after |
+|---|---|---|
+| The directory is not given the standby's snapshot a second time. | 95 | 49 |
+| Channels are kept decoded. That costs the standby 37 samples. | 131 | 96 |
+| The standby's agenda joins the heap one entry at a time, and not before the first signature. | 101 | 58 |
+
+| | before | after |
+|---|---|---|
+| Loading, in ms | 1,145, 617, 551, 648 | 887, 705, 401, 480 |
+| `takeover_s` of the three moves | 1.07, 1.05, 1.27 | 1.38, 0.76, 0.86 |
+| From the end of the pause until that copy stands by | 6.4 s | 6.1 s |
+
+The cores were full, so the times are noisy. What is left of loading is about six passes over the channels, none with over a quarter of it.
+
+I had expected the catch-up to be slow, and it was not: 15 s of log took 3 s, a third of it for checking seals. So this run does not explain the 47 s at
+full size, and the log now also gives the writes and bytes.
+
+**Not fixed.** After each takeover the hub reads about every lease once, in the background, which took three times the CPU of the load. By reading, a lease's
+last write is made while it waits for that save, so it is stored with a visit at once. A restart pays the same. The record would have to hold its far
+visit too, and the standby would have to know that the near one is over.
 
 ## What a standby costs
 
