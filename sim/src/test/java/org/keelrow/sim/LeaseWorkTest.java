@@ -58,7 +58,7 @@ class LeaseWorkTest {
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "writes", 51));
     assertThat(work.get("bytes")).isLessThan(14_500);
-    assertThat(network.confirmedAfter()).isEqualTo(15);
+    assertThat(network.confirmedAfter()).isEqualTo(14);
   }
 
   @Test

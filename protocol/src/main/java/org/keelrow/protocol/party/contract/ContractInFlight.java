@@ -29,6 +29,9 @@ final class ContractInFlight {
   /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
 
+  /** The batch that saves a proposal which has not left yet, or 0; see {@link HeldProposals}. */
+  long heldProposalIn;
+
   /** The batch that saves this end's signature on a draft. */
   long draftedIn;
 

@@ -90,7 +90,8 @@ final class ContractMoves {
     LeaseFacts candidate = trying == null ? null : c.port.lease(trying);
     boolean queued =
         contract.inFlight.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE);
-    if (!queued && candidate != null && (candidate.isSpent() || candidate.mayBack())) {
+    boolean armed = candidate != null && HeldProposals.mayName(contract, candidate);
+    if (!queued && candidate != null && (candidate.isSpent() || armed)) {
       c.credit.ended(Credit.Subject.contract(contract.address));
     }
     try {
@@ -104,7 +105,7 @@ final class ContractMoves {
         ContractAsks.askAgain(c, contract, move);
       } else if (candidate == null || candidate.isSpent()) {
         attemptOrWait(c, contract, move, candidate);
-      } else if (candidate.mayBack()) {
+      } else if (armed) {
         c.pathFailures.clear(candidate);
         // The owner may have lowered its price since the lease was drafted.
         HubPrices.require(candidate.ratePpm(), HubPrices.limit(c, contract, move.step()));

@@ -70,6 +70,16 @@ final class ContractOutcomes {
     giveUp(c, contract, step, failed, !contract.isSaved() || contract.overtaken(id) != null);
   }
 
+  /** Ends those of these steps that were given up while their version could still stand. */
+  static void dropGivenUp(ContractContext c, ContractState contract, List<Step> steps) {
+    for (Step step : steps) {
+      Reply.Failed failed = contract.inFlight.givenUp.get(StepId.of(step));
+      if (failed != null) {
+        end(c, contract, step, failed, false);
+      }
+    }
+  }
+
   /** Gives up every step and ask, now that the contract can take none. */
   static void dropAll(ContractContext c, ContractState contract, Reply.Failed failed) {
     List.copyOf(contract.inFlight.queue.values())

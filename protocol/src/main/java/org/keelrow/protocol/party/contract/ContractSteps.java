@@ -69,7 +69,8 @@ final class ContractSteps {
         if (target == null || target.isSpent()) {
           throw Refusal.WRONG_STATE.because("the new lease has ended");
         }
-        Refusal.NOT_READY.unless(target.mayBack(), "the new lease does not count yet");
+        Refusal.NOT_READY.unless(
+            HeldProposals.mayName(contract, target), "the new lease does not count yet");
         Blob next = signableAfter(step);
         Refusal.NO_CAPACITY.unless(
             target.terms().stakes().covers(needs(next)), "the new lease is too small");

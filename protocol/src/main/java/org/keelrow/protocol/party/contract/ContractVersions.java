@@ -62,6 +62,7 @@ final class ContractVersions {
     // stands.
     if (mine != null
         && !contract.isDisputed()
+        && HeldProposals.mayLeave(c, mine.version())
         && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
       contract.complete(
@@ -148,6 +149,7 @@ final class ContractVersions {
         version = version.asJoint();
         c.outbox.send(contract.peer(), new ContractMessage.Draft(version, steps), true);
       }
+      contract.inFlight.heldProposalIn = c.batches.current();
       send(c, contract, versions.propose(c, contract, version, steps));
 
     } else if (!contract.inFlight.queue.isEmpty()) {
@@ -209,6 +211,10 @@ final class ContractVersions {
 
   private static void send(
       ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+    if (!HeldProposals.mayLeave(c, proposal.version())) {
+      return;
+    }
+    contract.inFlight.heldProposalIn = 0;
     // Only a settlement at maturity relies on the ledger; a mark must not wait for a block.
     long height = proposal.version().settled() ? c.height() : 0;
     c.outbox.send(contract.peer(), new ContractMessage.Propose(height, proposal));

@@ -24,6 +24,7 @@ final class Contracts {
    * @param repeat whether a wait has run out, so that what went unanswered is sent again
    */
   static void advance(ContractContext c, ContractState contract, boolean repeat) {
+    HeldProposals.advance(c, contract);
     if (!contract.asks.isEmpty()) {
       ContractAsks.advance(c, contract, repeat);
     }

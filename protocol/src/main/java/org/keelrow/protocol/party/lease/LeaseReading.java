@@ -34,6 +34,11 @@ record LeaseReading(LeaseState lease, Params params, boolean upToDate) implement
   }
 
   @Override
+  public boolean mayBackOnceSaved() {
+    return upToDate && lease.isFirst() && lease.isArmed() && lease.status() == null && !isSpent();
+  }
+
+  @Override
   public boolean isSpent() {
     return Grounds.isSpent(lease);
   }

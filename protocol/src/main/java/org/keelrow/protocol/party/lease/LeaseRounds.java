@@ -395,7 +395,7 @@ final class LeaseRounds {
     if (opens) {
       // The open waits for the other end to have it, and not for the hubs.
       c.outbox.send(
-          lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
+          lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed), saved);
     } else if (signed.version() instanceof LeaseVersion.Active) {
       c.totals.renewals++;
       c.credit.ended(Credit.Subject.lease(lease.address));

@@ -21,6 +21,9 @@ public interface LeaseFacts {
   /** Rules 3 and 6: whether a contract version may name it. */
   boolean mayBack();
 
+  /** Whether only a save at its first end stands in the way of that. */
+  boolean mayBackOnceSaved();
+
   /** Whether it will never back a contract. */
   boolean isSpent();
 
