@@ -33,6 +33,23 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final List<String> SHORT_PAUSES =
       List.of("-XX:MaxTenuringThreshold=1", "-XX:MetaspaceSize=128m");
 
+  /**
+   * What outlives two young collections mostly outlives many, so it is not copied again. Records
+   * are rewritten often, so most of the search for their pointers is left to the pause, which does
+   * it once. See journal/collectors.md.
+   */
+  private static final List<String> LARGE_HEAP_COLLECTOR =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:G1HeapRegionSize=8m",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:SurvivorRatio=6",
+          "-XX:MaxGCPauseMillis=40",
+          "-XX:G1RSetUpdatingPauseTimePercent=50");
+
+  /** A young collection then pauses for about as long on any number of cores. */
+  private static final int YOUNG_MB_A_CORE = 64;
+
   private static final int FIRST_OLD_MB = 32;
   private static final int YOUNG_MB = 500;
   private static final int SPARING_YOUNG_MB = 192;
@@ -71,7 +88,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /** The same, for a process whose heap is large only for the sake of a rare burst. */
   public Resources sparing() {
-    return with("-XX:MaxNewSize=" + Math.min(SPARING_YOUNG_MB, heapMb / 4) + "m");
+    return with("-Xmn" + Math.min(SPARING_YOUNG_MB, youngMb()) + "m");
   }
 
   List<String> jvmFlags() {
@@ -79,7 +96,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     all.add("-Xmx" + heapMb + "m");
     all.add("-Xms" + (flags.contains(WHOLE_HEAP) ? heapMb : firstHeapMb()) + "m");
     // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
-    int cores = Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
+    int cores = cores();
     all.add("-XX:ActiveProcessorCount=" + cores);
     all.add("-XX:+UseCompactObjectHeaders");
     // ExitOnOutOfMemoryError would exit with 3, which is how a node says that it was fenced.
@@ -109,11 +126,21 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /** The cache's objects go into the old generation, which must have room from the start. */
   private int firstHeapMb() {
-    return Math.min(heapMb, Math.max(heapMb / 4, smallYoungMb() + FIRST_OLD_MB));
+    return Math.min(
+        heapMb, Math.max(heapMb / 4, youngMb() + (hasLargeHeap() ? youngMb() : FIRST_OLD_MB)));
   }
 
-  private int smallYoungMb() {
-    return Math.min(64, heapMb / 4);
+  private int cores() {
+    return Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
+  }
+
+  /** On one core, no heap is worth a concurrent collector. */
+  private boolean hasLargeHeap() {
+    return cores() > 1 && heapMb > LARGEST_SERIAL_HEAP_MB;
+  }
+
+  private int youngMb() {
+    return Math.min(YOUNG_MB_A_CORE * (hasLargeHeap() ? cores() : 1), heapMb / 4);
   }
 
   private Resources with(String flag) {
@@ -121,12 +148,12 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   }
 
   private List<String> collector(int cores) {
-    if (cores > 1 && heapMb > LARGEST_SERIAL_HEAP_MB) {
-      return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
+    String young = "-Xmn" + youngMb() + "m";
+    if (hasLargeHeap()) {
+      return Stream.concat(LARGE_HEAP_COLLECTOR.stream(), Stream.of(young)).toList();
     }
     // Only a small young generation keeps pauses short. With cores to spare, old objects are
     // collected beside the work, in regions that are large enough for a keeper's entries.
-    String young = "-Xmn" + smallYoungMb() + "m";
     return cores > 2
         ? List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=4m", young)
         : List.of("-XX:+UseSerialGC", young);
