@@ -33,6 +33,9 @@ until the newcomer's node answers. A gap remains: the ledger shows a match that 
 `PathsTest` requires to count as funded. Such a stranger can still cost an end a first try, as any funded customer always could. Closing that needs a flag
 on the ledger's deposits.
 
+**What the share costs.** It is first come, first served. In `system/nat-check`, a hub with $1 million in its account sponsored two members with $250,000
+each, and both opened channels of $200,000. The second got nothing, and a quote to it said so. That script's hub therefore also deposits by hand.
+
 ## Reopening
 
 | option | why not |
@@ -44,6 +47,9 @@ on the ledger's deposits.
 
 A claim one version behind is no sign of a cheat, since a hub that is cut off may hold a version whose reply never arrived. Only a claim below the base of
 the counted version ends the relationship.
+
+`scenarios/comeback.toml` kills a hub with 300 leases for 20 s, among neighbours that bear 5 s of silence. In one run on three crowded cores, all five
+neighbours opened a channel again, the hub funded each, and the audit after the cash-out was clean.
 
 ## Quotes
 

@@ -106,7 +106,7 @@ async function limits(party) {
       ...caps.map(([name, cap]) => [`Cap for ${name}`, dollars(cap)]),
       ['Renews leases', policy.renew ? 'yes' : 'no'],
       ['Leaves a silent hub', silence(policy) ? `after ${silence(policy)}` : 'never'],
-            ['Rebalances', between(policy.rebalance_low, policy.rebalance_high)],
+      ['Rebalances', between(policy.rebalance_low, policy.rebalance_high)],
       ...Object.entries(policy.funding.by_neighbour).map(([name, { low, high }]) => [`Rebalances ${name}`, between(low, high)]),
       ['Matches a newcomer', policy.match_limit === '0' ? 'no'
         : `up to ${dollars(policy.match_limit)}, and all with ${percent(policy.match_share_ppm)} of its spare funds`],
