@@ -1,14 +1,16 @@
 package org.keelrow.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import org.keelrow.deploy.Layout;
-import java.io.IOException;
-import org.keelrow.deploy.Ports;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Ports;
+
 /** Backups of a node that never runs. {@link JoinTest} restores one that has traded. */
 class BackupTest {
   @TempDir Path folder;
@@ -25,21 +27,29 @@ class BackupTest {
   @Test
   void itHidesTheKeysAndIsNeverWrittenOver() throws IOException {
     String backup = Files.readString(folder.resolve("backup"));
-    assertThat(backup).doesNotContain(Files.readAllLines(folder.resolve("old/alice/party.keys")).getFirst());
-    assertThat(run("backup @backup --node bob --passphrase-file @words --dir @old").failed(1)).contains("exists");
+    assertThat(backup)
+        .doesNotContain(Files.readAllLines(folder.resolve("old/alice/party.keys")).getFirst());
+    assertThat(run("backup @backup --node bob --passphrase-file @words --dir @old").failed(1))
+        .contains("exists");
     assertThat(folder.resolve("backup")).hasContent(backup);
-    assertThat(run("backup @other --passphrase-file @words --dir @old").failed(2)).contains("alice, bob");
+    assertThat(run("backup @other --passphrase-file @words --dir @old").failed(2))
+        .contains("alice, bob");
   }
 
   @Test
   void aRefusedRestoreSaysWhyAndLeavesNothing() throws IOException {
     Files.writeString(folder.resolve("wrong"), "another passphrase");
-    Files.writeString(folder.resolve("cut"), Files.readString(folder.resolve("backup")).substring(0, 500));
-    assertThat(run("restore @backup --passphrase-file @wrong --dir @new").failed(1)).contains("another passphrase");
-    assertThat(run("restore @cut --passphrase-file @words --dir @new").failed(1)).contains("damaged");
-    assertThat(run("restore @old/genesis.bin --passphrase-file @words --dir @new").failed(1)).contains("not a backup");
+    Files.writeString(
+        folder.resolve("cut"), Files.readString(folder.resolve("backup")).substring(0, 500));
+    assertThat(run("restore @backup --passphrase-file @wrong --dir @new").failed(1))
+        .contains("another passphrase");
+    assertThat(run("restore @cut --passphrase-file @words --dir @new").failed(1))
+        .contains("damaged");
+    assertThat(run("restore @old/genesis.bin --passphrase-file @words --dir @new").failed(1))
+        .contains("not a backup");
     assertThat(folder.resolve("new")).doesNotExist();
-    assertThat(run("restore @backup --passphrase-file @words --dir @old").failed(1)).contains("already has alice");
+    assertThat(run("restore @backup --passphrase-file @words --dir @old").failed(1))
+        .contains("already has alice");
   }
 
   private Outcome run(String line) {

@@ -20,6 +20,7 @@ import org.keelrow.protocol.codec.In;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** What a party does unprompted. */
 @Command(name = "policy", description = "Show or change what a party does unprompted")
@@ -186,8 +187,7 @@ public final class PolicyCommand implements Runnable {
   public static PartyPolicy.Marks parseMarks(String text) {
     String[] pair = text.split(":", -1);
     if (pair.length != 2) {
-      throw new IllegalArgumentException(
-          "'" + text + "' is not two marks, such as 100,000:500,000");
+      throw new TypeConversionException("'" + text + "' is not two marks, such as 100,000:500,000");
     }
     return PartyPolicy.Marks.newBuilder()
         .setLow(Dollars.parse(pair[0]).cents())
