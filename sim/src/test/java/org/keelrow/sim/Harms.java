@@ -36,6 +36,10 @@ final class Harms {
 
   private final Map<Place, LeaseTerms> passedOn = new HashMap<>();
   private final Set<Place> funded = new HashSet<>();
+
+  /** An offer may leave before its hub has saved such a lease's term. */
+  private final Set<Place> completed = new HashSet<>();
+
   private final Set<Place> handedOff = new HashSet<>();
   private final Map<Place, LeaseVersion.Closed> signedCloses = new HashMap<>();
 
@@ -110,6 +114,13 @@ final class Harms {
   private void onDelivered(Wires.Letter letter) {
     if (letter.message() instanceof ChannelMessage.Propose(_, var proposal)) {
       proposal.changes().forEach(change -> funded.add(new Place(letter.to(), change.lease())));
+    } else if (letter.message() instanceof LeaseMessage.Complete(var terms, var signed)
+        && signed.version() instanceof LeaseVersion.Active
+        && signed.isComplete(
+            world.network.id(),
+            party -> Stamps.SCHEME.verifier(Stamps.keyOf(party).publicKey()),
+            terms)) {
+      completed.add(new Place(letter.to(), terms.address()));
     } else if (letter.message() instanceof LeaseMessage.Offer) {
       firstOffer.putIfAbsent(new Link(letter.from(), letter.to()), world.height());
     }
@@ -146,7 +157,7 @@ final class Harms {
     for (var other : passedOn.entrySet()) {
       if (other.getKey().hub == place.hub
           && linkOf(place.hub, other.getValue()).equals(link)
-          && wasArmed(other.getKey())) {
+          && (wasArmed(other.getKey()) || completed.contains(other.getKey()))) {
         credit += other.getValue().total();
       }
     }

@@ -9,8 +9,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -30,9 +29,22 @@ class HeldProposalsTest {
   private final List<LeaseTerms> signed = new ArrayList<>();
   private final List<Message> sent = new ArrayList<>();
 
-  @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "false,true"})
-  void theProposalNeverLeaves(boolean bobGuessesIt, boolean aliceRestarts) {
+  @Test
+  void theProposalNeverLeaves() {
+    stall(false, false);
+  }
+
+  @Test
+  void anAcceptanceThatBobHasGuessedDoesNotCompleteIt() {
+    stall(true, false);
+  }
+
+  @Test
+  void norDoesItLeaveAfterARestart() {
+    stall(false, true);
+  }
+
+  private void stall(boolean bobGuessesIt, boolean aliceRestarts) {
     world.wires.gates.add(this::passes);
     Clients.Request open = scene.askToOpen(3 * LEASE);
     world.run(2);

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
@@ -11,8 +12,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -48,9 +47,17 @@ class InboundProxiesTest {
     assertThat(bobs.getFirst().changes()).hasSize(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1})
-  void theHubAcceptsOnlyTheReserveThatItWouldHaveProposed(long more) {
+  @Test
+  void theHubAcceptsTheReserveThatItWouldHaveProposed() {
+    assertThat(proxiesAfterProposing(0)).isEqualTo(2);
+  }
+
+  @Test
+  void andNoOther() {
+    assertThat(proxiesAfterProposing(1)).isZero();
+  }
+
+  private int proxiesAfterProposing(long more) {
     ChannelVersion honest = bobs.getFirst().version();
     Change inbound = bobs.getFirst().changes().getLast();
     Proxy proxy = new Proxy(inbound.lease(), inbound.proxy().funded() + more, 0);
@@ -73,8 +80,7 @@ class InboundProxiesTest {
         .receive(BOB, new ChannelMessage.Propose(0, new Proposal<>(version, changes, signature)));
     world.run(1);
 
-    assertThat(world.host(HUB).views().channel(honest.channel()))
-        .matches(channel -> channel.proxies() == (more == 0 ? 2 : 0));
+    return requireNonNull(world.host(HUB).views().channel(honest.channel())).proxies();
   }
 
   @Test
