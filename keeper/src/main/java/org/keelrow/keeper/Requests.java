@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class Requests implements FrameHandler {
   /** A later state says all that an earlier one did, so one a sync is enough. */
   private final Map<Connection, Packet> states = new HashMap<>();
 
+  /** Each reader's latest fetch, if that waits for the start's last work. */
+  private final Map<Connection, Packet> deferred = new HashMap<>();
+
   Requests(
       Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Refills refills, Quotas quotas) {
     this.vault = vault;
@@ -51,6 +55,7 @@ final class Requests implements FrameHandler {
     uploads.end(connection);
     loop.execute(
         () -> {
+          deferred.remove(connection);
           vault.forgetReader(connection);
           refills.onClose(connection);
           Fingerprint id = peers.roster().logs().get(connection.peer());
@@ -93,12 +98,26 @@ final class Requests implements FrameHandler {
         loop.afterSync(() -> from.send(new Packet(id, report).encode()));
       }
       case Message.Resign resign when isNode -> log.acceptor.onResign(resign);
-      case Message.Fetch fetch -> {
-        Upload upload = vault.upload(from, id, fetch.after());
-        loop.afterSync(() -> uploads.begin(from, id, upload));
-      }
+      case Message.Fetch fetch -> upload(from, id, fetch);
       case Message.NextPart _ -> uploads.next(from, id);
       default -> refuse(from, id, message);
+    }
+  }
+
+  private void upload(Connection to, Fingerprint log, Message.Fetch fetch) {
+    CompletableFuture<?> prepared = vault.prepareUpload(log, fetch.after());
+    if (prepared.isDone()) {
+      deferred.remove(to);
+      Upload upload = vault.upload(to, log, fetch.after());
+      loop.afterSync(() -> uploads.begin(to, log, upload));
+    } else if (deferred.put(to, new Packet(log, fetch)) == null) {
+      var _ = prepared.thenRun(() -> loop.execute(() -> resume(to)));
+    }
+  }
+
+  private void resume(Connection reader) {
+    if (deferred.remove(reader) instanceof Packet fetch) {
+      handle(reader, fetch.node(), fetch.message());
     }
   }
 

@@ -43,6 +43,7 @@ final class SealCheck implements AutoCloseable {
         for (Fingerprint node : smallestFirst(vault)) {
           loop.execute(vault.compareWithSeal(node));
         }
+        vault.findOlderEntries();
         long rest = Math.max(LEAST_REST_NANOS, REST_PER_WORK * (System.nanoTime() - began));
         Thread.sleep(Duration.ofNanos(rest));
       }

@@ -51,6 +51,7 @@ final class AppendLog implements AutoCloseable {
 
   private final LogFile file = new LogFile();
   private @Nullable CompletableFuture<FileChannel> next;
+  private volatile List<Integer> skipped = List.of();
   private long end;
   private long neededFrom;
   private long readFrom = Long.MAX_VALUE;
@@ -65,25 +66,46 @@ final class AppendLog implements AutoCloseable {
   }
 
   /**
-   * Visits every record, then moves on to a new file, so that nothing is ever written next to a
-   * torn record.
+   * Visits every record of the files that a restart needs, then moves on to a new file, so that
+   * nothing is ever written next to a torn record.
    *
-   * @param atLeast an address that new records must not be below
+   * @param needed the address below which all is in the database. New records will be above it.
    */
-  void replay(long atLeast, ObjLongConsumer<byte[]> visitor) throws IOException {
-    for (int segment : segments) {
-      try (FileChannel old = FileChannel.open(path(segment), READ, WRITE)) {
-        old.force(false); // What a killed process wrote may be readable and yet not on disk.
-        end = address(segment);
-        for (byte[] record = read(old, end); record != null; record = read(old, end)) {
-          long at = end;
-          end += HEADER + record.length;
-          visitor.accept(record, at);
-        }
-        wholeBelow.put(segment, end);
+  void replay(long needed, ObjLongConsumer<byte[]> visitor) throws IOException {
+    skipped = List.copyOf(segments.headSet(segment(needed)));
+    segments.forEach(segment -> wholeBelow.put(segment, address(segment)));
+    for (int segment : segments.tailSet(segment(needed))) {
+      end = address(segment);
+      visit(
+          segment,
+          (record, at) -> {
+            end = at + HEADER + record.length; // The visitor may take a checkpoint.
+            visitor.accept(record, at);
+          });
+    }
+    end = address(segment(Math.max(end, needed)) + 1);
+  }
+
+  /** Visits the records that {@link #replay} left out, if they are retained. From any thread. */
+  void visitSkipped(ObjLongConsumer<byte[]> visitor) throws IOException {
+    for (int segment : skipped) {
+      try {
+        visit(segment, visitor);
+      } catch (NoSuchFileException reused) {
+        // If it has not been reused but lost, the scrubber says so.
       }
     }
-    end = address(segment(Math.max(end, atLeast)) + 1);
+  }
+
+  private void visit(int segment, ObjLongConsumer<byte[]> visitor) throws IOException {
+    long at = address(segment);
+    try (FileChannel old = FileChannel.open(path(segment), READ, WRITE)) {
+      old.force(false); // What a killed process wrote may be readable and yet not on disk.
+      for (byte[] record; (record = read(old, at)) != null; at += HEADER + record.length) {
+        visitor.accept(record, at);
+      }
+    }
+    wholeBelow.replace(segment, at);
   }
 
   /** The address of the oldest record that is retained. */

@@ -35,16 +35,29 @@ final class EntryIndex {
 
   /** Adds an entry in place of any with this or a later number. */
   void add(Entry entry, long address) {
-    Position previous = entry.previous();
+    add(entry.previous(), entry.epoch(), address);
+  }
+
+  /** Adds all the entries of an index of later files, and returns this one. */
+  EntryIndex followedBy(EntryIndex later) {
+    for (int i = 0; i < later.size; i++) {
+      Position previous = later.resolve(Position.anyAt(later.before + i));
+      add(previous, later.resolve(Position.anyAt(previous.seq() + 1)).epoch(), later.addresses[i]);
+    }
+    return this;
+  }
+
+  private void add(Position previous, long epoch, long address) {
+    long seq = previous.seq() + 1;
     if (!holds(previous)) {
       epochs.clear();
       epochs.put(previous.seq(), previous.epoch());
       before = previous.seq();
     }
     size = (int) (previous.seq() - before);
-    epochs.tailMap(entry.seq()).clear();
-    if (entry.epoch() != previous.epoch()) {
-      epochs.put(entry.seq(), entry.epoch());
+    epochs.tailMap(seq).clear();
+    if (epoch != previous.epoch()) {
+      epochs.put(seq, epoch);
     }
     if (size == addresses.length) {
       addresses = Arrays.copyOf(addresses, size + size / 2);

@@ -19,7 +19,7 @@ import org.keelrow.protocol.codec.Blob;
 final class Shelf implements Replica.Storage {
   final Fingerprint node;
   final Replica replica;
-  final EntryIndex index = new EntryIndex();
+  EntryIndex index = new EntryIndex();
 
   private final Vault vault;
   private final long checkpointed;

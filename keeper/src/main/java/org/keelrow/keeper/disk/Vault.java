@@ -1,5 +1,6 @@
 package org.keelrow.keeper.disk;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -53,6 +54,7 @@ public final class Vault implements AutoCloseable {
   private final Set<Integer> spaces = ConcurrentHashMap.newKeySet();
   private final Database database;
   private final AppendLog log;
+  private final OlderEntries older;
   private final WriteBehind writeBehind;
   private final List<Observer> observers = new CopyOnWriteArrayList<>();
   private final Intake intake;
@@ -73,6 +75,7 @@ public final class Vault implements AutoCloseable {
   private final Path folder;
   private final Limits limits;
   private boolean replaying = true;
+  private boolean hasOlderEntries;
   private boolean checkpointWanted;
   private long checkpointedAt;
   private long nextFreshCopy = System.nanoTime();
@@ -86,6 +89,7 @@ public final class Vault implements AutoCloseable {
     intake = new Intake(limits);
     database = new Database(folder.resolve("records"), limits);
     log = new AppendLog(folder.resolve("log"), limits);
+    older = new OlderEntries(log);
     writeBehind = new WriteBehind(database, limits);
     try {
       recover();
@@ -119,6 +123,13 @@ public final class Vault implements AutoCloseable {
    */
   public Upload upload(Object reader, Fingerprint node, List<Position> asked) {
     Shelf shelf = shelf(node);
+    if (needsOlderEntries(node, asked)) {
+      Map<Fingerprint, EntryIndex> found = older.find().join();
+      for (Shelf each : shelves.values()) {
+        each.index = found.getOrDefault(each.node, new EntryIndex()).followedBy(each.index);
+      }
+      hasOlderEntries = true;
+    }
     List<Position> after = asked.stream().map(shelf.index::resolve).toList();
     shelf.index.forgetBelow(log.start());
     readers.put(
@@ -136,6 +147,18 @@ public final class Vault implements AutoCloseable {
       checkpointWanted = true;
     }
     return upload;
+  }
+
+  /** Done once {@link #upload} would not wait for the disk. */
+  public CompletableFuture<?> prepareUpload(Fingerprint node, List<Position> asked) {
+    return needsOlderEntries(node, asked)
+        ? older.find()
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Begins to read the part of the log that the start left out. Any thread may call it. */
+  public void findOlderEntries() {
+    var _ = older.find();
   }
 
   public void forgetReader(Object reader) {
@@ -296,6 +319,7 @@ public final class Vault implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    older.close();
     intake.close();
     writeBehind.close();
     log.close();
@@ -389,6 +413,15 @@ public final class Vault implements AutoCloseable {
     intake.awaitIdle();
     writeBehind.awaitIdle();
     log.release(writeBehind.durableBelow());
+  }
+
+  boolean needsOlderEntries(Fingerprint node, List<Position> asked) {
+    Shelf shelf = shelf(node);
+    return !hasOlderEntries
+        && asked.stream()
+            .map(shelf.index::resolve)
+            .takeWhile(at -> !shelf.replica.holds(at) && !shelf.index.holds(at))
+            .anyMatch(at -> at.seq() <= shelf.replica.head().seq());
   }
 
   private void keepForReaders() {

@@ -58,6 +58,25 @@ class VaultTest {
   }
 
   @Test
+  void aStartLeavesOutTheLogBeforeItsCheckpointAndStillServesItsEntries() throws IOException {
+    Limits longer = new Limits(1 << 10, 16, 1 << 20);
+    try (Vault vault = new Vault(folder, longer)) {
+      appendFiles(vault, 10);
+    }
+    try (Vault vault = new Vault(folder, longer)) {
+      appendFiles(vault, 2);
+      assertThat(vault.needsOlderEntries(NODE, List.of(new Position(1, 10)))).isFalse();
+      assertThat(vault.needsOlderEntries(NODE, List.of(new Position(1, 2)))).isTrue();
+
+      Message reply = vault.upload(READER, NODE, List.of(new Position(1, 2))).read();
+
+      assertThat(((Message.Entries) reply).entries())
+          .extracting(Entry::seq)
+          .containsExactly(3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
+    }
+  }
+
+  @Test
   void aTornWriteLosesOnlyItself() throws IOException {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 0, "first");
