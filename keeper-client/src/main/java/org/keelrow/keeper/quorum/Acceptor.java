@@ -91,10 +91,17 @@ public final class Acceptor {
   }
 
   public Status status() {
+    return replica.condition() == Replica.Condition.UNCHECKED && !replica.isBlank()
+        ? Status.CATCHING_UP
+        : statusOfLog();
+  }
+
+  /** The same, but for any check of its records that is still under way. */
+  private Status statusOfLog() {
     if (replica.isBlank()) {
       return Status.BLANK;
     }
-    return current && replica.condition() == Replica.Condition.SOUND
+    return current && replica.condition() != Replica.Condition.DAMAGED
         ? Status.CURRENT
         : Status.CATCHING_UP;
   }
@@ -223,10 +230,12 @@ public final class Acceptor {
       becomeCurrentIfDue();
     }
     boolean everySecond = age++ % SILENT_TICKS == 0;
-    if (!isInStep() && (replica.takesEntries() || everySecond)) {
+    // Peers have nothing to add while only the check of its own records is left.
+    boolean needsPeers = statusOfLog() != Status.CURRENT;
+    if ((needsPeers || !fed) && (replica.takesEntries() || everySecond)) {
       pull();
     }
-    if (everySecond || status() != Status.CURRENT || (nodeRuns && !fed)) {
+    if (everySecond || needsPeers || (nodeRuns && !fed)) {
       peers.values().forEach(this::probe);
     }
   }

@@ -64,6 +64,20 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
   }
 
   @Test
+  void itFetchesNothingThatItsNodeSendsWhileItChecksItsRecords() {
+    replica.setCondition(Replica.Condition.UNCHECKED);
+    hear(FIRST.position(), FIRST.position(), FIRST.position());
+    Entry next = new Entry(FIRST.position(), EPOCH, new byte[0]);
+    acceptor.onAppend(new Append(1, EPOCH, FIRST.position(), 2, 0, false, List.of(next)));
+
+    hear(FAR, FAR, FAR);
+    acceptor.tick();
+
+    assertThat(pulledFrom).isEmpty();
+    assertThat(acceptor.status()).isEqualTo(Status.CATCHING_UP);
+  }
+
+  @Test
   void aFalseHeadDelaysItsVoteByTwoSeconds() {
     hear(FAR, FIRST.position(), FIRST.position());
     for (int tick = 0; tick < 20; tick++) {
