@@ -1,5 +1,8 @@
 package org.keelrow.keeper.disk;
 
+import java.io.BufferedInputStream;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -37,6 +40,7 @@ import org.keelrow.net.PlainFiles;
  */
 final class AppendLog implements AutoCloseable {
   private static final int HEADER = 2 * Integer.BYTES;
+  private static final int VISIT_BUFFER_BYTES = 256 << 10;
 
   /** For a reader it grows to this many times its usual size, if as much again is free. */
   private static final int TIMES_FOR_READERS = 4;
@@ -99,10 +103,14 @@ final class AppendLog implements AutoCloseable {
 
   private void visit(int segment, ObjLongConsumer<byte[]> visitor) throws IOException {
     long at = address(segment);
-    try (FileChannel old = FileChannel.open(path(segment), READ, WRITE)) {
+    Path path = path(segment);
+    try (FileChannel old = FileChannel.open(path, READ, WRITE)) {
       old.force(false); // What a killed process wrote may be readable and yet not on disk.
-      for (byte[] record; (record = read(old, at)) != null; at += HEADER + record.length) {
+      var in = new BufferedInputStream(Channels.newInputStream(old), VISIT_BUFFER_BYTES);
+      long limit = at + old.size();
+      while (readNext(path, in, at, limit) instanceof byte[] record) {
         visitor.accept(record, at);
+        at += HEADER + record.length;
       }
     }
     wholeBelow.replace(segment, at);
@@ -281,6 +289,23 @@ final class AppendLog implements AutoCloseable {
    */
   private byte @Nullable [] read(FileChannel from, long address) throws IOException {
     return Damage.read(path(segment(address)), () -> readWhole(from, address));
+  }
+
+  /** As {@link #read}, but in order, since three system calls cost more than most records. */
+  private static byte @Nullable [] readNext(Path path, InputStream in, long address, long limit)
+      throws IOException {
+    return Damage.read(
+        path,
+        () -> {
+          ByteBuffer header = ByteBuffer.wrap(in.readNBytes(HEADER));
+          int length = header.limit() < HEADER ? 0 : header.getInt();
+          if (length <= 0 || length > limit - address - HEADER) {
+            return null;
+          }
+          byte[] record = new byte[length];
+          boolean whole = in.readNBytes(record, 0, length) == length;
+          return whole && checksum(address, record) == header.getInt() ? record : null;
+        });
   }
 
   private static byte @Nullable [] readWhole(FileChannel from, long address) throws IOException {
