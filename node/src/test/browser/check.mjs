@@ -568,7 +568,7 @@ try {
   await step("vitals show the share of each channel's capital that earns", async () => {
     await follow(hub, 'Vitals');
     await see(hub, 'Earning');
-    await see(hub, 'Waiting for');
+    await see(hub, 'Slow requests');
     await look(hub, 'vitals');
     await follow(hub, 'Ledger');
   });
