@@ -1,8 +1,8 @@
 package org.keelrow.keeper;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.Peers.ServedLog;
 import org.keelrow.keeper.disk.Upload;

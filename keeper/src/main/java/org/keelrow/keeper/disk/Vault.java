@@ -1,6 +1,5 @@
 package org.keelrow.keeper.disk;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -151,9 +151,7 @@ public final class Vault implements AutoCloseable {
 
   /** Done once {@link #upload} would not wait for the disk. */
   public CompletableFuture<?> prepareUpload(Fingerprint node, List<Position> asked) {
-    return needsOlderEntries(node, asked)
-        ? older.find()
-        : CompletableFuture.completedFuture(true);
+    return needsOlderEntries(node, asked) ? older.find() : CompletableFuture.completedFuture(true);
   }
 
   /** Begins to read the part of the log that the start left out. Any thread may call it. */
