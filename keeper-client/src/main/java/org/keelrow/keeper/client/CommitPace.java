@@ -18,32 +18,52 @@ final class CommitPace {
   /** Each save moves the gap by one part in so many, so it finds their median and not a stall. */
   private static final int STEPS = 32;
 
-  private final long shortestNanos;
+  /** On a single core the gap is this many times what a save usually spends in queues. */
+  private static final int QUEUEINGS_A_GAP = 3;
+
+  private static final long LONGEST_ON_ONE_CORE_NANOS = Duration.ofMillis(60).toNanos();
+
+  /** Each save raises the quickest one by this much, in case the keepers have moved. */
+  private static final long FORGETTING_NANOS = 2000;
+
+  private final boolean hasOneCore;
+  private long quickestNanos = Long.MAX_VALUE / 2;
   private long gapNanos;
 
   /** The time until which the commits so far have used up the pace. */
   private long spentUntil;
 
   /**
-   * @param cores of the machine. A single one would pay for more commits with its parties' time.
+   * @param cores of the machine. A single one pays for commits with its parties' time, so it starts
+   *     at the longest gap, and backs off as saves queue. See
+   *     journal/takeover-and-exit-on-a-hundred.md.
    */
   CommitPace(int cores, long nowNanos) {
-    shortestNanos = cores == 1 ? LONGEST_NANOS : SHORTEST_NANOS;
-    gapNanos = shortestNanos;
+    hasOneCore = cores == 1;
+    gapNanos = hasOneCore ? LONGEST_NANOS : SHORTEST_NANOS;
     spentUntil = nowNanos - IN_HAND * LONGEST_NANOS;
   }
 
   void onCommit(long nowNanos) {
     // Only a quiet spell puts commits in hand, so under load they are evenly spaced.
+    long price = Math.max(LONGEST_NANOS, gapNanos);
     spentUntil =
-        Math.min(
-            Math.max(spentUntil, nowNanos - IN_HAND * LONGEST_NANOS) + LONGEST_NANOS,
-            nowNanos + gapNanos);
+        Math.min(Math.max(spentUntil, nowNanos - IN_HAND * price) + price, nowNanos + gapNanos);
   }
 
   void onSaved(long tookNanos) {
-    long step = Long.signum(tookNanos * 3 / 2 - gapNanos) * gapNanos / STEPS;
-    gapNanos = Math.clamp(gapNanos + step, shortestNanos, LONGEST_NANOS);
+    if (hasOneCore) {
+      quickestNanos = Math.min(tookNanos, quickestNanos + FORGETTING_NANOS);
+      stepTowards(
+          QUEUEINGS_A_GAP * (tookNanos - quickestNanos), LONGEST_NANOS, LONGEST_ON_ONE_CORE_NANOS);
+    } else {
+      stepTowards(tookNanos * 3 / 2, SHORTEST_NANOS, LONGEST_NANOS);
+    }
+  }
+
+  private void stepTowards(long nanos, long least, long most) {
+    long step = Long.signum(nanos - gapNanos) * gapNanos / STEPS;
+    gapNanos = Math.clamp(gapNanos + step, least, most);
   }
 
   /** How long the next commit must wait. */
@@ -53,6 +73,6 @@ final class CommitPace {
 
   /** How long a commit that is due waits for a node that is still at work. */
   long gatherNanos() {
-    return gapNanos / 2;
+    return Math.min(gapNanos, LONGEST_NANOS) / 2;
   }
 }

@@ -44,6 +44,30 @@ class CommitPaceTest {
   }
 
   @Test
+  void aSingleCoreBacksOffWhileSavesQueueAndOnlyThen() {
+    pace = new CommitPace(1, 0);
+    assertThat(settledCommitsInASecond(200 * MILLI)).isEqualTo(143);
+    assertThat(longAfterCommitsInASecond(210 * MILLI)).isBetween(32, 35);
+    assertThat(longAfterCommitsInASecond(SECOND)).isEqualTo(17);
+    assertThat(longAfterCommitsInASecond(200 * MILLI)).isEqualTo(143);
+  }
+
+  @Test
+  void aSingleCoreLearnsThatItsKeepersHaveMoved() {
+    pace = new CommitPace(1, 0);
+    settledCommitsInASecond(20 * MILLI);
+    for (int second = 0; second < 120; second++) {
+      commitsInASecond(30 * MILLI);
+    }
+    assertThat(commitsInASecond(30 * MILLI)).isEqualTo(143);
+  }
+
+  private int longAfterCommitsInASecond(long saveNanos) {
+    settledCommitsInASecond(saveNanos);
+    return settledCommitsInASecond(saveNanos);
+  }
+
+  @Test
   void aStallIsSoonForgotten() {
     settledCommitsInASecond(MILLI / 2);
     pace.onSaved(10 * SECOND);
