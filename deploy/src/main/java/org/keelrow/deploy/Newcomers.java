@@ -19,6 +19,9 @@ import org.keelrow.protocol.crypto.Hash;
 
 /** Adds processes to a machine, for a network that already runs. Their keys are made here. */
 public record Newcomers(Site site, Invitation invitation) {
+  /** A member's node is idle most of the time, and shares a laptop with other work. */
+  private static final List<String> MEMBER_FLAGS = List.of("-Xmn24m");
+
   /** A keeper with the default offer. */
   public Endpoint addKeeper(Server server) {
     return addKeeper(server, OfferSettings.DEFAULT);
@@ -61,7 +64,9 @@ public record Newcomers(Site site, Invitation invitation) {
     var _ = new Profile(server.name(), "", Hash.ZERO, offer);
     Profile profile = Layout.profile(server.name(), admit(server), offer);
     byte[] seed = Keys.random();
-    Node node = new Node(server, api, List.of(), Map.of());
+    Server sized = offer != null || !server.resources().equals(Resources.of(1, server.resources().heapMb())) ? server
+        : new Server(server.name(), server.address(), server.proxy(), new Resources(1, server.resources().heapMb(), MEMBER_FLAGS), server.monitor());
+    Node node = new Node(sized, api, List.of(), Map.of());
     Layout.writeNode(
         site, node, invitation.ledger(), keepers, new LinkedHashMap<>(Map.of(server.name(), seed)));
     Registration registration =

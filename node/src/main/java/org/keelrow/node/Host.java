@@ -26,7 +26,7 @@ import org.keelrow.protocol.store.Store;
 public interface Host {
   ProcessConfig config();
 
-  Genesis genesis();
+  
 
   Network network();
 

@@ -72,9 +72,14 @@ public final class Node implements Host, AutoCloseable {
   private static final Duration SWITCHOVER_PATIENCE = Duration.ofSeconds(3);
   private static final long TICK_MS = 10;
 
+  /** A node that has saved nothing for so many ticks takes them slowly, to spare a laptop. */
+  private static final int TICKS_BEFORE_IDLE = 1000;
+
+  private static final long IDLE_TICK_MS = 250;
+
   private final ProcessConfig config;
   private final Problems problems = new Problems().watch(this::whyNotServing);
-  private final Genesis genesis;
+  
   private final Network network;
   private final Duration staleAfter;
   private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
@@ -131,7 +136,7 @@ public final class Node implements Host, AutoCloseable {
   Node(ProcessConfig config, Tenure tenure) {
     this.config = config;
     this.keepers = config.keepers();
-    this.genesis = GenesisFile.read(config.genesis());
+    Genesis genesis = GenesisFile.read(config.genesis());
     this.network = genesis.network();
     this.staleAfter = Duration.ofMillis(network.params().staleAfterMs());
     Policy policy = NodeFiles.policy(config.nodeSettings().policy());
@@ -214,7 +219,8 @@ public final class Node implements Host, AutoCloseable {
                     .with(invitations)
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
-    this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
+    feed.followFounders(genesis);
+this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
     this.standingBy =
         new StandingBy(
             tenure,
@@ -262,9 +268,9 @@ public final class Node implements Host, AutoCloseable {
   public void start() throws InterruptedException, ExecutionException {
     data.forgetFenced();
     history.follow();
-    Set<Integer> accounts = feed.followFounders(genesis);
+    
     if (standingBy.isPaired()) {
-      standbyView.start(ledger, accounts);
+      standbyView.start(ledger, followed);
       listen();
     }
     try (standbyView;
@@ -278,10 +284,7 @@ public final class Node implements Host, AutoCloseable {
     }
     history.lead(saver.epoch());
     crew.start();
-    var _ =
-        transport
-            .scheduler()
-            .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    tickLater(0);
     CompletableFuture.anyOf(feed.start(ledger, standbyView.snapshot()), fenced).get();
     if (fenced.isDone()) {
       return;
@@ -375,10 +378,7 @@ public final class Node implements Host, AutoCloseable {
     return config;
   }
 
-  @Override
-  public Genesis genesis() {
-    return genesis;
-  }
+  
 
   @Override
   public Network network() {
@@ -563,10 +563,19 @@ public final class Node implements Host, AutoCloseable {
   }
 
   /** Bounds the wait of work that was held back, or is behind a long turn. */
-  private void tick() {
+  private void tickLater(int quietTicks) {
+    long ms = quietTicks < TICKS_BEFORE_IDLE ? TICK_MS : IDLE_TICK_MS;
+    var _ = transport.scheduler().schedule(() -> tick(quietTicks), ms, TimeUnit.MILLISECONDS);
+  }
+
+  private void tick(int quietTicks) {
     overQuota = saver.isOverQuota();
     room = saver.room();
-    shards.forEach(Shard::onTick);
+    boolean active = false;
+    for (Shard shard : shards) {
+      active |= shard.onTick();
+    }
+    tickLater(active ? 0 : Math.min(quietTicks + 1, TICKS_BEFORE_IDLE));
     if (crew.isAtWork()) {
       crew.call();
     }

@@ -56,7 +56,9 @@ final class Shard {
   /** Whether it has left work undone because the node was full. */
   private volatile boolean heldBack;
 
-  /** Whether its last turn left any work. */
+  private volatile boolean savedSinceTick;
+
+/** Whether its last turn left any work. */
   private volatile boolean hasBacklog;
 
   Shard(Crew crew, Outlets outlets, Tally tally, Params params, Credits credits) {
@@ -129,7 +131,8 @@ final class Shard {
 
   /** The node's log is saved up to this ticket. Returns whether that calls for a turn. */
   boolean onSaved(long ticket) {
-    boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
+    savedSinceTick = true;
+boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
     if (work) {
       seat.ready();
     }
@@ -137,14 +140,18 @@ final class Shard {
   }
 
   /**
-   * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room.
+   * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room. Returns false if it is idle.
    */
-  void onTick() {
-    engine.onKeepers(outlets.saver.hasQuorum());
+  boolean onTick() {
+    boolean hasQuorum = outlets.saver.hasQuorum();
+    engine.onKeepers(hasQuorum);
     if (heldBack) {
       seat.ready();
       crew.call();
     }
+    boolean saved = savedSinceTick;
+    savedSinceTick = false;
+    return saved || heldBack || hasBacklog || !hasQuorum;
   }
 
   /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */

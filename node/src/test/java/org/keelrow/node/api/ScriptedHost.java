@@ -229,10 +229,7 @@ public final class ScriptedHost implements Host {
     return otherCopy;
   }
 
-  @Override
-  public Genesis genesis() {
-    return genesis;
-  }
+  
 
   @Override
   public Network network() {
