@@ -64,8 +64,15 @@ public record Newcomers(Site site, Invitation invitation) {
     var _ = new Profile(server.name(), "", Hash.ZERO, offer);
     Profile profile = Layout.profile(server.name(), admit(server), offer);
     byte[] seed = Keys.random();
-    Server sized = offer != null || !server.resources().equals(Resources.of(1, server.resources().heapMb())) ? server
-        : new Server(server.name(), server.address(), server.proxy(), new Resources(1, server.resources().heapMb(), MEMBER_FLAGS), server.monitor());
+    Server sized =
+        offer != null || !server.resources().equals(Resources.of(1, server.resources().heapMb()))
+            ? server
+            : new Server(
+                server.name(),
+                server.address(),
+                server.proxy(),
+                new Resources(1, server.resources().heapMb(), MEMBER_FLAGS),
+                server.monitor());
     Node node = new Node(sized, api, List.of(), Map.of());
     Layout.writeNode(
         site, node, invitation.ledger(), keepers, new LinkedHashMap<>(Map.of(server.name(), seed)));

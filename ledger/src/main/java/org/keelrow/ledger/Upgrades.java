@@ -26,8 +26,11 @@ record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
     Edition wanted =
         supported.naming(
             next.issuers().stream().filter(issuer -> !before.contains(issuer)).toList());
+    // Any program that follows the rules in force can follow other issuers.
+    boolean newRules = !chain.rules().edition().includes(supported);
     return CompletableFuture.allOf(
             links.others().stream()
+                .filter(_ -> newRules)
                 .map(
                     seat ->
                         links.editionsAt(seat).handle((theirs, _) -> require(seat, theirs, wanted)))

@@ -10,7 +10,6 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.chain.Directory;
-import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -25,8 +24,6 @@ import org.keelrow.protocol.store.Store;
  */
 public interface Host {
   ProcessConfig config();
-
-  
 
   Network network();
 

@@ -79,7 +79,7 @@ public final class Node implements Host, AutoCloseable {
 
   private final ProcessConfig config;
   private final Problems problems = new Problems().watch(this::whyNotServing);
-  
+
   private final Network network;
   private final Duration staleAfter;
   private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
@@ -220,7 +220,7 @@ public final class Node implements Host, AutoCloseable {
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
     feed.followFounders(genesis);
-this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
+    this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
     this.standingBy =
         new StandingBy(
             tenure,
@@ -268,7 +268,7 @@ this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
   public void start() throws InterruptedException, ExecutionException {
     data.forgetFenced();
     history.follow();
-    
+
     if (standingBy.isPaired()) {
       standbyView.start(ledger, followed);
       listen();
@@ -377,8 +377,6 @@ this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
   public ProcessConfig config() {
     return config;
   }
-
-  
 
   @Override
   public Network network() {

@@ -58,7 +58,7 @@ final class Shard {
 
   private volatile boolean savedSinceTick;
 
-/** Whether its last turn left any work. */
+  /** Whether its last turn left any work. */
   private volatile boolean hasBacklog;
 
   Shard(Crew crew, Outlets outlets, Tally tally, Params params, Credits credits) {
@@ -132,7 +132,7 @@ final class Shard {
   /** The node's log is saved up to this ticket. Returns whether that calls for a turn. */
   boolean onSaved(long ticket) {
     savedSinceTick = true;
-boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
+    boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
     if (work) {
       seat.ready();
     }
@@ -140,7 +140,8 @@ boolean work = engine.onSaved(log.savedWith(ticket)) || heldBack;
   }
 
   /**
-   * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room. Returns false if it is idle.
+   * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room.
+   * Returns false if it is idle.
    */
   boolean onTick() {
     boolean hasQuorum = outlets.saver.hasQuorum();

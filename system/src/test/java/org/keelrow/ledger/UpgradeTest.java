@@ -32,6 +32,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -113,6 +114,21 @@ class UpgradeTest {
     }
   }
 
+  /** A signer's key may leak on a day when a replica is dead. */
+  @Test
+  void anIssuersSignersChangeWhileAReplicaIsDown() throws Exception {
+    try (var net = new TestNetwork(folder, 3, 2, TestNetwork.params(100, 60))) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      upgrade(net, NamedIssuer.parse("party-0=1:party-1"));
+      requireNonNull(servers.remove(2)).close();
+      assertThat(upgrade(net, NamedIssuer.parse("party-0=1:party-0")).edition().issuer(0).signers())
+          .containsExactly(0);
+    }
+  }
+
   /** Such a keeper cannot greet a replica, so to the ledger it is one that has never come. */
   @Test
   void theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease() throws Exception {
@@ -182,12 +198,12 @@ class UpgradeTest {
     return Monitor.ask(net.config(seat)).map(Monitor.Report::problems).orElse(List.of());
   }
 
-  private static Status.Rules upgrade(TestNetwork net) throws Exception {
+  private static Status.Rules upgrade(TestNetwork net, NamedIssuer... issuers) throws Exception {
 
     try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
         var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
       client.requireKeepers().get();
-      return client.upgrade().get();
+      return client.upgrade(List.of(issuers)).get();
     }
   }
 

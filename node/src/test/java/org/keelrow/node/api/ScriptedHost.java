@@ -229,8 +229,6 @@ public final class ScriptedHost implements Host {
     return otherCopy;
   }
 
-  
-
   @Override
   public Network network() {
     return network;
