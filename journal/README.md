@@ -59,6 +59,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ratis-faults](ratis-faults.md): Ratis under slow disks and damaged files.
 - [replica-digests](replica-digests.md): How replicas check each other.
 - [changing-replicas](changing-replicas.md): Admitting and removing replicas while the ledger runs, and how members find out.
+- [thirty-thousand-nodes](thirty-thousand-nodes.md): One connection a node, a directory in pages, and what an idle node costs.
 - [ledger-archive](ledger-archive.md): Keeping all history as one stream, in which a gap and damage are the same thing.
 - [ledger-memory](ledger-memory.md): Moving finished leases off the heap, into segments that the state lists by hash.
 - [ledger-in-an-exit](ledger-in-an-exit.md): The bytes and CPU of a hand-off at the replicas, and a month's end in pots.

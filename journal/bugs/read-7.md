@@ -23,6 +23,10 @@ read edition 2.
 
 **How it ended.** From 0.7.0 on, releases do not mix. The greeting has a new version, so no old node or keeper can follow a new replica, whatever the
 edition. `Followers`, the refusals and their tests are gone, and `FrameReaderTest` checks the greeting. The wait for listed nodes had to go anyway, since a
-member may be away through an upgrade. A keeper that is left on an old release now counts as down, and its nodes report it so. It still defends nobody until it
-is upgraded, and nothing makes a new edition wait for it. `UpgradeTest.theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease` is expected to fail. It must
-list its keeper once the ledger can list any.
+member may be away through an upgrade. A keeper that is left on an old release now counts as down, and its nodes report it so. It defends nobody until it
+is upgraded, so a new edition now waits for it. The ledger lists no keepers, so each listed node names its own to the replica that it follows.
+`KeeperRoll` gathers those from all replicas, and `replica upgrade` refuses while one of them follows none. A keeper whose nodes are all away is still
+not seen. The test is `UpgradeTest.theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease`.
+
+The same wait once held up too much. Naming an issuer's signers waited for every replica, so one dead replica kept a leaked signer in office. Only new
+rules wait now, as `UpgradeTest.anIssuersSignersChangeWhileAReplicaIsDown` shows.
