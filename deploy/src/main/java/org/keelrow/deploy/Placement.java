@@ -379,7 +379,7 @@ public final class Placement {
     List<Seat> sharing = requireNonNull(seats.get(machine));
     int index = sharing.stream().map(Seat::name).toList().indexOf(name);
     Kind kind = sharing.get(index).kind;
-    int heapMb = heapMb(machine, sharing, kind);
+    int heapMb = Math.min(heapMb(machine, sharing, kind), MOST_HEAP_MB);
     if (heapMb < LEAST_HEAP_MB) {
       throw new DeployException(
           "%s has too little memory for %d processes. Add machines, or put more parties in a process."
@@ -390,6 +390,6 @@ public final class Placement {
         name,
         port(machine, 2 * index),
         null,
-        Resources.of(threads, Math.min(heapMb, MOST_HEAP_MB)));
+        kind == Kind.NODE ? Resources.node(threads, heapMb) : Resources.of(threads, heapMb));
   }
 }

@@ -51,8 +51,16 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final int YOUNG_MB_A_CORE = 64;
 
   private static final int FIRST_OLD_MB = 32;
-  private static final int YOUNG_MB = 500;
+  private static final int YOUNG_MB = 400;
   private static final int SPARING_YOUNG_MB = 192;
+  private static final String PARALLEL = "-XX:+UseParallelGC";
+
+  /** With fewer, a full collection could pause a node for long enough to start a takeover. */
+  private static final int LEAST_PARALLEL_THREADS = 7;
+
+  /** With less, a large exit always brings a full collection. */
+  private static final int LEAST_PARALLEL_HEAP_MB = 2048;
+
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
 
@@ -77,8 +85,25 @@ public record Resources(int threads, int heapMb, List<String> flags) {
    * that it touched first in a pause would double that pause.
    */
   public static Resources busyNode(int threads, int heapMb) {
+    return parallel(threads, heapMb).with(WHOLE_HEAP);
+  }
+
+  /** For a node whose load is not known. It has a busy one's collector if it has the means. */
+  public static Resources node(int threads, int heapMb) {
+    return threads >= LEAST_PARALLEL_THREADS && heapMb >= LEAST_PARALLEL_HEAP_MB
+        ? parallel(threads, heapMb)
+        : of(threads, heapMb);
+  }
+
+  private static Resources parallel(int threads, int heapMb) {
     return new Resources(
-        threads, heapMb, List.of("-XX:+UseParallelGC", "-Xmn" + YOUNG_MB + "m", WHOLE_HEAP));
+        threads,
+        heapMb,
+        List.of(
+            PARALLEL,
+            "-Xmn" + YOUNG_MB + "m",
+            "-XX:InitialTenuringThreshold=1",
+            "-XX:MaxTenuringThreshold=1"));
   }
 
   /** The same, for a process that should give way when a shared machine is short of cores. */
@@ -94,7 +119,10 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   List<String> jvmFlags() {
     List<String> all = new ArrayList<>();
     all.add("-Xmx" + heapMb + "m");
-    all.add("-Xms" + (flags.contains(WHOLE_HEAP) ? heapMb : firstHeapMb()) + "m");
+    all.add(
+        "-Xms"
+            + (flags.contains(WHOLE_HEAP) || flags.contains(PARALLEL) ? heapMb : firstHeapMb())
+            + "m");
     // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
     int cores = cores();
     all.add("-XX:ActiveProcessorCount=" + cores);

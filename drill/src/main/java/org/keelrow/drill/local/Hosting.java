@@ -37,6 +37,11 @@ final class Hosting {
   /** Below this size, the optimising compiler costs more than it saves. */
   private static final double LIGHT = 0.3;
 
+  /** Room in the old generation for what an exit leaves there, and as much again. */
+  private static final int LEASES_AN_EXIT_MB = 350;
+
+  private static final int MOST_EXIT_MB = 600;
+
   private static final String TRADERS = "traders-";
 
   private final Market market;
@@ -94,10 +99,11 @@ final class Hosting {
     if (threads == 1) {
       return resources(threads, 896 + (int) (held / 1000));
     }
+    int baseMb = 1280 + (int) Math.min(MOST_EXIT_MB, held / LEASES_AN_EXIT_MB);
     // An update waits for its two traders and their keepers, and for no hub.
     return name.startsWith(TRADERS)
-        ? Resources.busyNode(threads, 1280 + (int) (held / 800))
-        : Resources.busyNode(threads, 1280 + (int) (held / 3000)).givingWay();
+        ? Resources.busyNode(threads, baseMb + (int) (held / 800))
+        : Resources.busyNode(threads, baseMb + (int) (held / 3000)).givingWay();
   }
 
   private Resources resources(int threads, int heapMb) {
