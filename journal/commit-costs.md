@@ -117,3 +117,25 @@ In a warm loop one is made in 9 µs and checked in 37, so their floor is 92 µs.
 | Bouncy Castle's check, with the key decoded once | 93 µs against 37 |
 | Keeping the ECDSA engine that signs entries | 3 µs a commit |
 | 8 KB synced by `fdatasync`; `O_DSYNC`; `O_DIRECT` and `fdatasync`; both flags | 186, 184, 170 and 168 µs of CPU, and 0.72 to 0.74 ms each |
+
+## A second sweep
+
+[This patch](alternatives/pace-sweep.patch) switched the settings every 4 s, at 20,000 even updates a second on 400,000 contracts. It was one run with no audit, on
+32 idle cores of a busy host. Each cell has the three periods.
+
+| | cores | p50, ms | p99, ms |
+|---|---|---|---|
+| As it is | 10.2, 11.2, 10.5 | 18, 19, 17 | 40, 54, 32 |
+| A stream's replies gather for 0.4 ms | 10.4, 10.7, 9.7 | 32, 18, 13 | 69, 44, 23 |
+| Another thread is woken after 0.2 ms, not 1 | 11.5, 11.8, 10.6 | 17, 21, 15 | 62, 47, 34 |
+| That, and input waits for the next commit | 11.0, 12.1, 10.4 | 20, 22, 13 | 64, 54, 168 |
+| That waking, a gap of one save, and no wait for turns | 10.7, 11.7, 11.3 | 27, 14, 13 | 89, 68, 38 |
+| [Joint versions](joint-versions.md) | 15.4, 14.9, 12.3 | 26, 17, 12 | 60, 62, 60 |
+| Those, with the earlier waking | 13.7, 13.4, 13.6 | 14, 11, 12 | 59, 68, 61 |
+| And a gap of 2.5 saves | 12.9, 12.8, 12.9 | 14, 14, 12 | 50, 34, 22 |
+
+No row meets the goal for CPU or for the median, so nothing changed. Gathered replies looked cheaper, but in five more pairs of periods on five cores the API's
+threads took 0.28 to 0.30 cores with them, and 0.22 to 0.31 without.
+
+The same run marked its whole book in 7.5 s at the p99, which would be about 28 s for 1.5 million. The p99 was 357 ms at 60,000 updates a second, and 2.4 s
+after six seconds of 100,000. The parties' threads then had 16.6 of the 25.3 cores.

@@ -49,3 +49,5 @@ and wiped, and 48 contracts were claimed at stale versions.
 `far-apart.toml` ran once on five cores of a busy machine, and was stopped before its audit. Updates had **a median of 641 ms**, and a p99 of 1,189. Its
 fixing of 12,524 marks took 8.1 s, and the median open 3.5 s. A run with a fifth of its book and load had 645 ms and a clean audit. The old round was not run
 again here. It took [840 ms](saves-in-a-row.md) on such cores.
+
+[With near keepers](commit-costs.md#a-second-sweep), at 20,000 updates a second, its best setting took a quarter off the median for a fifth more CPU, and gave no clearly better p99. So it stays off there.
