@@ -1,6 +1,7 @@
 package org.keelrow.cli.network;
 
 import java.nio.file.Path;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Blueprint.Server;
@@ -52,17 +53,17 @@ final class NewProcess {
     if (address == null) {
       throw Failure.usage("Give --listen, since others must be able to dial it.");
     }
-    return serverAt(address);
+    return serverAt(address, Resources::of);
   }
 
   /** With no address it takes no calls, and is reached through relays. */
   Server node() {
-    return serverAt(address == null ? Address.loopback(0) : address);
+    return serverAt(address == null ? Address.loopback(0) : address, Resources::node);
   }
 
-  private Server serverAt(Address listen) {
+  private Server serverAt(Address listen, BiFunction<Integer, Integer, Resources> resources) {
     try {
-      return new Server(name, listen, null, Resources.of(threads, heapMb));
+      return new Server(name, listen, null, resources.apply(threads, heapMb));
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
