@@ -8,9 +8,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.keelrow.keeper.KeeperMain;
 
 /** Command lines that run a class of this program in another JVM. */
 public final class Jvm {
+  /**
+   * Only optimised code uses the processor's AES and SHA instructions, without which a keeper
+   * checks its records 40 times more slowly. A method that a thread waits for goes to the front of
+   * the compiler's queue. See journal/keeper-restarts.md.
+   */
+  private static final List<String> DIGEST_FIRST =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          awaited("com.sun.crypto.provider.CounterMode::crypt"),
+          awaited("sun.security.provider.SHA2::implCompress"),
+          awaited("org.keelrow.keeper.seal.StateDigest*::*"));
+
   private Jvm() {}
 
   /** Runs it from the same class path as this JVM. */
@@ -29,6 +42,9 @@ public final class Jvm {
     installed
         .filter(_ -> AotCache.isWanted() && !AotCache.hasJustStopped(home))
         .ifPresent(own -> flags.addAll(own.cache().use()));
+    if (mainClass.equals(KeeperMain.class.getName())) {
+      flags.addAll(DIGEST_FIRST);
+    }
     flags.addAll(home.resources().jvmFlags());
     // A JVM finds a cache's jars in a folder that has moved only if it is given no others.
     if (Files.exists(home.addedRules())) {
@@ -39,6 +55,10 @@ public final class Jvm {
 
   static String classPath(Installation installation) {
     return installation.jars().stream().map(Path::toString).collect(joining(File.pathSeparator));
+  }
+
+  private static String awaited(String methods) {
+    return "-XX:CompileCommand=BackgroundCompilation," + methods + ",false";
   }
 
   private static String ownClassPath() {
