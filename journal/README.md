@@ -43,6 +43,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [claim-in-mid-step](claim-in-mid-step.md): A lost bond, and what else 200,000 seeds found in the rebuilt party.
 - [exit-by-channel](exit-by-channel.md): Repaying with no write of a lease, and with fewer versions.
 - [exit-as-backlog](exit-as-backlog.md): Repayments that give way to updates, with fewer versions and no lease written.
+- [exit-without-pauses](exit-without-pauses.md): Packed hand-offs, a full first block, the nodes' collector, and what updates still wait for.
 - [torn-opens-in-an-exit](torn-opens-in-an-exit.md): The opens that a hub's death tears, which set an exit's time and tripped the audit.
 - [exit-tail](exit-tail.md): What an update waits for during an exit.
 - [exit-work-at-the-ends](exit-work-at-the-ends.md): Two designs for the tail, of which one shortened the exit instead.

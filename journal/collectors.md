@@ -21,6 +21,8 @@ is the median, with the worst in brackets.
 every two seconds. Under overload or in an exit it pauses for 20 to 60 ms twice a second, which alone is the whole goal
 for that phase. Replicas keep G1, since a long pause there starts an election.
 
+The sizes were [chosen again for an exit](exit-without-pauses.md#the-collector), and so were G1's flags.
+
 **Wrong guesses.**
 
 - We had rejected the parallel collector for pauses of 24 to 42 ms, without trying a larger young generation.
