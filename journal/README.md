@@ -119,6 +119,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [dialling](dialling.md): A dial races a name's addresses and the last one that worked, so it needs no name service.
 - [relays](relays.md): Members behind NAT are called through old hubs, by the usual TLS inside a tunnel.
 - [vitals](vitals.md): A slow request is looked at while it waits, and pings name whom it waits for.
+- [keeper-restarts](keeper-restarts.md): A restarted keeper was slow because it checked its records in unoptimised code.
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill.
 
