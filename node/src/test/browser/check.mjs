@@ -612,7 +612,7 @@ try {
     });
     await post(2_455_000);
     const page = await signIn('charterer');
-    await act(page, 'New trade', { ...trade('shipowner', index), index }, 'Open');
+    await act(page, 'New trade', { ...trade('shipowner', index), index, lots: '15', own: '50,000' }, 'Open');
     await see(card(page, 'Positions'), index);
     await post(2_190_000);
     await see(page, "over three quarters of this end's collateral");
