@@ -251,6 +251,19 @@ class LoneWithdrawalsTest {
   }
 
   @Test
+  void anOpenWaitsForItsHubsWindowToEnd() {
+    Hash lease = lend();
+    world.host(ALICE).kill();
+    handOff(lease);
+    assertThat(world.runUntil(3 * WINDOW, () -> channel().lone().window() != null)).isTrue();
+    world.host(ALICE).start();
+    world.run(2);
+
+    scene.done(scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(STAKE, STAKE), LEASE));
+    scene.audit();
+  }
+
+  @Test
   void aLeaseThatClosedAsTheEndFellAsleepIsShownToTheLedger() {
     Hash lease = lend();
     Hash contract = world.archive.terms(lease).contract();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Reply;
@@ -412,6 +413,28 @@ final class ContractMoves {
     List<Integer> path = new ArrayList<>(hubs);
     path.addFirst(c.account);
     path.add(contract.peer());
+    long signsFrom = contract.isOpened() ? 0 : endOfLoneWindows(c, path, contract.waits.since());
+    if (c.height() < signsFrom) {
+      contract.wakeBy(signsFrom);
+      return false;
+    }
     return c.waitForCredit(contract, Credit.Subject.contract(contract.address), path, latest);
+  }
+
+  /**
+   * A party signs nothing in a channel while it withdraws alone, so a lease would miss its arm-by.
+   * Later windows are not waited for, or a cheat could put an open off for ever.
+   */
+  private static long endOfLoneWindows(ContractContext c, List<Integer> path, long openedBy) {
+    long end = 0;
+    for (int hop = 0; hop < path.size() - 1; hop++) {
+      if (c.directory.neighbours(path.get(hop)).get(path.get(hop + 1)) instanceof Integer id
+          && c.directory.channel(id) instanceof Status.Channel channel
+          && channel.lone().window() instanceof Status.Window window
+          && window.opened() <= openedBy) {
+        end = Math.max(end, window.end());
+      }
+    }
+    return end;
   }
 }
