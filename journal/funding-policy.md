@@ -36,6 +36,9 @@ on the ledger's deposits.
 **What the share costs.** It is first come, first served. In `system/nat-check`, a hub with $1 million in its account sponsored two members with $250,000
 each, and both opened channels of $200,000. The second got nothing, and a quote to it said so. That script's hub therefore also deposits by hand.
 
+**Another.** Any move by the owner made a matched channel the owner's. So a hub with marks that took a $1,000 match out of a stranger's channel then
+put $3.7 million in, in `FundingPolicyTest`. A model found that by reading. A withdrawal now ends the match and starts nothing.
+
 ## Reopening
 
 | option | why not |

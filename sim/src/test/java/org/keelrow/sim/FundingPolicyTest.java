@@ -176,17 +176,27 @@ class FundingPolicyTest {
 
   @Test
   void aMatchLeavesWithTheNewcomersMoney() {
-    Status.Channel first = scene.channel(ALICE, HUB);
-    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(first.id(), "")));
-    world.run(3 * WINDOW);
-    scene.done(scene.clients.ask(ALICE, new Command.OpenChannel(HUB, DEPOSIT)));
-    world.run(WINDOW);
-    int channel = newChannels().getFirst().id();
+    int channel = aliceComesBackAsANewcomer();
     assertThat(ofTheHub(channel)).isEqualTo(DEPOSIT);
     scene.done(scene.clients.ask(ALICE, new Command.Withdraw(channel, DEPOSIT)));
     world.run(WINDOW);
     assertThat(ofTheHub(channel)).isZero();
     scene.audit();
+  }
+
+  @Test
+  void anOwnerWhoTakesAMatchOutDoesNotPutTheNewcomerUnderTheUsualMarks() {
+    int channel = aliceComesBackAsANewcomer();
+    set(new Policy.Rebalancing(5 * DEPOSIT, 2 * old.holds()));
+
+    for (int half = 0; half < 2; half++) {
+      scene.done(scene.clients.ask(HUB, new Command.Withdraw(channel, DEPOSIT / 2)));
+      scene.restart(HUB);
+      world.run(WINDOW);
+    }
+    assertThat(ofTheHub(channel)).isZero();
+
+    assertThat(ofTheHub(aliceComesBackAsANewcomer())).isEqualTo(DEPOSIT);
   }
 
   @Test
@@ -206,6 +216,15 @@ class FundingPolicyTest {
     world.run(WINDOW);
     assertThat(ofTheHub(late) - lateBefore).isGreaterThan(all / 2);
     assertThat(ofTheHub(early)).isEqualTo(before);
+  }
+
+  private int aliceComesBackAsANewcomer() {
+    int last = (newChannels().isEmpty() ? scene.channel(ALICE, HUB) : newChannels().getLast()).id();
+    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(last, "")));
+    world.run(3 * WINDOW);
+    scene.done(scene.clients.ask(ALICE, new Command.OpenChannel(HUB, DEPOSIT)));
+    world.run(WINDOW);
+    return newChannels().getLast().id();
   }
 
   private void leaveTheNextHub(Policy.Rebalancing funding) {

@@ -79,7 +79,7 @@ final class ChannelClaims {
 
   /** The same because the neighbour is absent, so that another may be opened when it is back. */
   static void leave(ChannelContext c, ChannelState channel, String reason) {
-    if (channel.isUsable() && !channel.funding.is(FundingState.Mode.MATCHED)) {
+    if (channel.isUsable() && !channel.funding.isANewcomers()) {
       channel.funding.become(FundingState.Mode.LEFT, c.height());
     }
     claim(c, channel, reason);

@@ -159,10 +159,13 @@ public final class ChannelMachine {
 
   public void onWithdraw(long id, int channel, long amount) {
     ChannelFunds.withdraw(c, admitted(channel), id, amount);
-    onFundedByOwner(channel);
+    FundingState funding = admitted(channel).funding;
+    funding.become(
+        funding.isANewcomers() ? FundingState.Mode.UNMATCHED : FundingState.Mode.BY_OWNER,
+        c.height());
   }
 
-  /** An owner who moves a channel's money has taken it over from matching or refilling. */
+  /** An owner who deposits in a channel has taken it over from matching or refilling. */
   public void onFundedByOwner(int id) {
     ChannelState channel = admitted(id);
     channel.funding.become(FundingState.Mode.BY_OWNER, c.height());

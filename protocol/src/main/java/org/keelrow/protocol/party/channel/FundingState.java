@@ -20,7 +20,9 @@ final class FundingState extends Stored.Part implements Writable {
     /** The owner closed it, so only marks of the neighbour's own open another. */
     CLOSED_BY_OWNER,
     /** Nothing follows from it: the neighbour cheated, or it has been replaced. */
-    FINISHED
+    FINISHED,
+    /** The owner has withdrawn from a match, which is no reason to fund it by the usual marks. */
+    UNMATCHED
   }
 
   private Mode mode;
@@ -43,6 +45,11 @@ final class FundingState extends Stored.Part implements Writable {
 
   boolean is(Mode one) {
     return mode == one;
+  }
+
+  /** Whether a newcomer opened it, and the owner has never chosen to fund it. */
+  boolean isANewcomers() {
+    return mode == Mode.MATCHED || mode == Mode.UNMATCHED;
   }
 
   /** When it took its mode or, if it is matched, last carried a lease. */

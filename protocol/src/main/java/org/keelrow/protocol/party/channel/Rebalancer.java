@@ -184,6 +184,8 @@ final class Rebalancer {
       return byMarks(channel, marks.low(), marks.high());
     } else if (channel.funding.is(Mode.MATCHED)) {
       return byMatching(c, channel);
+    } else if (channel.funding.is(Mode.UNMATCHED)) {
+      return new Need(channel, 0, 0, false);
     } else if (channel.funding.is(Mode.REFILLING) && policy.high() == 0) {
       // What the old channel's leases held comes back bit by bit, but not after a whole term.
       boolean due =

@@ -121,7 +121,7 @@ final class Reopening {
         old.funding.is(Mode.LEFT)
             || (c.directory.offer(c.account) != null
                 && !old.funding.is(Mode.CLOSED_BY_OWNER)
-                && !old.funding.is(Mode.MATCHED));
+                && !old.funding.isANewcomers());
     if (!wanted || !isAllowed(c, old.peer())) {
       return 0;
     }
