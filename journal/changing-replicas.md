@@ -40,6 +40,9 @@ dial each other by addresses that members cannot reach. So a replica that only m
 A member that was off knows only old replicas. I weighed asking its keepers, but they are not trusted to say who the ledger is. So a removal is refused
 if it would leave no replica of 14 days' standing, and a removed replica that still runs goes on naming the new ones.
 
+The seats were at first kept only in `data`. A run on real processes grew the ledger, removed two founders, and emptied the third. That one waited for
+ever for the two, and refused the others. So a copy lies beside `data`.
+
 `replica replace` stays an edit of the replicas' configs, outside the log. It is the way out when a lost machine has taken the quorum with it.
 
 ## The signed history

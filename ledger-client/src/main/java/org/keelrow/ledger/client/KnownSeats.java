@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The ledger's replicas as one process knows them: those of its config until the ledger names
- * others, which it remembers in {@code data/replicas}. Any thread may call.
+ * others, which it remembers in {@code data/replicas}. A copy beside {@code data} outlasts an old or empty one,
+ * whose process might know only replicas that have left. Any thread may call.
  */
 public final class KnownSeats {
   private static final Logger LOG = LoggerFactory.getLogger(KnownSeats.class);
@@ -30,6 +32,7 @@ public final class KnownSeats {
   private static final int MOST_EARLIER = 64;
 
   private final Path file;
+  private final Path copy;
   private final boolean mayStartOver;
   private volatile Seats seats;
 
@@ -57,18 +60,34 @@ public final class KnownSeats {
     this.file = data.resolve("replicas");
     this.configured = listed;
     this.seats = Seats.founding(listed);
-    try (InputStream stored = Files.newInputStream(file)) {
+    this.copy = copyBeside(data);
+    takeIfLater(file);
+    takeIfLater(copy);
+    configure(listed);
+  }
+
+  public static Path copyBeside(Path data) {
+    return data.resolveSibling(data.getFileName() + ".replicas");
+  }
+
+  private void takeIfLater(Path from) {
+    try (InputStream stored = Files.newInputStream(from)) {
       In in = new In(RecordFrames.read(stored, 0)).format(FORMAT);
-      configured = Seats.read(in).replicas();
-      seats = Seats.read(in);
-      earlier.addAll(in.list(MOST_EARLIER, Seats::read));
-      learnt = true;
+      List<Endpoint> listedThen = Seats.read(in).replicas();
+      Seats read = Seats.read(in);
+      List<Seats> before = in.list(MOST_EARLIER, Seats::read);
+      if (!learnt || read.version() > seats.version()) {
+        configured = listedThen;
+        seats = read;
+        earlier.clear();
+        earlier.addAll(before);
+        learnt = true;
+      }
     } catch (NoSuchFileException nothingLearnt) {
       // It goes by the config.
     } catch (IOException | Malformed e) {
-      LOG.warn("Going by the config's replicas, since {} cannot be read: {}", file, e.toString());
+      LOG.warn("Doing without the replicas in {}, which cannot be read: {}", from, e.toString());
     }
-    configure(listed);
   }
 
   public static KnownSeats of(ProcessConfig config) {
@@ -115,7 +134,13 @@ public final class KnownSeats {
     seats = next;
     LOG.info("The ledger's replicas are now {}", next.replicas());
     Out out = new Out().u8(FORMAT).put(Seats.founding(configured)).put(seats).list(earlier);
-    PlainFiles.write(file, RecordFrames.frame(0, out.toBytes()));
+    byte[] stored = RecordFrames.frame(0, out.toBytes());
+    PlainFiles.write(file, stored);
+    try {
+      PlainFiles.write(copy, stored);
+    } catch (UncheckedIOException e) {
+      LOG.warn("If its data is lost, this process needs today's replicas in its config: {}", e.getMessage());
+    }
   }
 
   /** Takes an edit of the config. A new card that fits no seat makes it go by the config alone. */

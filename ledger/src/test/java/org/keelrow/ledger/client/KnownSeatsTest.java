@@ -1,5 +1,7 @@
 package org.keelrow.ledger.client;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -23,10 +25,11 @@ class KnownSeatsTest {
           .toList();
   private final Seats five = new Seats(1, Seats.founding(cards.subList(0, 5)).seats());
 
-  @TempDir Path data;
+  private Path data;
 
   @BeforeEach
-  void grow() {
+  void grow(@TempDir Path home) {
+    data = home.resolve("data");
     new KnownSeats(data, cards.subList(0, 3)).learn(five);
   }
 
@@ -43,6 +46,18 @@ class KnownSeatsTest {
     List<Endpoint> other = cards.subList(5, 6);
     assertThat(new KnownSeats(data, other).seats().replicas()).isEqualTo(other);
     assertThat(KnownSeats.ofReplica(data, other).seats()).isEqualTo(five);
+  }
+
+  @Test
+  void anOldOrEmptyDiskStillKnowsWhoIsLeft() throws IOException {
+    byte[] old = Files.readAllBytes(data.resolve("replicas"));
+    Seats left = new Seats(2, five.seats().subList(2, 5));
+    KnownSeats.ofReplica(data, cards.subList(0, 3)).learn(left);
+
+    Files.write(data.resolve("replicas"), old);
+    assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
+    Files.delete(data.resolve("replicas"));
+    assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
   }
 
   @Test

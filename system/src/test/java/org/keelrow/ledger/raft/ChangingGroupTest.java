@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import org.keelrow.ledger.client.KnownSeats;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -113,6 +115,7 @@ class ChangingGroupTest {
       }
       group.stop(emptied);
       Disks.wipe(group.data(emptied));
+      Files.deleteIfExists(KnownSeats.copyBeside(group.data(emptied)));
       group.start(emptied);
       group.settle();
       assertThat(group.seatsAt(emptied)).isEqualTo(FIVE);
