@@ -285,6 +285,9 @@ public final class Node implements Host, AutoCloseable {
     history.lead(saver.epoch());
     crew.start();
     tickLater(0);
+    if (standingBy.isPaired() && !standbyView.isCurrent()) {
+      ledger.useQuickestReplica().get(); // Its replica may have been lost with the other copy.
+    }
     CompletableFuture.anyOf(feed.start(ledger, standbyView.snapshot()), fenced).get();
     if (fenced.isDone()) {
       return;

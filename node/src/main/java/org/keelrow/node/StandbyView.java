@@ -63,9 +63,11 @@ final class StandbyView implements Follower, AutoCloseable {
   synchronized @Nullable Block snapshot() {
     LatestStatuses kept = own;
     own = null;
-    return kept != null && ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS
-        ? kept.snapshot()
-        : null;
+    return kept != null && isCurrent() ? kept.snapshot() : null;
+  }
+
+  boolean isCurrent() {
+    return ViewClock.now() - currentAsOfNanos < JUST_NOW_NANOS;
   }
 
   boolean isFresh() {

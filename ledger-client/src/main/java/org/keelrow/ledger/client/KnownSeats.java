@@ -1,8 +1,8 @@
 package org.keelrow.ledger.client;
 
-import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The ledger's replicas as one process knows them: those of its config until the ledger names
- * others, which it remembers in {@code data/replicas}. A copy beside {@code data} outlasts an old or empty one,
- * whose process might know only replicas that have left. Any thread may call.
+ * others, which it remembers in {@code data/replicas}. A copy beside {@code data} outlasts an old
+ * or empty one, whose process might know only replicas that have left. Any thread may call.
  */
 public final class KnownSeats {
   private static final Logger LOG = LoggerFactory.getLogger(KnownSeats.class);
@@ -139,7 +139,9 @@ public final class KnownSeats {
     try {
       PlainFiles.write(copy, stored);
     } catch (UncheckedIOException e) {
-      LOG.warn("If its data is lost, this process needs today's replicas in its config: {}", e.getMessage());
+      LOG.warn(
+          "If its data is lost, this process needs today's replicas in its config: {}",
+          e.getMessage());
     }
   }
 

@@ -192,6 +192,14 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.Probe(), ReplicaState::read).thenApply(ReplicaState::height);
   }
 
+  /**
+   * Asks every replica at once, and uses the first to answer. Trying them in turn loses seconds at
+   * each that is cut off, but this costs the ledger more.
+   */
+  public CompletableFuture<Void> useQuickestReplica() {
+    return replicas.chooseQuickest();
+  }
+
   public CompletableFuture<Overview> overview() {
     return replicas.call(new Request.Survey(), Overview::read);
   }

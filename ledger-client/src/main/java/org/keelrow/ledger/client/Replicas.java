@@ -145,6 +145,23 @@ final class Replicas implements AutoCloseable {
     chosen.compareAndSet(replica, after(replica));
   }
 
+  /** Moves to the first that confirms its height. It ends in a few seconds even if none does. */
+  CompletableFuture<Void> chooseQuickest() {
+    var quickest = new CompletableFuture<Caller>();
+    var probes =
+        callers.stream()
+            .map(
+                replica ->
+                    replica
+                        .call(new Request.Probe(), ReplicaState::read, patience(0))
+                        .thenRun(() -> quickest.complete(replica)))
+            .toArray(CompletableFuture[]::new);
+    var _ =
+        CompletableFuture.allOf(probes)
+            .whenComplete((_, _) -> quickest.complete(requireNonNull(chosen.get())));
+    return quickest.thenAccept(chosen::set);
+  }
+
   /** Moves away from the leader, but only to a follower that has just shown that it works. */
   void spare(Caller leader, Runnable moved) {
     Caller other = any();
