@@ -121,6 +121,10 @@ public final class ReplanCommand implements Runnable {
   }
 
   private static String why(Replan.Copy node) {
+    if (node.process().condition().standsBy()) {
+      return "On %s, %s is the standby. If the other copy still serves, run 'keelrow switchover' there."
+          .formatted(node.machine().name(), node.process().name());
+    }
     return "On %s, %s %s."
         .formatted(
             node.machine().name(),
