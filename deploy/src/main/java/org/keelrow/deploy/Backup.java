@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.KeeperCount;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
@@ -140,6 +142,7 @@ public record Backup(String node, Blob genesis, Map<String, Blob> own, Map<Strin
       Home made = draft.home(node);
       own.forEach((name, bytes) -> PrivateFiles.write(within(made.folder(), name), bytes.bytes()));
       adapt(draft, made, listen);
+      followKeepers(made);
       if (keysPassphrase != null) {
         Path keys = made.config().nodeSettings().keys();
         EncryptedText.write(keys, PrivateFiles.read(keys), keysPassphrase);
@@ -181,6 +184,19 @@ public record Backup(String node, Blob genesis, Map<String, Blob> own, Map<Strin
             home.data(),
             "ledger",
             Invitation.of(site).upToDateFor(site).ledger()));
+  }
+
+  /** Or the node would move its log back to keepers that it has left since the backup. */
+  private static void followKeepers(Home home) {
+    List<Endpoint> then = home.config().keepers();
+    if (Files.exists(home.logIdFile())) {
+      List<Endpoint> now = new NodeRecovery(home, List.of()).survey().successorsOf(then);
+      boolean isSame =
+          now.size() == then.size() && now.stream().allMatch(one -> Rewiring.lists(then, one));
+      if (!isSame && KeeperCount.isAllowed(now)) {
+        TomlFiles.change(home.configFile(), Map.of("keepers", then), Map.of("keepers", now));
+      }
+    }
   }
 
   private static String nameIn(Home home, Path file) {

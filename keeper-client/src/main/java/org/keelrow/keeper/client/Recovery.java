@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -89,6 +90,27 @@ public record Recovery(
                     disk.keeper().fingerprint().equals(liar) ? new Disk(disk.keeper(), null) : disk)
             .toList();
     return new Recovery(rest, members, onDisk, lastSave, note);
+  }
+
+  /**
+   * The latest list on which two of these keepers agree, or else these. One may lie, and could name
+   * others to bear it out.
+   */
+  public List<Endpoint> successorsOf(List<Endpoint> known) {
+    return summaries(keepers.stream().filter(disk -> known.contains(disk.keeper())).toList())
+        .filter(told -> !told.members().isNone())
+        .collect(
+            Collectors.groupingBy(
+                told -> told.members().isJoint() ? told.members().next() : told.members().keepers(),
+                Collectors.mapping(Summary::head, Collectors.toList())))
+        .entrySet()
+        .stream()
+        .filter(list -> list.getValue().size() > 1)
+        .max(
+            Comparator.comparing(
+                list -> list.getValue().stream().sorted(Comparator.reverseOrder()).toList().get(1)))
+        .map(Map.Entry::getKey)
+        .orElse(known);
   }
 
   public List<Endpoint> absent() {

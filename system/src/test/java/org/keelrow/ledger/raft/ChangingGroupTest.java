@@ -1,12 +1,11 @@
 package org.keelrow.ledger.raft;
 
-import org.keelrow.ledger.client.KnownSeats;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.Seats;
 
 /** Replicas that join and leave a log, while others fail. */
