@@ -286,7 +286,8 @@ public final class Node implements Host, AutoCloseable {
     crew.start();
     tickLater(0);
     if (standingBy.isPaired() && !standbyView.isCurrent()) {
-      ledger.useQuickestReplica().get(); // Its replica may have been lost with the other copy.
+      // Its replica may have been lost with the other copy. A longer wait would look like silence.
+      ledger.useQuickestReplica().completeOnTimeout(null, 1, TimeUnit.SECONDS).get();
     }
     CompletableFuture.anyOf(feed.start(ledger, standbyView.snapshot()), fenced).get();
     if (fenced.isDone()) {
