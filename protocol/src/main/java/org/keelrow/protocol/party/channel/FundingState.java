@@ -73,6 +73,7 @@ final class FundingState extends Stored.Part implements Writable {
   void refill(long cents, long height) {
     refillTo = cents;
     become(Mode.REFILLING, height);
+    save();
   }
 
   void usedAt(long height) {
