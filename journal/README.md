@@ -140,6 +140,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [party-costs](party-costs.md): What a mark and an open cost in the party alone, which was mostly misses of the cache.
 - [joint-versions](joint-versions.md): A mark in three round trips for four, when keepers are far.
 - [steps-by-interface](steps-by-interface.md): Payments, unwinds, top-ups and marks through each interface, and finding a contract by its reference.
+- [opens-under-load](opens-under-load.md): What bounds a hub and the book, both directions in one channel version, and an open in 14 round trips.
 - [saves-in-a-row](saves-in-a-row.md): An open in 15 round trips for 24, by signatures that need no save and mail that waits for none.
 - [update-costs](update-costs.md): An update against its roofline, and writing a contract's terms only once.
 - [update-latency](update-latency.md): Trading wake-ups for latency.

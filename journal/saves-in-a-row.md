@@ -61,6 +61,8 @@ A mark with no age used to wait until its first try was saved. It now begins at 
 
 ## Not built
 
+The second and the last were [built later](opens-under-load.md).
+
 | idea | would save | why not |
 |---|---|---|
 | Reply before the open's event is saved | 1 round trip | A client that reads its events after `DONE` would miss that one. |

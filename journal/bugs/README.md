@@ -10,6 +10,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [unsaved-audit](unsaved-audit.md): Before 0.7.0 was released, a crash lost the audit entries that were made without a quorum.
 - [waking-ends](waking-ends.md): Before 0.7.0 was released, an end that woke to overdue payouts closed its channel with an honest hub.
 - [unreadable-draft](unreadable-draft.md): Before 0.7.0 was released, a draft with a malformed operation stopped the party that got it.
+- [opens-in-a-lone-window](opens-in-a-lone-window.md): Before 0.7.0 was released, an open failed while a hub on its path withdrew alone.
 - [torn-on-credit](torn-on-credit.md): A torn open that went ahead on credit took over two windows to come back.
 - [catching-up](catching-up.md): A burst of writes or one liar kept a keeper from ever catching up.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).

@@ -25,4 +25,4 @@ at most. Work that has long waited for a fresh view now counts as being behind.
 
 **Wrong guess.** We first blamed the hubs' lone withdrawals. None was open at any of the 16 claims.
 
-**Test.** `WakingEndTest`. Five of its ten cases failed without the fix.
+**Test.** `WakingEndTest`. Five of its ten cases failed without the fix. One more run of the drill on five cores closed no channel.

@@ -10,6 +10,7 @@ on it. The script's head has examples.
 | `BatchedSignature`, `Batching` | Merkle-batched signatures, and what they would save | [batched-signatures.md](../../batched-signatures.md) |
 | `Growth` | One open on channels of three sizes | [install-cost.md](../../install-cost.md) |
 | `RenewalRoots` | Merkle roots in a whole book's renewal. Compile and run it on the class path of today's `sim` tests, not with `run`. | [lease-rounds.md](../../lease-rounds.md) |
+| `HubBench` | One hub on the node's real threads. Compile it with a copy of `sim`'s `Stamps` in its package, and put both before the node's jars. | [opens-under-load.md](../../opens-under-load.md) |
 | `Traffic` | Latency and counts of opens and updates | the first two |
 
 ## The harness
