@@ -80,7 +80,7 @@ class HardenedHostTest extends OnAMachineTestBase {
       assertThat(follower.isAlive()).as(Files.readString(shown)).isTrue();
       keelrow("transfer alice 22.22 --as bob").done();
       await("the second transfer", () -> Files.readString(shown).contains("$22.22"));
-      assertThat(shown).content().containsOnlyOnce("$11.11");
+      assertThat(shown).content().containsOnlyOnce("+$11.11");
     } finally {
       follower.destroy();
     }
