@@ -40,6 +40,6 @@ The last shows only in those counts. Whole restarts of a keeper with 800,000 rec
 ## A node's start
 
 With 500 parties, the cache and one core, a node served after 6.5 to 9.8 s, and the core was never idle. So there is nothing to overlap. In one profile the compilers took 30%, the check of its records 19%,
-its keys, TLS and API 16%, and loading its parties 11%. Listing its accounts walked 8,192 empty chains for each one, which was 2 to 4%.
+its keys, TLS and API 16%, and loading its parties 11%. Listing its accounts walks 8,192 empty chains for each one, which is 2 to 4%, and is left to take.
 
 On the small machines that start took 15 to 23 s, and the keeper beside it waits for it. **So neither goal of 10 s is met there by these changes.**
