@@ -54,3 +54,15 @@ Nine machine folders in three sites, with three nodes and empty books, on four s
 | A new host takes the place of one that still runs. | 6 s |
 
 After the first step one more keeper was killed, and a transfer went through. In an earlier run with no `replan`, that transfer hung.
+
+`scenarios/site-loss.toml`, scaled down, with all 26 processes on four cores. Each row is one run, and each audit was clean.
+
+| scale | takeover when site 0 is cut off | takeovers when site 1 is killed | slowest untouched update | longest gap between blocks |
+|---|---|---|---|---|
+| 0.03 | 5.7 s | 5.3 and 6.1 s | 1.3 s | 4.0 s |
+| 0.008 | 7.4 s | 4.4 and 4.8 s | not read | 3.9 s |
+| 0.008, after the change below | 4.1 s | 4.8 and 4.8 s | 0.8 s | 5.7 s |
+
+In the second run, loading took 3.5 s. A follower gives a silent replica 3 s, which is also the wait before a takeover. So by reading, the standby had
+not yet left a replica in the lost site, and its new stream began there. A standby whose view is not current now asks all replicas at once. The logs do
+not say which replica it had, so the third run does not prove that this was the cause.
