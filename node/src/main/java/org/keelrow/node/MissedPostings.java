@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +53,12 @@ record MissedPostings(
       throws InterruptedException, ExecutionException {
     List<After> wanted = new ArrayList<>();
     running.forEach(account -> wanted.add(new After(account, height)));
+    List<Integer> firstStarts = new ArrayList<>();
     for (Setup party : starting) {
+      if (Journal.isEmpty(party.store(), party.account())) {
+        firstStarts.add(party.account());
+        wanted.add(new After(party.account(), 0));
+      }
       Journal.bookedThrough(party.store(), party.account())
           .ifPresent(last -> wanted.add(new After(party.account(), last)));
     }
@@ -60,7 +66,17 @@ record MissedPostings(
     running.forEach(account -> found.put(account, UNKNOWN));
     starting.forEach(party -> found.put(party.account(), UNKNOWN));
     fetch(wanted, found);
+    firstStarts.forEach(account -> found.computeIfPresent(account, (_, all) -> forAFirstStart(all)));
     return found;
+  }
+
+  /** A party's books open with all that it has, but a payment keeps its payer and reference. */
+  private static List<Posting> forAFirstStart(List<Posting> all) {
+    return Stream.concat(UNKNOWN.stream(),
+            all.stream().dropWhile(one -> one.payments().isEmpty())
+                .map(one -> new Posting(one.height(), one.balance(), List.of(), List.of(), one.payments()))
+                .filter(one -> !one.isGap()))
+        .toList();
   }
 
   private void fetch(List<After> wanted, Map<Integer, List<Posting>> found)

@@ -65,6 +65,10 @@ final class OneJvmNetwork implements AutoCloseable {
   }
 
   void start() throws Exception {
+    startWith("hubs", "alice", "bob");
+  }
+
+  void startWith(String... someNodes) throws Exception {
     for (Home home : site.homes()) {
       switch (home.config().role()) {
         case LEDGER -> servers.push(new LedgerServer(home.config()));
@@ -72,7 +76,7 @@ final class OneJvmNetwork implements AutoCloseable {
         case NODE -> {}
       }
     }
-    for (String name : List.of("hubs", "alice", "bob")) {
+    for (String name : someNodes) {
       start(name);
     }
   }

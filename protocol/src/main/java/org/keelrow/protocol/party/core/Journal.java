@@ -125,6 +125,11 @@ public final class Journal {
     return last.isPresent() ? OptionalLong.of(Math.max(0, last.getAsLong() - 1)) : last;
   }
 
+  /** Whether it has yet to make its first event. */
+  public static boolean isEmpty(Store store, int account) {
+    return PartyState.load(store, account).eventsNoted() == 0 && lastHeight(store, account).isEmpty();
+  }
+
   private static OptionalLong lastHeight(Store store, int account) {
     long noted = PartyState.load(store, account).eventsNoted();
     long[] height = {-1};
