@@ -16,7 +16,7 @@ began with. A replacement also needed an edit and a restart on every member's ma
 
 ## What Ratis leaves to its user
 
-I found these by reading its source (3.3.0), before the first run.
+I found all but the last by reading its source (3.3.0).
 
 | what it does | what that would cost | what we do |
 |---|---|---|
@@ -25,6 +25,7 @@ I found these by reading its source (3.3.0), before the first run.
 | A newcomer cannot vote until a leader has started it. | If the leader dies between three and four, the other two need the newcomer, and the ledger stops. | `PeerService` votes for it, in memory. That is enough, since [every start distrusts the disk](ledger-old-disks.md). |
 | It shuts down when it times out outside its group. | A replica that replays old entries could die of an election. | Its timer starts only once its group names it. |
 | A failed change drops every follower whose appender was ever restarted. | A member would silently get no entries. | The leader checks afterwards, and resigns if so. No test reaches this. |
+| It learns what a newcomer holds only from new entries. | After an election and a failed try, a repeat on a quiet log waited for ever. A test on a busy machine met that. | `PeerRpc` also counts the entry that a newcomer's heartbeat confirms. |
 
 The rules for old disks now hold in each group. A start needs the terms of a majority's worth of others in the old group and the new, and an election
 strikes out one doubtful vote in each. My first thought was to strike one in all, but a newcomer's vote could then pay for an old member's bad disk. A

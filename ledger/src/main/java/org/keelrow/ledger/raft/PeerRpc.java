@@ -131,17 +131,27 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     LogAppender appender = appenders.get(follower);
     var reply =
         AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
+    // Ratis learns what a newcomer holds only from new entries. On a quiet log, it would wait for
+    // ever for one that an earlier try had already given everything.
+    if (appender != null && reply.getResult() == AppendResult.SUCCESS && request.hasPreviousLog() && isNewcomer(follower)) {
+      appender.getFollower().updateMatchIndex(request.getPreviousLog().getIndex());
+    }
     // Ratis never lowers what it believes a follower holds, so one that lost entries needs a new
     // appender, which believes nothing.
     if (appender != null
         && reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
-      if (requireNonNull(division).getRaftConf().getPeer(id(follower)) == null) {
+      if (isNewcomer(follower)) {
         throw new IOException("a newcomer has lost entries, so the change must begin again");
       }
       appender.getLeaderState().restart(appender);
     }
     return reply;
+  }
+
+  private boolean isNewcomer(int seat) {
+    RaftServer.Division started = division;
+    return started != null && started.getRaftConf().getPeer(id(seat)) == null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -70,6 +71,27 @@ class ChangingGroupTest {
       group.heal();
       assertThat(group.write(3, "b")).contains("a", "b");
       assertThat(group.seatsAt(3)).isEqualTo(four);
+    }
+  }
+
+  @Test
+  void aChangeIsRepeatedOnAQuietLogThatOneNewcomerAlreadyHas() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000)) {
+      // Its term must begin after the snapshot.
+      int first = group.settle();
+      group.stop(first);
+      group.start(first);
+      int leader = group.settle();
+      group.start(3);
+      var tries = new AtomicInteger();
+      group.tap((to, request) -> tries.addAndGet(to == 3 && Call.of(request) == Call.SNAPSHOT && group.cause(3).equals(Seats.NO_SEAT) ? 1 : 0));
+      Await.until("a second try", () -> {
+        var _ = group.log(leader).propose(FIVE);
+        return tries.get() >= 2;
+      });
+      group.start(4);
+      group.change(leader, FIVE);
+      assertThat(group.write(3, "a")).contains("a");
     }
   }
 
