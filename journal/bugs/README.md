@@ -17,6 +17,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
 - [withdrawn-due-ask](withdrawn-due-ask.md): A node made its own ask again in the block in which its owner had withdrawn it.
 - [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2, quote-1).
+- [first-start](first-start.md): Payments before a party's first start were one sum, with no payer.
 - [stale-standbys](stale-standbys.md): A takeover went on from older tokens, or an older view of the ledger, than the log.
 - [check-8](check-8.md): The promise check took the interest of an unfinished renewal for too much.
 - [proof-1](proof-1.md): One trader's declined opens stopped a channel between hubs.

@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 import org.keelrow.protocol.chain.Posting;
@@ -66,15 +66,21 @@ record MissedPostings(
     running.forEach(account -> found.put(account, UNKNOWN));
     starting.forEach(party -> found.put(party.account(), UNKNOWN));
     fetch(wanted, found);
-    firstStarts.forEach(account -> found.computeIfPresent(account, (_, all) -> forAFirstStart(all)));
+    firstStarts.forEach(
+        account -> found.computeIfPresent(account, (_, all) -> forAFirstStart(all)));
     return found;
   }
 
   /** A party's books open with all that it has, but a payment keeps its payer and reference. */
   private static List<Posting> forAFirstStart(List<Posting> all) {
-    return Stream.concat(UNKNOWN.stream(),
-            all.stream().dropWhile(one -> one.payments().isEmpty())
-                .map(one -> new Posting(one.height(), one.balance(), List.of(), List.of(), one.payments()))
+    return Stream.concat(
+            UNKNOWN.stream(),
+            all.stream()
+                .dropWhile(one -> one.payments().isEmpty())
+                .map(
+                    one ->
+                        new Posting(
+                            one.height(), one.balance(), List.of(), List.of(), one.payments()))
                 .filter(one -> !one.isGap()))
         .toList();
   }

@@ -133,7 +133,10 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
         AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
     // Ratis learns what a newcomer holds only from new entries. On a quiet log, it would wait for
     // ever for one that an earlier try had already given everything.
-    if (appender != null && reply.getResult() == AppendResult.SUCCESS && request.hasPreviousLog() && isNewcomer(follower)) {
+    if (appender != null
+        && reply.getResult() == AppendResult.SUCCESS
+        && request.hasPreviousLog()
+        && isNewcomer(follower)) {
       appender.getFollower().updateMatchIndex(request.getPreviousLog().getIndex());
     }
     // Ratis never lowers what it believes a follower holds, so one that lost entries needs a new

@@ -1,6 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,11 +84,20 @@ class ChangingGroupTest {
       int leader = group.settle();
       group.start(3);
       var tries = new AtomicInteger();
-      group.tap((to, request) -> tries.addAndGet(to == 3 && Call.of(request) == Call.SNAPSHOT && group.cause(3).equals(Seats.NO_SEAT) ? 1 : 0));
-      Await.until("a second try", () -> {
-        var _ = group.log(leader).propose(FIVE);
-        return tries.get() >= 2;
-      });
+      group.tap(
+          (to, request) ->
+              tries.addAndGet(
+                  to == 3
+                          && Call.of(request) == Call.SNAPSHOT
+                          && group.cause(3).equals(Seats.NO_SEAT)
+                      ? 1
+                      : 0));
+      Await.until(
+          "a second try",
+          () -> {
+            var _ = group.log(leader).propose(FIVE);
+            return tries.get() >= 2;
+          });
       group.start(4);
       group.change(leader, FIVE);
       assertThat(group.write(3, "a")).contains("a");

@@ -127,7 +127,8 @@ public final class Journal {
 
   /** Whether it has yet to make its first event. */
   public static boolean isEmpty(Store store, int account) {
-    return PartyState.load(store, account).eventsNoted() == 0 && lastHeight(store, account).isEmpty();
+    return PartyState.load(store, account).eventsNoted() == 0
+        && lastHeight(store, account).isEmpty();
   }
 
   private static OptionalLong lastHeight(Store store, int account) {
