@@ -287,3 +287,18 @@ whether the claim was really sent, and it sets no limit on the wait.
 The party that gets nothing now sends that payout once, as it books its loss.
 
 Seeds 211, 212 and 216 to 219 then ran once each at d2f8060, which has that change and the last fix to withdrawn approvals. All held.
+
+## Issuers, funding, changing replicas and joint versions
+
+A model that had written none of the code recorded JSON clients on real processes, and judged the record with a separate program. There were five hosts,
+five replicas and two standbys. The runs overlapped on nine cores or fewer, so they say little about time.
+
+| seed | faults | requests | result |
+|---|---|---|---|
+| 7301, at ca9e1930 | 12: a lost host with `replan`, replicas removed and admitted, crashes with no quorum, takeovers | 8,455 | The rule that adds up an account's events failed, since it left out issues and redemptions. With those, the same record holds. |
+| 7302, at ca9e1930 | An end away for about 14 days of the ledger's clock, and two takeovers | 267 | All held. The 12 idle leases went on, and the 3 frozen contracts thawed. |
+| 7304, at f451295c | 13, with keepers 12 ms away. Of 234 sampled versions, 184 were joint. | 10,710 | No money or mark was lost. Two rules of timeliness failed, as below. An earlier start of this seed ended in a bug of the checker's. |
+
+In 7304 a hubs' node hung, while both traders' nodes crashed twice and were down when six of their leases reached their deadlines. Those leases had no verdict 124 blocks
+or more later, and were closed or renewed when the hubs woke. A withdrawal that was asked for just before the first crash failed with `EXPIRED`, and not until the hubs were back.
+Both rules take for granted that the party's own node runs. They were left as they are.
