@@ -16,6 +16,7 @@ final class EndMandates {
       return;
     }
     enquire(c, lease, term, repeat);
+    countWait(c, lease, term);
     if (lease.isLast() && term.mandated() && LeaseChecks.isOpenToSigning(c, lease)) {
       renewAsLastEnd(c, lease, repeat);
     }
@@ -97,6 +98,35 @@ final class EndMandates {
       lease.wakeBy(until);
     }
     return waits;
+  }
+
+  /**
+   * When an end has waited long enough for a later term. The time that it was awake past the
+   * deadline adds up, or a node that restarts or pauses every hour would wait for ever.
+   */
+  static long waitEndsAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return c.margins.wakingWait()
+        + Math.min(c.resumedAt(), uncountedFrom(c, lease, term) - waited(lease, term));
+  }
+
+  private static void countWait(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    long more = c.height() - uncountedFrom(c, lease, term);
+    long waited = waited(lease, term);
+    if (more >= c.margins.window()
+        && waited < c.margins.wakingWait()
+        && lease.pot() == null
+        && mayHaveBeenExtended(lease, term)) {
+      lease.mandates.countWait(waited + more, c.height());
+    }
+  }
+
+  private static long uncountedFrom(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return Math.max(Math.max(c.resumedAt(), term.deadline()), lease.mandates.countedAt());
+  }
+
+  /** What was counted under an earlier term does not reach back beyond this one's deadline. */
+  private static long waited(LeaseState lease, LeaseVersion.Active term) {
+    return Math.clamp(lease.mandates.countedAt() - term.deadline(), 0, lease.mandates.waited());
   }
 
   /** Whether there can be a later deadline than this term's, of which an end knows nothing. */

@@ -104,8 +104,10 @@ final class LeaseExit {
     if (EndMandates.mayHaveBeenExtended(lease, term)) {
       // A waking end asks first. Past the deadline it could only close its channel, which can wait.
       boolean overdue = c.resumedAt() + c.margins.window() >= term.deadline();
-      giveUp =
-          Math.max(giveUp, c.resumedAt() + (overdue ? c.margins.wakingWait() : c.margins.window()));
+      giveUp = Math.max(giveUp, c.resumedAt() + c.margins.window());
+      if (overdue) {
+        giveUp = Math.max(giveUp, EndMandates.waitEndsAt(c, lease, term));
+      }
     }
     if (lease.ending.isClosing()) {
       giveUp = Math.min(giveUp, c.outOfPatience(lease.ending.closingSince().orElseThrow()));
@@ -217,9 +219,10 @@ final class LeaseExit {
     int fromAnEnd = Math.min(lease.position, lease.terms.hubs() + 1 - lease.position);
     long windows = lease.isHub() ? 2L * fromAnEnd - 1 : 2;
     int hop = worse == 0 && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
-    long asking = EndMandates.mayHaveBeenExtended(lease, term) ? c.margins.wakingWait() : 0;
+    long asksUntil =
+        EndMandates.mayHaveBeenExtended(lease, term) ? EndMandates.waitEndsAt(c, lease, term) : 0;
     if (c.height() >= Math.max(term.deadline(), c.resumedAt()) + windows * c.margins.window()
-        && c.height() >= c.resumedAt() + asking) {
+        && c.height() >= asksUntil) {
       c.claim(c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }
   }

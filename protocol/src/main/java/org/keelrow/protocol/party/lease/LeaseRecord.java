@@ -32,6 +32,7 @@ import org.keelrow.protocol.store.Unshown;
 final class LeaseRecord {
   private static final int ABANDONED = 1;
   private static final int HAS_MANDATES = 2;
+  private static final int HAS_WAITED = 4;
 
   private LeaseRecord() {}
 
@@ -56,12 +57,15 @@ final class LeaseRecord {
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
     long signedRank = in.count();
     long greatestDeadline = in.count();
-    long bits = in.upTo(ABANDONED | HAS_MANDATES);
+    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED);
     boolean abandoned = (bits & ABANDONED) != 0;
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
             ? Mandates.none()
             : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
+    if ((bits & HAS_WAITED) != 0) {
+      mandates.restoreWait(in.count(), in.count());
+    }
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());
     int decliner = in.id();
@@ -134,9 +138,15 @@ final class LeaseRecord {
     out.maybe(round.draft()).maybe(round.offered()).maybe(round.signedTerm());
     out.maybe(agreement.signedClose()).count(round.signedRank()).count(round.greatestDeadline());
     Mandates mandates = lease.mandates;
-    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES));
+    out.count(
+        (lease.isAbandoned() ? ABANDONED : 0)
+            | (mandates.isEmpty() ? 0 : HAS_MANDATES)
+            | (mandates.waited() == 0 ? 0 : HAS_WAITED));
     if (!mandates.isEmpty()) {
       out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
+    }
+    if (mandates.waited() != 0) {
+      out.count(mandates.waited()).count(mandates.countedAt());
     }
     out.flag(ending.hasSeenAPot());
     out.flag(lease.isReleased()).flag(lease.isCollected()).flag(lease.isLeaving());

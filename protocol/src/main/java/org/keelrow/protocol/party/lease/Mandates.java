@@ -10,6 +10,11 @@ final class Mandates extends Stored.Part {
   private long plannedUntil;
   private Mandate.@Nullable Signed next;
 
+  /** The blocks that an end had been awake past its term's deadline, at {@link #countedAt}. */
+  private long waited;
+
+  private long countedAt;
+
   Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next) {
     this.signedUntil = signedUntil;
     this.plannedUntil = plannedUntil;
@@ -40,6 +45,24 @@ final class Mandates extends Stored.Part {
    */
   Mandate.@Nullable Signed next() {
     return next;
+  }
+
+  long waited() {
+    return waited;
+  }
+
+  long countedAt() {
+    return countedAt;
+  }
+
+  void restoreWait(long blocks, long height) {
+    waited = blocks;
+    countedAt = height;
+  }
+
+  void countWait(long blocks, long height) {
+    restoreWait(blocks, height);
+    save();
   }
 
   void plan(long until) {
