@@ -161,7 +161,9 @@ final class ChannelFunds {
     int window = c.margins.window();
     boolean unprompted = channel.withdrawals.request() == Rebalancer.requestId(channel);
     long heard = unprompted ? 0 : c.lastHeard.getOrDefault(channel.peer(), 0L);
-    long silentSince = Math.max(own.expiry() - 2L * window, Math.max(c.resumedAt(), heard));
+    // A restart gives the neighbour its time again, but never so much that the request expires.
+    long resumed = Math.min(c.resumedAt(), own.expiry() - window);
+    long silentSince = Math.max(own.expiry() - 2L * window, Math.max(resumed, heard));
     return c.directory.edition().hasLoneWithdrawals()
         && c.height() >= silentSince + window * 2L / 3
         && (!unprompted || Rebalancer.isMatched(c, channel))
