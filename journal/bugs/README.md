@@ -25,6 +25,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [the-host](the-host.md): A machine took its process ids, JDK, `/tmp` and descriptors for granted (field-5, field-7, field-8, assume-1).
 - [files](files.md): One cell changed what others meant, or contradicted its row unread (field-2, field-3, field-6).
 - [notices](notices.md): A notice was sent once, and not stored (proof-2, front-4).
+- [restarted-waits](restarted-waits.md): Each restart began the wait for a silent hub again.
 - [console-2](console-2.md): A repeated trade opened twice, and other faults of the console.
 - [strain-1](strain-1.md): A long drill's audit called deleted contracts lost.
 - [reads-below-the-cache](reads-below-the-cache.md): Scrubbers read the page cache, and an unreadable snapshot crashed its replica (assume-2, assume-3).
