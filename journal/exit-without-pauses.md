@@ -17,7 +17,7 @@ Both come to 10 to 12 s. **So 10 s needs fewer blocks and less CPU together**, a
 | change | gain by itself |
 |---|---|
 | A transaction's hand-offs are packed by the bit (`PackedHandOffs`) | At full size a block funds about 93,000 pots for 87,000. By arithmetic a hand-off is 46 bytes for 53. |
-| A sender keeps its place in the run queue until its hand-offs have left | Senders had taken turns, so all finished last. Two small exits had nearly full blocks after 1.4 and 2.0 s, where one twice their size had had half a block after 2.2. At full size the first block now has 96,000 pots. We have no pair of runs that differ only in this. |
+| A sender keeps its place in the run queue until its hand-offs have left | Senders had taken turns, so all finished last. Two small exits had nearly full blocks after 1.4 and 2.0 s, where one twice their size had had half a block after 2.2. At full size a first block had 42,000 pots after 1.5 s, and 95,000 after 2.3. We have no pair of runs that differ only in this. |
 | An end reads a young lease's contract once | 8 reads a lease for 12 after its pot, in `ExitWorkTest`. Not timed alone. A lease over two windows old never had them. |
 | Large G1 heaps copy survivors once, and leave most card scanning to the pause | In `FastExitBench` on six cores, run alternately, replicas took 85 and 99 µs a lease for 105 and 127. They paused 0.9 and 1.3 s in all for 1.3 and 1.9, but up to 222 ms at once for 171. |
 | A busy node has room for an exit, and copies survivors once | See below. |
@@ -46,6 +46,8 @@ The host spoilt the last run, but Shenandoah's own threads took 144 core-seconds
 The drill's nodes ran a collector that `plan` never gave, so the figures were not of the product's defaults. A plan now gives it to a node with seven threads and 2 GB.
 A smaller one keeps G1, since we expect a full collection on two cores to last long enough to start a takeover. The drill still gives it to any node with several threads.
 
+[Three audited runs](speed-of-0.7.0.md#the-release-against-060) of the chosen row took 17.2, 12.7 and 11.8 s. So one run cannot rank G1 by time, and the choice rests on its CPU.
+
 ## What an update still waits for
 
 In the chosen run one traders' node logged the longest of each wait in each second. From the first block on, updates had a p50 of 55 to 110 ms, against 15 before.
@@ -59,7 +61,7 @@ In the chosen run one traders' node logged the longest of each wait in each seco
 | A save | 42 to 143 |
 
 No single queue is long. The machine is full from the first block on, and the traders' threads were ready but not running for 62 s, against 97 s running. An update meets
-that at each of its turns and its three saves, as [an earlier trace](exit-tail.md) found. **So 150 ms is missed by about half**, and needs a cheaper or a slower exit.
+that at each of its turns and its three saves, as [an earlier trace](exit-tail.md) found. **So the p99 is twice its goal**, which needs a cheaper or a slower exit.
 
 ## Three earlier changes
 

@@ -55,9 +55,29 @@ The exit is a third shorter, and an update still costs more than on 0.6.0. Those
 another machine. An update's p50 is about 2 ms worse than there, so they should be timed alone. In the median run the parties' own threads took 182 s of
 processor time, the nodes' collectors and compilers 45, and keepers' three busiest kinds of thread 34.
 
+## The release against 0.6.0
+
+a353aa08 adds [packed hand-offs, a fuller first block and more room in the nodes' heaps](exit-without-pauses.md), and the rest of this release's features.
+
+| | 9345131b (0.6.0) | a353aa08 |
+|---|---|---|
+| **Neighbours repaid, s** | 23.8, 27.4, 20.2 | **17.2, 12.7, 11.8** |
+| The run's wait for the host's processors, s | 102, 90, 18 | 54, 9, 23 |
+| The last pot funded, s | 16.8, 13.0, 12.8 | 10.4, 9.3, 9.5 |
+| Updates' p99 meanwhile, ms | 4,047, 4,489, 1,778 | 430, 319, 287 |
+| Extra CPU for a lease, ms | 0.97, 1.08, 0.86 | 0.53, 0.49, 0.45 |
+| Extra disk for a lease, KB | 21, 24, 22 | 14, 14, 13 |
+| Cores for 20,000 even updates a second | 9.5, 9.7, 9.3 | 10.7, 9.7, 9.1 |
+| Their p50; p99, ms | 23, 25, 23; 45, 51, 43 | 17, 14, 15; 54, 39, 35 |
+| Memory, GB | 18.8 | 24.4 |
+| Opening 420,000 contracts, s; GB | 103, 106, 94; 11.1 | 94, 91, 92; 15.6 |
+
+**The worst run still misses 15 s.** Its plain updates already cost a sixth more than the best run's, and its first pots came only after 3.1 s. The exit is bound by CPU,
+so it then ran for 6.8 s after its last pot, against 2.3 and 3.4. The host was busier for 0.6.0, and only the third pair is fair. There the exit is two fifths shorter.
+
 ## Wrong guesses
 
 - I took a high priority to be as good as an idle machine, and got exits of 46 and 27 s from code that takes about 27 and 16. With the kernel's automatic
   groups, niceness ranks threads only within one terminal's group. Those runs were good for profiles, and for nothing else.
 - In the second of them, every node of the drill stopped for a full collection of 0.6 to 0.9 s during the exit. Each had about 0.7 GB live in a heap of 1.3 to
-  1.5 GB. That alone would break the goal for other updates, and no change has addressed it.
+  1.5 GB. That alone would break the goal for other updates. [More room](exit-without-pauses.md#the-collector) has since made it rarer.
