@@ -64,7 +64,7 @@ final class LeaseRecord {
             ? Mandates.none()
             : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
     if ((bits & HAS_WAITED) != 0) {
-      mandates.restoreWait(in.count(), in.count());
+      mandates = new Mandates(mandates, in.count(), in.count());
     }
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());

@@ -15,6 +15,12 @@ final class Mandates extends Stored.Part {
 
   private long countedAt;
 
+  Mandates(Mandates rest, long waited, long countedAt) {
+    this(rest.signedUntil, rest.plannedUntil, rest.next);
+    this.waited = waited;
+    this.countedAt = countedAt;
+  }
+
   Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next) {
     this.signedUntil = signedUntil;
     this.plannedUntil = plannedUntil;
@@ -55,13 +61,9 @@ final class Mandates extends Stored.Part {
     return countedAt;
   }
 
-  void restoreWait(long blocks, long height) {
+  void countWait(long blocks, long height) {
     waited = blocks;
     countedAt = height;
-  }
-
-  void countWait(long blocks, long height) {
-    restoreWait(blocks, height);
     save();
   }
 
