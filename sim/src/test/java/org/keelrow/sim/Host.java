@@ -85,6 +85,7 @@ final class Host {
   private int effectsToLive = -1;
   private long downTicks;
   private boolean retired;
+  private boolean fencedCopyIsSending;
 
   Host(World world, int account) {
     this.world = world;
@@ -174,6 +175,17 @@ final class Host {
       kill();
       world.clock.after(downTicks, this::start);
     }
+  }
+
+  void send(PartyProcess sender, Wires.Letter letter) {
+    fencedCopyIsSending = current != null && sender.equals(older);
+    world.wires.send(letter);
+    fencedCopyIsSending = false;
+  }
+
+  /** Whether the letter at the wires' gates is from a copy that can never save again. */
+  boolean fencedCopyIsSending() {
+    return fencedCopyIsSending;
   }
 
   void receive(int from, Message message) {

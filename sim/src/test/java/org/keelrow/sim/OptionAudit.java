@@ -57,6 +57,12 @@ final class OptionAudit {
   /** By contract, the dearest path that was drafted while its owner asked for one. */
   private final Map<Hash, Long> chosen = new HashMap<>();
 
+  /**
+   * By lease, the price of a fenced copy's first try at an open. That copy may read the request
+   * only after its successor has ended it. The price excuses no offer of the successor's.
+   */
+  private final Map<Hash, Long> chosenByAFencedCopy = new HashMap<>();
+
   OptionAudit(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
@@ -251,6 +257,15 @@ final class OptionAudit {
         }
         case Command.Open _ when began && request.contract().equals(contract) ->
             chosen.merge(contract, price, Math::max);
+        case Command.Open _
+            when world.host(account).fencedCopyIsSending()
+                && terms.nonce() == 0
+                && request.contract().equals(contract) -> {
+          if (isNew) {
+            chosenByAFencedCopy.putIfAbsent(lease, price);
+          }
+          accepted = Math.max(accepted, chosenByAFencedCopy.getOrDefault(lease, 0L));
+        }
         default -> {}
       }
     }

@@ -351,7 +351,7 @@ final class PartyProcess {
 
         @Override
         public void send() {
-          letters.forEach(letter -> effect(() -> world.wires.send(letter)));
+          letters.forEach(letter -> effect(() -> host.send(PartyProcess.this, letter)));
         }
       };
     }
