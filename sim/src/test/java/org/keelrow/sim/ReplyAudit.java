@@ -3,13 +3,17 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Step;
@@ -53,12 +57,14 @@ final class ReplyAudit {
     long made = world.chain.balance(account).transfers();
     Check.REPLIES_TRUE.that(
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
-    if (!rebalances()) {
-      world.chain.channels().stream()
-          .filter(channel -> channel.accounts().contains(account))
-          // The funding policy fills later ones unasked.
-          .filter(channel -> channel.id() < world.genesis.channels().size())
-          .forEach(this::checkFunds);
+    for (Status.Channel channel : world.chain.channels()) {
+      if (channel.accounts().contains(account)) {
+        if (rebalances() || channel.id() >= world.genesis.channels().size()) {
+          checkEachDeposit(channel);
+        } else {
+          checkFunds(channel);
+        }
+      }
     }
   }
 
@@ -158,6 +164,41 @@ final class ReplyAudit {
         in,
         out,
         channel);
+  }
+
+  /** The funding policy adds to this channel unasked, so a deposit is known by its amount. */
+  private void checkEachDeposit(Status.Channel channel) {
+    for (Clients.Request request : requests) {
+      if (request.command instanceof Command.Deposit(int id, long cents) && id == channel.id()) {
+        long reported = done(command -> command.equals(request.command) ? 1 : 0);
+        List<Long> made = depositsIn(channel);
+        Check.REPLIES_TRUE.that(
+            Collections.frequency(made, cents) == reported,
+            "%s reported %d deposits of %d in channel %d, and made %s",
+            world.host(account),
+            reported,
+            cents,
+            id,
+            made);
+      }
+    }
+  }
+
+  /** What each block added to this party's deposits, after the one that opened the channel. */
+  private List<Long> depositsIn(Status.Channel channel) {
+    Side side = channel.sideOf(account);
+    List<Long> totals = new ArrayList<>();
+    if (channel.id() < world.genesis.channels().size()) {
+      totals.add(world.genesis.channels().get(channel.id()).deposits().of(side));
+    }
+    world.chain.postings.after(account, 0).stream()
+        .flatMap(posting -> In.decode(posting.bytes(), Posting::read).channels().stream())
+        .filter(status -> status.id() == channel.id())
+        .forEach(status -> totals.add(status.deposited().of(side)));
+    return IntStream.range(1, totals.size())
+        .mapToObj(i -> totals.get(i) - totals.get(i - 1))
+        .filter(cents -> cents > 0)
+        .toList();
   }
 
   /** Such a party also moves money that no client asked for. */
