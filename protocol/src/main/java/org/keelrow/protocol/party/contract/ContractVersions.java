@@ -132,6 +132,7 @@ final class ContractVersions {
         contract.inFlight.queue.size() <= Proposal.MAX_CHANGES
             ? new ArrayList<>(contract.inFlight.queue.values())
             : contract.inFlight.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
+    boolean awaitsALease = false;
     for (Step step : nothing ? List.<Step>of() : queued) {
       try {
         if (!contract.inFlight.givenUp.containsKey(StepId.of(step))) {
@@ -140,7 +141,13 @@ final class ContractVersions {
           steps.add(priced);
         }
       } catch (Refused refused) {
-        ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));
+        if (refused.code() == Refusal.NOT_READY && step.kind() == Step.Kind.MOVE) {
+          // A later term is unsaved, or a status unread. ContractMoves bounds the wait.
+          awaitsALease = true;
+          contract.wakeBy(c.height() + 1);
+        } else {
+          ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));
+        }
       }
     }
     if (!steps.isEmpty() || !versions.pending().isEmpty()) {
@@ -152,7 +159,7 @@ final class ContractVersions {
       contract.inFlight.heldProposalIn = c.batches.current();
       send(c, contract, versions.propose(c, contract, version, steps));
 
-    } else if (!contract.inFlight.queue.isEmpty()) {
+    } else if (!contract.inFlight.queue.isEmpty() && !awaitsALease) {
       contract.markReady();
     }
   }
