@@ -12,7 +12,7 @@ The simulator showed two more cases of the kind.
 - A hub signs nothing during its lone withdrawal, which lasts longer than that window.
 - A party noticed a pause only by an overdue visit or an old unsaved write. One with neither claimed the channel at once.
 
-**Fix.** An end closes no channel over a proxy until an hour, and at least four windows, after it last started or was behind. An overload can add six hours
+**Fix.** An end closes no channel over a proxy until an hour, and at least four windows, after it woke and caught up. An overload can add six hours
 at most. Work that has long waited for a fresh view now counts as being behind.
 
 | option | why not |
@@ -21,7 +21,13 @@ at most. Work that has long waited for a fresh view now counts as being behind.
 | Wait only while the channel makes progress, or a lone withdrawal is open | The progress may be in the node's own unread mail. |
 | Date a verdict by when it was read | An end that wakes for a moment, and sleeps again, would have the same bug. |
 
-**Cost.** The block by which an end is told that its money will be back is an hour later, since it allows for a restart. A hub's is as it was.
+**The first fix was too wide.** It gave the hour after any restart or lag, and so told every end that its money would be back an hour later than 0.6.0 did.
+Every end also waited three hours after a late verdict, so one that never slept missed the promised block for a torn open's stake. Now the hour follows
+only a pause of over an hour, or a start over a window after the wait's end. The three hours are only for a verdict that came before a start or waking, or
+within an hour of it. A node cannot tell how long it was stopped, so a brief restart around a late verdict still gets them.
+
+**A resize that failed after waking** had another cause. Its move was queued, and its new lease then stopped counting for a moment, as it does while a
+later term is unsaved. The proposer dropped the move, and now keeps it. `QueuedMovesTest` failed without that.
 
 **Wrong guess.** We first blamed the hubs' lone withdrawals. None was open at any of the 16 claims.
 

@@ -13,6 +13,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 
 /** An end that wakes to a payout which is long overdue first gives its hub the time to pay. */
 class WakingEndTest {
@@ -84,6 +85,34 @@ class WakingEndTest {
     world.run(lease.backBy() - world.height());
     assertThat(channel().closed()).isTrue();
     assertThat(world.host(ALICE).leases().getFirst().right()).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBriefAbsenceAddsOnlyAWindow(Absence absence) {
+    beOwedAPayout();
+    var lease = world.host(ALICE).leases().getFirst();
+    long waitEnds = lease.waitsFrom() + PATIENCE;
+    world.run(waitEnds - WINDOW - world.height());
+    leave(absence, WINDOW - 1);
+    world.run(waitEnds + WINDOW + WINDOW / 2 - world.height());
+    assertThat(channel().isUsable()).isFalse();
+    assertThat(lease.backBy()).isLessThanOrEqualTo(waitEnds + 4 * WINDOW);
+  }
+
+  @Test
+  void anEndThatNeverSleptHasATornOpensStakeWhenPromised() {
+    world.run(PATIENCE);
+    isLost = letter -> letter.to() == ALICE && letter.message() instanceof LeaseMessage.Signatures;
+    scene.askToOpen(LEASE);
+    world.run(3);
+    world.hosts.stream().filter(host -> host.account != ALICE).forEach(Host::kill);
+    world.run(3 * WINDOW);
+    var lease = world.host(ALICE).leases().getFirst();
+    assertThat(lease.right()).isNotNull();
+    world.run(lease.backBy() - world.height());
+    assertThat(channel().closed()).isTrue();
+    assertThat(world.host(ALICE).leases()).allMatch(each -> each.right() == null);
   }
 
   private void beOwedAPayout() {

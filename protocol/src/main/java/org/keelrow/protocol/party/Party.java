@@ -114,8 +114,12 @@ public final class Party {
     if (inStep) {
       machines.leases.bookPayouts();
     }
+    long before = c.height();
+    long asleepBy = height - c.margins.wakingWait();
     if (time.onBlock(height)) {
       sweep.start(c);
+    } else if (before < asleepBy || c.batches.hasUnsavedBefore(asleepBy)) {
+      time.woke();
     }
     if (c.batches.hasUnsavedBefore(height - c.params.window())) {
       time.cannotSave();
@@ -331,12 +335,18 @@ public final class Party {
     return all;
   }
 
+  private boolean hasWorkFrom(long height) {
+    return staleSince <= height
+        || (!machines.fundingIsIdle && machines.leases.hasDue(height))
+        || machines.contracts.hasDue(height);
+  }
+
   private void work(int mostInputs, int mostDue) {
-    long longAgo = c.height() - c.params.window() / 3 - 1;
-    if (staleSince <= longAgo
-        || (!machines.fundingIsIdle && machines.leases.hasDue(longAgo))
-        || machines.contracts.hasDue(longAgo)) {
+    if (hasWorkFrom(c.height() - c.params.window() / 3 - 1)) {
       time.fellBehind(2L * c.params.window());
+      if (hasWorkFrom(c.height() - c.margins.wakingWait())) {
+        time.woke();
+      }
     }
     staleSince = Long.MAX_VALUE;
     if (!machines.fundingIsIdle) {

@@ -89,6 +89,11 @@ public class MachineContext {
     return time.resumedAt();
   }
 
+  /** When its last long pause ended, or 0 if it has had none since it started. */
+  public final long wokeAt() {
+    return time.wokeAt();
+  }
+
   /** Since when it has run without being held up. */
   public final long upToDateSince() {
     return time.upToDateSince();

@@ -107,7 +107,7 @@ final class Arrears {
   /** Whether to claim a channel in which a proxy was signed for, but never came to count. */
   static boolean closeForAHalfSignedProxy(LeaseContext c, LeaseState lease, ChannelFacts channel) {
     if (!mayWithdrawAlone(c, lease)) {
-      return c.height() >= caughtUpAt(c, lease);
+      return c.height() >= caughtUpAt(c, lease, lease.since() + c.margins.patience());
     }
     c.port.send(new LeaseToChannel.PingWanted(channel.id()));
     return isAwakeOrGoneForGood(c, lease, channel);
@@ -207,17 +207,26 @@ final class Arrears {
   private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
     long least =
-        Math.max(c.margins.leastPatience(), maySleep(c, lease) ? c.margins.patience() / 2 : 0);
-    return Math.max(Math.max(from + wait, c.outOfTime(lease.since(), least)), caughtUpAt(c, lease));
+        Math.max(c.margins.leastPatience(), wokeToIt(c, lease) ? c.margins.patience() / 2 : 0);
+    long end = Math.max(from + wait, lease.since() + least);
+    return Math.max(c.outOfTime(end, 0), caughtUpAt(c, lease, end));
+  }
+
+  /** Whether an end may have read the verdict only on waking. */
+  private static boolean wokeToIt(LeaseContext c, LeaseState lease) {
+    return maySleep(c, lease)
+        && lease.since() <= Math.max(c.startedAt(), c.wokeAt()) + c.margins.wakingWait();
   }
 
   /**
    * An end's wait may have run out while it slept, when nobody could pay it. So it closes no
    * channel until it has worked off its backlog, and its hub has had time to end a lone withdrawal.
+   * It cannot tell how long it was stopped, so a start is a waking only if it is well past the end.
    */
-  private static long caughtUpAt(LeaseContext c, LeaseState lease) {
-    return maySleep(c, lease)
-        ? Math.min(c.upToDateSince(), c.resumedAt() + c.margins.patience()) + c.margins.wakingWait()
+  private static long caughtUpAt(LeaseContext c, LeaseState lease, long end) {
+    long woke = Math.max(c.wokeAt(), c.startedAt() > end + c.margins.window() ? c.startedAt() : 0);
+    return maySleep(c, lease) && woke > 0
+        ? Math.clamp(c.upToDateSince(), woke, woke + c.margins.patience()) + c.margins.wakingWait()
         : 0;
   }
 

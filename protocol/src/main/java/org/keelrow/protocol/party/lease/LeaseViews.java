@@ -164,8 +164,8 @@ public final class LeaseViews implements SavedProxies {
   }
 
   /**
-   * At worst: the lease's verdict, then a silent neighbour. Then a restart just before that wait
-   * ends, a window each for the claim on the channel and the neighbour's turn to send the payout,
+   * At worst: the lease's verdict, then a silent neighbour. Then a window each for a restart just
+   * before that wait ends, the claim on the channel and the neighbour's turn to send the payout,
    * and one to spare.
    */
   private long backBy(LeaseState lease) {
@@ -189,7 +189,6 @@ public final class LeaseViews implements SavedProxies {
     long wait = Math.max(margins.patience(), onlyInterest ? params.lease() : 0);
     // A hub sends a refund's payout without waiting for its neighbour.
     long turn = lease.isHub() && verdict instanceof Verdict.Voided ? 0 : params.window();
-    long restart = lease.isHub() ? params.window() : margins.wakingWait();
-    return decided + wait + ownClaim + restart + turn + 2L * params.window();
+    return decided + wait + ownClaim + turn + 3L * params.window();
   }
 }
