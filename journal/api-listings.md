@@ -36,3 +36,19 @@ and then 306 to 379 ms, for 1.2 s of CPU. A search by the lease's own id took un
 **Statements once events have been dropped.** Running balances are sums of events, which are kept for 45 lease lengths.
 After that the opening balance is the present balance less all changes since. A channel's record and the events cannot
 be read at one instant, so a reading is taken again if an event on that channel came in between.
+
+## The console in 0.7.0
+
+- Each panel refreshes every second. If its answers are slow, it waits five times as long as they take, so a large book slows the page and not the
+  node. A hidden tab asks for nothing.
+- If the node stops answering, the page dims under a warning within about 4 s. It also dims while the node is not ready or is behind the ledger. A
+  single panel dims if its own answer fails or is late.
+- A pending command, such as one that needs the other end's approval, leaves a notice on the page. The console keeps asking, and then says how the
+  command ended. **Do not enter it again, since that would be a second request.** Bad news stays until you close it or sign out. A
+  contract's page lists its rejections, with their reasons.
+- A reload keeps that notice, and the same command is refused until the first has ended. A form names its party, and closes when you leave its page.
+- A hub forgets a lease soon after its last deadline. You can then find its repayments by the lease's id, but no longer by the contract's.
+- Type amounts as `1,250.50`, and prices for one day, tonne or container. Settle and Unwind show the amount as you type, and a price that is
+  [far from the market](../docs/desk.md#running-and-ending-a-contract) needs a tick.
+- A party knows the money locked in its own channels only. The rest of a contract's path is drawn from the lease's terms.
+- The token decides which parties and buttons appear, and the party menu lists the first 1,000.

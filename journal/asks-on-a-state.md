@@ -53,3 +53,8 @@ taken over by a new contract with the same ask id, so a name that fits more than
 An ask stood for a day. It is now ten minutes unless its maker chooses. The approver had no choice at all: its approval stood as long as the asker liked,
 which is a free option for the asker. It now lapses after three windows and one of slack, or ten and one where a lease must be armed, since an
 open may wait three windows for its turn and then try four paths. The price is that an approval is lost if the asker's node is away for longer than that.
+
+## The details in 0.7.0
+
+Once a node has shown its owner an ask, it refuses any other with that id on that contract for 90 days. Without `--ask`, `contract approve` shows the
+terms and asks for a yes, which works only at a terminal.

@@ -8,7 +8,7 @@ blocks and not 40. The signatures follow as an answer within the window. A party
 that it can supply the proof, so it repays its neighbour at once. If no proof comes, the lease is void.
 
 **Why we believed it safe.** The proof is an answer like any other, and promise 7 gives every answer a
-place. A million simulator schedules found no loss in it, and neither did a review that was told to
+place. A million simulator schedules found no loss in it, and neither did a model's review that was told to
 suspect it most.
 
 **What happened at full size**, with about 380,000 contracts on the dead hub:

@@ -42,3 +42,14 @@ That left a race, which a network test met now and then. An offer's request id h
 
 **Later: trust and references.** Trust approved offers before the blotter saw them. The party now leaves an open alone if a row has its reference, and lets a reference stand for one contract at a time.
 The index is in memory, rebuilt by the scan that each start already makes, so it needs no new record and no migration.
+
+## The details in 0.7.0
+
+In a trade id, an accent matches whether it is part of its letter or follows it. A cancelled row is not amended by the terms that it had when it was
+cancelled, or by any that a cancelling file gave for the same side. It remembers the latest 32 of them. If a cancellation is the first that is heard
+of a trade, it may be a reversal, so it also stops the same terms on the other side.
+
+An offer that the seller or its blotter has rejected is made again when either side enters or amends its row, and otherwise after 8 days. A sale whose
+own trade you rejected by hand is `retrying`, and asks for the offer again if you renew it. An offer that fails for another reason is made again after
+a pause, which grows to 12 hours. If a row whose terms have been sent ends or gets another counterparty, the former one gets a
+`notice at HEIGHT of the ended trade ID`, or `moved trade`, and its row waits again. That is repeated until it arrives, for up to 16 days.

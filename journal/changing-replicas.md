@@ -63,3 +63,9 @@ block. All processes shared 3 cores with a build. `admit` took 8 s, with a found
 - A newcomer counts once it has the log, and may still be copying `data/finished`. If the majority needs it then, blocks wait for that copy.
 - Ratis lets no leaver stand, so a leader that is to leave resigns first. If all machines lose power in the milliseconds of a removal, and only leavers
   have synced its last entry, no election succeeds. That is by reading, and has no test. Emptying one leaver's `data` should end it.
+
+## The details in 0.7.0
+
+A founding replica's config lists every founder in the same order, and one that was added later has its number as `seat`. `remove` waits up to 30 s
+for a majority of those that stay to have the whole archive. If the leader is among the leavers, there is an election first. Nodes and keepers keep
+the list in `data/replicas` and `data.replicas`.

@@ -50,3 +50,13 @@ The price is that a hub whose side of a channel was filled by payments, and not 
 
 Five of seven mutations were caught at once. The plots of withheld renewals and torn opens never got far, because the cheats' other moves closed their channels first. Those two now run undisturbed for five windows.
 The first also needed its maker to go on pinging, since a hub next to a silent neighbour hands off earlier.
+
+## The details in 0.7.0
+
+A path avoids the hubs of paths that have failed for this contract. It also avoids those on which a lease with the same counterparty, or leases with
+two others, ran out of time in the last hour. A party's deposit still counts after it has taken out its winnings. A hub is silent once it has not
+answered for 3 s and for over a block, and opens and moves that are under way then go round it too. When no untried path is left, the node waits a
+moment and goes back to one that has room, and had only been busy or full in its own channel.
+
+A first deposit must leave the $5.01 of its own channel in the account. A withdrawal or a close that the account cannot pay for is refused. A hub
+pings both neighbours for up to a sixth of a window before it hands off.

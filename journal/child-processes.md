@@ -14,3 +14,9 @@ a stored process id may have been reused.
 
 A trap: `-XX:+ExitOnOutOfMemoryError` exits with 3, which is also how a node says that it was fenced and must not be
 restarted. A process that runs out of memory now kills itself instead.
+
+## The details in 0.7.0
+
+`restart` kills a process that has not stopped in 10 s. `/tmp` may be read-only or noexec. After an update of the JDK, each process takes the new one
+at its next start. `down` also works from another container that has the folder, and so do `status` and `restart` if they can reach the processes'
+monitors.

@@ -1,7 +1,7 @@
 # Credits between peers
 
 Figures from real processes are from a 32-core virtual machine that other work kept at a load of 60 to 95, one run each. "Before" is the build before [the engine](engine.md).
-[The manual](../docs/engine.md#credits) has the rules.
+[The engine's entry](engine.md#credits) has the rules.
 
 **Problem.** Each record repeated on its own timer, and a sender never learnt that its peer was only slow. Three pacers guessed at it from the sender's side, once a block.
 

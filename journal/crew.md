@@ -53,8 +53,8 @@ round outlasts the block. We did not time this change alone.
 | ledger | 1 | Applies each block to the directory, then gives each party its statuses. |
 | store | 1 | Four times a second, copies the last value of each changed record to RocksDB. Contracts' records also stay in up to a quarter of the heap, at about 512 bytes each, and leases that were lately used in an eighth as much. A filter of up to 30 MB tells that a record is new, which spares the read. |
 
-A *shard* is one [engine](../docs/engine.md) with a group of parties, which one thread runs at a time. A node's parties are divided among `threads` shards when it starts, evenly by their number and the money in their channels. 
+A *shard* is one [engine](engine.md#the-details-in-070) with a group of parties, which one thread runs at a time. A node's parties are divided among `threads` shards when it starts, evenly by their number and the money in their channels. 
 The crew wakes another thread only when work has waited 0.2 ms, so spare threads cost nothing. Backlogs get half of the threads, when those are free.
 Spare threads check the signatures of *mail* (the parties' messages) that waits. With none to spare, a signature is checked only when its party needs it, so repeats cost little.
 
-The shards share one [group commit](../docs/engine.md#the-group-commit). When it is due they take their turns, and it leaves when the last ends, or after 2 ms.
+The shards share one [group commit](engine.md#the-group-commit). When it is due they take their turns, and it leaves when the last ends, or after 2 ms.

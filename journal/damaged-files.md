@@ -11,3 +11,8 @@ protocol and its simulation already cover, so the process leaves a note, stops, 
 
 **Why nothing is deleted.** The first design deleted the old files once the keeper had caught up. If all three keepers were damaged while their node was down, they would "catch up" with each other's empty
 logs and delete the last copies. The price is room for two copies until the operator removes one.
+
+## The details in 0.7.0
+
+At each start, keepers and nodes also compare their records with the signed digest. A failed read or write stops the process too, but its files stay
+in use if they can all be read at the next start.

@@ -43,3 +43,9 @@ wrote, so it is reported instead, and is a fault once the process has reached an
 
 A process with an empty data folder knows no address. A name that only the proxy can resolve depends on the proxy's name service. A peer that moves
 during an outage is found when the outage ends. Each of these shows as `cannot_dial`, or as a refusal to start that gives the name.
+
+## The details in 0.7.0
+
+Up to eight of a name's addresses are tried. Each process notes in `data/addresses` where every name last worked, its own and its proxy's included. It
+needs the name service only for a name that it has never used, for a host that has moved, or after losing its data folder. A name that it cannot
+resolve itself is left to its proxy, if it has one.

@@ -75,3 +75,54 @@ and the rate was even, at 2,800 to 4,400 versions a second. But marks that wait 
 | Refusing an offer that is a third of a window old | It no longer paces anything. A fast hand-off's safety now rests on nobody joining a lease late. |
 | Asking a busy hub again after a pause | A hub's cap on unarmed leases still declines as busy. No gain was measured. |
 | Items that wait up to two blocks for company, and `JudgingPace` | They spare places in the ledger's blocks, which no peer can grant: [20 a block against 200](fast-hand-offs.md). |
+
+## The details in 0.7.0
+
+None of this has a setting.
+
+### The order of work
+
+1. **Answers to claims** come first. They are made from the saved records as each block arrives, before any party sees it.
+2. **Commands and mail** are due when they arrive.
+3. **The backlog** is the work that blocks bring or make due, and updates that are marked `bulk`. It gets all spare time, and at least a third of the
+   time under any load. Hand-offs, repayments and other work on leases go first in it. In a mass exit, mail that only repays is backlog too.
+
+A turn lasts about 2 ms, so one busy party cannot hold up the others.
+
+### The group commit
+
+All of a node's parties share each write to the keepers. The log commits at intervals of one and a half times what a save usually takes, within 1 to 7
+ms. A machine with one core always takes 7 ms, since it would pay for more commits with its parties' time. A node with one thread does its waiting work
+just before each commit and just after each save, so that it does not wake for each message. With more it begins at once, and wakes another thread only
+for work that has waited 1 ms.
+
+After a quiet spell the first twelve commits do not wait, so a lone update or open is as fast as the disks.
+
+While over 2 MB wait to be saved, as with slow or distant keepers, the backlog pauses whenever it has over a third of its shard's unsaved writes.
+
+### Credits
+
+A sender repeats what goes unanswered, so an overloaded party would be sent more and more. To prevent that, a node limits the *rounds* that it has
+under way through each peer. A round is one open, renewal or the like. It begins when every party on its path has granted room for it, which is called
+*credit*.
+
+A node may have 64 rounds under way through a peer with no grant, so a light load never waits. From 32 on, it asks the peer for more. The request
+waits in the same queue as other mail, and so measures how far behind the peer is. A peer that is keeping up grants up to half as much again as is under way, and
+one that is behind as little as half. A grant lasts three blocks. The ends on one node count as one peer, once their mail has come from that node.
+
+Only five kinds of round wait for credit, and none waits for ever.
+
+| round | begins anyway after |
+|---|---|
+| The first try of an open | 3 minutes |
+| A move away from a hub that will not renew | 3 minutes, or four blocks before the old lease would be handed off |
+| A renewal | 88 minutes |
+| A settlement at maturity | 3 hours |
+| An update that is marked `bulk` | 20 s |
+
+Those are the times on the default clock. Single updates, payments, closes, hand-offs, claims and answers go at once. Repeats of marks and renewals
+are held back too: after 64 to one peer, the rest wait until that peer has read the first copies.
+
+Credit is never saved, and no money depends on it. A slow, dead or lying peer slows only the rounds that cross it. A sender that ignores its credit
+meets [the bounds](../docs/reference/bounds.md) that any peer does. [The journal](credits.md#the-rule-that-stayed) has the exact rule, and what happens when
+its messages are lost.

@@ -1,6 +1,6 @@
 # An exit that works by channel
 
-**Problem.** [The last round](exit-costs.md#at-full-size) left the busiest hub's exit at 45 to 63 s, with 1.5 ms of CPU and 100 KB of disk for each lease. The goals are 18 s, 0.5 ms and 15 KB.
+**Problem.** [Earlier work](exit-costs.md#at-full-size) left the busiest hub's exit at 45 to 63 s, with 1.5 ms of CPU and 100 KB of disk for each lease. The goals are 18 s, 0.5 ms and 15 KB.
 
 **How we looked.** `drill/timeline` prints a line for each block of an exit: what it funded, what was repaid, and the cores and disk used. A sampling profiler on 150,000 leases
 put the hubs' threads at 35% signatures of channel versions, 23% sealing and 18% reading leases. A model that draws paths as the drill does gave the counts for 390,000 leases:

@@ -5,7 +5,7 @@ a signature check at a replica and a read at every watchtower, and opened a wind
 but it lapsed unless somebody proved it within its window, and under load nobody did.
 
 **Decision.** A fast hand-off shows only the terms, opens no window and never lapses. Its pot stays *unjudged* until someone claims it, and such claims are rationed.
-The rules were first checked in an exhaustive model, with 23 mutations. They are in [the protocol](../docs/protocol.md#fast-hand-offs) and [the ledger's rules](../docs/ledger-rules.md#fast-hand-offs).
+The rules were first checked in an exhaustive model, with 23 mutations. They are in [the protocol](../docs/protocol.md#fast-hand-offs) and [the ledger's rules](../docs/reference/ledger-rules.md#fast-hand-offs).
 
 | 400,000 leases through 2 to 4 hubs (`MassExit`) | bytes each | blocks |
 |---|---|---|
@@ -30,7 +30,7 @@ since the replica that admits its transaction may be a block behind.
 The sender's bond is out until the verdict, and its claim needs a second one. A hub with exactly its fee reserve would then have every bond out and none to claim with. Doubling the reserve
 would cost the busiest hub $2 million for good. Instead a party goes fast only with one bond to spare, and each judged pot frees another, so the claims double every window.
 In `FastExitTest` a hub with one spare bond has 60 pots judged within six windows. A lease's reserve stays set aside until its pot is judged, or the bonds that are out would be counted as room for new leases.
-[A review](review-of-the-fast-exit.md) later took the claimant's bond away, and the spare bond with it.
+[A model's review](review-of-the-fast-exit.md) later took the claimant's bond away, and the spare bond with it.
 
 **When not to go fast.** A pot that needs its verdict anyway gets it a block later by the fast form, and only at the ration's pace. So a party with a half-signed version, and an end whose contract is over or claimed, use the complete form.
 At one item a transaction the fast form saves nothing and takes a second place, so it is never used there.
@@ -92,3 +92,13 @@ the ration bounds windows, not answers. A real keeper and replica under that att
 After those changes 40,000 more schedules passed, and 25,000 with cheats in each. About one in eleven has an honest fast hand-off.
 
 Both changes to the simulator were then taken back, and the keeper was fixed: see [further answers](further-answers.md).
+
+## The details in 0.7.0
+
+A party keeps to the complete form in these cases:
+
+- The lease is under half a window old and the hop's channel is unclaimed, is within a window of its deadline, or has had a pot go back to its channel.
+- The party's version of the lease does not count, or it has signed a higher one.
+- The party needs the verdict anyway, as an end does whose contract has settled, or a hub whose other channel is closing too.
+- The party has lost a pot's bond in that channel.
+- The ledger is at its first edition, or takes no more than 48 items in a transaction.

@@ -139,7 +139,7 @@ keelrow run FOLDER                                    # on each machine
 keelrow drill SCENARIO --attach net --report report.json
 ```
 
-[drill.md](../docs/drill.md#on-many-machines) explains these. A request fails if it is not confirmed in 30 s. A *lost* machine is destroyed with
+[drill.md](../docs/internals/drill.md#on-many-machines) explains these. A request fails if it is not confirmed in 30 s. A *lost* machine is destroyed with
 its disk, and a new one takes its address and keys.
 
 ## Faults, on 12 machines
@@ -164,12 +164,12 @@ to the cent after every channel had closed. A power loss drops what was not sync
 | A keeper and a replica replaced | Each caught up within 10 s of being admitted. | 0 |
 | Rolling restart, a machine every 27 s | A node took 19 to 43 s, so restarts overlapped. Wait for `keelrow status` between machines. | 3,078 |
 
-After the audit, a newcomer [joined](../docs/operations.md#joining) from a further machine, and opened a channel and a contract.
+After the audit, a newcomer [joined](../docs/desk.md#joining) from a further machine, and opened a channel and a contract.
 
 ## The full market, on 100 machines
 
 [`many-machines.toml`](../scenarios/many-machines.toml): 200 hubs and the keepers on 29 machines, and 30,000 traders on 68. Hub 0 had eight cores, and the three replicas and
-the next two hubs had four. Hub 0's machine was lost as the exit began, and a third of its neighbours cheated. There were four [drivers](../docs/drill.md#on-many-machines), so the skew was
+the next two hubs had four. Hub 0's machine was lost as the exit began, and a third of its neighbours cheated. There were four [drivers](../docs/internals/drill.md#on-many-machines), so the skew was
 flatter than with one. No update failed, and the audit was clean over 8.8 million operations.
 
 | | result |
@@ -205,7 +205,7 @@ Each cell has p50 / p99 in ms of the opens that took under 30 s, and the share t
 |---|---|---|---|---|
 | opens | 391 / 4,293 | 1,808 / 17,285, 0.1% | 2,546 / 25,838, 1.3% | 0 |
 
-Opens [wait at their senders](../docs/api.md#commands) while a hub is behind. That does not make it faster, so give more than one core to one that may get 1,000 opens a second.
+Opens [wait at their senders](../docs/programs.md#commands) while a hub is behind. That does not make it faster, so give more than one core to one that may get 1,000 opens a second.
 
 ## Rising rates
 

@@ -173,3 +173,28 @@ The run was before the fix that gives [the backlog its third](commit-pace.md), a
 
 Both are slower than the median of 15.0 s [soon after the engine](#the-peak-soon-after-the-engine), as is the peak's 17.9 against 15.5. The time is lost after the funding.
 We did not time the two builds alternately, so it may be the host. The suspects are [more frequent commits](commit-pace.md) and the [second read for a contract's terms](update-costs.md#saving-what-changed).
+
+## The scenarios before 0.7.0
+
+Fifteen scenarios ran on one machine, and **the safety lines held in all**. Only `failover` had the machine to itself, so a missed line for speed may be the
+machine's doing. The product's code was last changed in `22c5cc50`.
+
+| scenario | code | lines held | missed |
+|---|---|---|---|
+| age, naps, storm | final | all | |
+| month-end-in-pots | final | all | |
+| failover | final | 14 of 16 | The switchover, and the updates' p99 |
+| mass-exit, pile-up | final | 12 of 13 | The updates' p99 |
+| torn-exit | final | 12 of 13 | The last torn lease took 85.9 s against 70. |
+| life, weekend | `3c767899` | all | |
+| far-apart | `3c767899` | 11 of 13 | An update took 835 ms against 680, and an open 3.6 s against 3.3. |
+| site-loss | `3c767899` | 12 of 14 | The slowest updates took 8.5 and 5.2 s against 2. |
+| cold-start | `5fc99365` | 10 of 15 | Every p99, and a restart of 5.3 s against 5 |
+| torn-installs | `5fc99365` | 12 of 13 | It made 249 opens a second of 3,000. |
+| peak | `5fc99365` | 10 of 22 | [Every line for speed and size](speed-of-0.7.0.md#the-full-market) |
+
+- `naps` holds only under [the audit's new rule](bugs/unshown-versions.md) for versions that never left their end.
+- `torn-exit` [had taken 69.1 s](bugs/torn-on-credit.md). This time the ledger took 16 s to admit all 1,806 claims, and each begins a window of 60. That may be the
+  cause, but we did not trace it.
+- The rows from `life` to `torn-installs` shared eight busy cores. Under that starvation an earlier run of `weekend` closed 3 channels and handed off 976 leases, and one
+  of `naps` closed 11 channels. Their ledgers run fast, so a starved hub looks like one that has been silent for hours. No money was lost.

@@ -63,3 +63,36 @@ a quote uses the party's own channel and the ledger's deposits, which covers the
 
 The simulator and the drill's audit knew only the channels of the genesis, and one check took every step on the ledger to cost one fee. They now follow
 later channels, and allow an open its price. The promise check judges each deposit against a client's request, so it turns matching and reopening off.
+
+## The details in 0.7.0
+
+When your free balance in a channel is below its low mark or above its high one, a deposit or withdrawal brings it to their middle. If money is short,
+channels that carry leases come first, and among those the one that lacks the greatest part of its target. Matches come last.
+Marks of `0:0` leave a neighbour's channel to the owner.
+
+When someone opens a channel with a hub, the hub gets the event `CHANNEL_OPENED`, and deposits as much as the newcomer has in it, once the newcomer's node
+answers. It does not while it is draining, and never puts in more than its cap for that neighbour. Anyone can open a channel, so a match is bounded:
+
+- All matches together, lent or not, take at most the policy's share of the spare funds, counting themselves.
+- When the hub has over twice as much free as the newcomer has in the channel, it takes the excess out. It [withdraws alone](../docs/desk.md#withdrawing-alone) if the
+  newcomer does not sign, once the ledger has edition 3.
+- When the share is used up, a channel that has carried no lease for a term gives up its match to one that is newer or in use.
+- Another hub is not matched, and a newcomer that publishes an offer loses its match. Give such a neighbour marks, or deposit yourself.
+- Less than about $100 is not matched.
+
+A hub that expects many newcomers should keep four times their deposits in its ledger account, or raise the share.
+
+Strangers who park as much as the share can keep it for a term, and can never touch the rest. A deposit or withdrawal of your own takes a channel out
+of matching, and frees its part of the share. So do marks of its own. Only a deposit puts it under the usual marks. A channel that was opened before 0.7.0 is not matched.
+
+A party that has [left a silent hub](../docs/desk.md#leaving-a-silent-hub) goes on pinging it for 15 terms, which is 30 days. Once the hub has an offer and has answered for a
+window, the party opens a new channel. Each side then deposits the middle of its marks or, with none, what it had put into the old channel, up to its
+cap for that neighbour. If its account is short, it goes on depositing for a term as money comes in.
+
+| how the channel closed | is it opened again? |
+|---|---|
+| Your node claimed it while the hub was silent. | Yes |
+| You ran `channel close`, also after it had closed, or the hub closed it. | Only if you have given that hub marks of its own. Drop those to close it for good. |
+| The hub showed a stale version, or handed off a lease that was not in the channel. | No |
+
+A hub that was left funds its side again if the neighbour brings at least a quarter of what it had. Otherwise it puts in no more than the neighbour does.

@@ -8,7 +8,7 @@ trail, so a standby would have lacked both.
 
 ## What was built
 
-[The manual](../docs/history.md) has the design. It differs from the first plan in six places.
+[The manual](../docs/internals/architecture.md#history) has the design. It differs from the first plan in six places.
 
 | the plan | what was built | why |
 |---|---|---|
@@ -81,3 +81,16 @@ The index has RocksDB's checksums, but no digest. A lost table takes its segment
 
 A second model's review found that a change of keepers waited only for the segments on the node's own disk, and only for those of the last survey. A node on an empty
 disk could so have let go of the only holders. `SegmentsTest` has both cases.
+
+## The details in 0.7.0
+
+1. The node syncs a new segment at a quorum of its keepers.
+2. It saves a record that lists the segment's number and hash. Keepers can read those records, so they can check any copy.
+3. Its parties delete the packed records, unless they have changed since. After a crash in between, they are deleted later.
+
+The node, its standby and each keeper fetch whatever listed segment they lack, the newest first. They read their files again about once an hour for each
+gigabyte, and replace a damaged one. Twice a minute the node asks each keeper for a sample, and sends it what it lacks. No keeper leaves the node's list until
+a quorum of the new list has every segment.
+
+A keeper votes before it has its history. So lost disks add up until no process warns of `history_missing`. A segment outlasts the loss of fewer than
+a quorum of keepers' disks, or one fewer beside a liar. Keepers do not defend a packed contract or lease, which can move no more money.

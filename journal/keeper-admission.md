@@ -34,3 +34,9 @@ that an invitation from a small member offers only its own four.
 
 It holds keys and settings, and no records. An old copy of a channel's state is what loses a bond, and the keepers already prove that theirs is the
 latest. Keys are in clear inside its encryption, so that a restore never needs a second passphrase that was on the lost machine.
+
+## The details in 0.7.0
+
+A node applies by itself to each keeper in its config, also after a change of its keepers or its identity. The keeper admits it if the ledger lists
+one of its parties under its identity, and the keys of its log have signed for that identity. A node in the keeper's own config is served by that
+entry, whatever the offer says.

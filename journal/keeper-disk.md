@@ -30,3 +30,10 @@ it filled in 104 s against 61, with four runs sharing the disk. It is not used, 
 send 16 MB ahead, write-behind was bounded in jobs and not in bytes, and every checkpoint copied every
 unsaved tail. Now a node sends 2 MB beyond what is saved, 96 MB may wait for RocksDB, and a checkpoint
 points at its tail in the log.
+
+## The details in 0.7.0
+
+A keeper votes for a node only once its records match their [seal](../docs/internals/architecture.md#what-is-signed). If they differ, it goes on defending with them until it
+has a proven copy. If the disk cannot keep up, saves slow down evenly. At the first failed write the keeper exits.
+A keeper that set its files aside because reads failed takes its records back once they can be read. A node and its keepers reach only that node's log, and a
+stranger can only ask for a place.

@@ -2,7 +2,7 @@
 
 Release 0.7.0 replaced this quorum by [three of four](keeper-quorum.md).
 
-[The manual](../docs/keepers.md) says what keepers promise and how to run one. This entry has the design behind that, as it stood after
+[The manual](../docs/concepts.md#nodes-keepers-standbys-and-replicas) says what keepers promise and how to run one. This entry has the design behind that, as it stood after
 [pledges](keeper-pledges.md), [sealing](sealed-records.md) and [fewer merges](keeper-writes.md), with the runs that were made of a keeper alone.
 
 ## The log
@@ -82,7 +82,7 @@ Merges write 32 MB a second, and up to 16 times that as they fall behind. A merg
 | Entries not known to be saved | A quarter of the heap, between 72 and 192 MB. |
 | Refills | A twelfth of the heap. |
 
-[Bounds](../docs/bounds.md#at-a-keeper) has the limits for each node.
+[Bounds](../docs/reference/bounds.md#at-a-keeper) has the limits for each node.
 
 With a heap of 512 MB, a keeper that had copied two nodes while they wrote, and watched 400,000 hand-offs, held 233 MB after a
 full collection. That is one run of `SmallHeapTest` with `-Dkeeper.quarters=4`, whose ledger is a stand-in.

@@ -43,3 +43,54 @@ With 500 parties, the cache and one core, a node served after 6.5 to 9.8 s, and 
 its keys, TLS and API 16%, and loading its parties 11%. Listing its accounts walks 8,192 empty chains for each one, which is 2 to 4%, and is left to take.
 
 On the small machines that start took 15 to 23 s, and the keeper beside it waits for it. **So neither goal of 10 s is met there by these changes.**
+
+## After the run on 115 machines
+
+There the slower keeper was started 14 s after its node. It took 11 s to its first line, 32 s more to its first node, and then about 14 s for each of eight others, smallest first.
+The last of them had lost a second keeper, and so had no quorum until its turn. Nothing below has run on such machines.
+
+### A node with no quorum goes first
+
+A keeper already asks its peers for their status each second. If those that vote are no quorum without it, that log now interrupts the check of any other. The peers' word decides only the order.
+
+One keeper held nine logs of 140,000 to 220,000 records, each with up to 40 saves a second. It shared a core with a busy loop, and had no start-up cache. The fifth and eighth by size had lost another keeper. The builds ran alternately.
+
+| seconds from the keeper's start | by size | no quorum first |
+|---|---|---|
+| It votes for any node | 27.8, 20.1, 27.5 | 29.0, 28.2, 22.0 |
+| Both of those nodes save again | 42.7, 34.1, 39.9 | 32.0, 31.1, 24.6 |
+| It votes for all | 44.9, 39.4, 44.6 | 44.7, 47.1, 37.2 |
+
+In one profile the check took about 4 µs a record, and a quarter of the keeper's CPU. The compilers took a third.
+
+### A standby's machine is not idle
+
+Keepers were placed before standbys, so the machine of the busiest hub's standby looked empty, and its keeper got over 20 nodes. A standby now counts as much as its node, and its machine is a last choice for that node's keepers.
+We did not bar keepers from it, since a small network needs every machine. This has a test, and no timing.
+
+### Who starts first
+
+A node with 501 parties and 20,000 contracts shared one core with a keeper of four nodes, under 300 updates a second. Both had the cache, and were killed together. A script started them in the supervisor's place, and took the variants in turn.
+The second process waited for the first to be ready, for at most 15 s.
+
+| | the node serves, s | the keeper votes for all, s |
+|---|---|---|
+| **The node first, as built** | 25.8, 22.0, 22.8 | 47.6, 41.4, 39.0 |
+| Both at once | 38.6, 29.4, 30.9 | 31.5, 23.0, 23.5 |
+| The keeper first | 32.8, 31.7, 31.5 | 8.3, 8.2, 8.8 |
+| The node first, with the keeper's compiler commands | 37.0, 22.2, 15.3 | 47.1, 40.5, 38.2 |
+| **As built, in a second series** | 20.3, 14.9, 13.2 | 41.5, 37.9, 33.6 |
+| The keeper's C2 at the usual priority | 19.9, 27.4, 17.8 | 37.8, 38.0, 36.5 |
+| The node's C2 at the usual priority until it serves | 26.7, 23.8, 21.5 | 43.2, 38.1, 37.1 |
+
+**We changed none of these.** The keeper first meets its goal of 10 s here, but costs the node 8 s and takes it past the 30 s that an update may take. That harms the node's parties at every restart, while a late keeper harms only after a second fault.
+The keepers on 115 machines would also have needed far more than those 15 s. The compilers' variants gain nothing that stands out from the drift between runs.
+
+### A false alarm
+
+A node whose own check took over 5 s warned that no keeper answered, and suggested `keelrow recover`. It had not asked any yet. Those 5 s now count from the end of the check.
+
+### What is left
+
+**Both goals are still missed.** A node's check of its own records took a quarter of its first 12 s in one profile, most of it in AES without the processor's help. Native code for the digest would save most of that.
+A keeper's check is near its floor, so only a digest that can be checked in parts would take it off the path.

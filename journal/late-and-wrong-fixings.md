@@ -65,3 +65,9 @@ Nine mutations were each caught by `PAYOUT_SET`. The first seeds are those of th
 | `p9-any-unit` | a value counts in any unit | PAYOUT_SET | 0 |
 | `p9-exact-name` | a name in another case does not match | PAYOUT_SET | 0 |
 | `p9-stale-outcome` | signs a settlement at maturity that was priced before its last update | PAYOUT_SET | 803 |
+
+## The details in 0.7.0
+
+The ledger tells an accent that is part of its letter from one that follows it. So a publisher's node posts each value in every way in which that
+index is posted, and a new index also in the first way. An open must use a way that is posted, or the first if none is. A blotter's row takes a posted
+way by itself, and otherwise keeps its own.

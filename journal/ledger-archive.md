@@ -2,7 +2,7 @@
 
 **The problem.** Replicas kept an hour of blocks, and postings in a sixteenth of their heap. A node that was off for longer booked its money late
 ([ends-3](bugs/ends-3.md)), and nobody could check the ledger. The archive had to survive old, empty and damaged disks, not delay blocks, and cost a start
-and the heap nothing as it aged. [The manual](../docs/ledger-history.md#figures) has the figures. Only the chosen design was built, so the others lost by
+and the heap nothing as it aged. [The manual](../docs/performance-ledger.md#the-archive) has the figures. Only the chosen design was built, so the others lost by
 reasoning and not by measurement.
 
 ## Where it is stored
@@ -44,3 +44,15 @@ offset. Otherwise a block that a faulty replica made alone would stay in its fil
 
 If only an absent replica may have a posting, the others say so, and do not call it a gap. A node waits 20 s and then books `or_earlier`. Waiting for
 good would give exact dates, but the ledger is making blocks meanwhile, and a node that has not started meets no deadline.
+
+## The details in 0.7.0
+
+| what happens | what the replica does | what you do |
+|---|---|---|
+| It comes back on an old or empty disk, or catches up by a snapshot. | It serves at once, and reads what it lacks from the others. It warns of `archive_filling` until it has copied that, which it does only while 1 GiB is free. | Let that end before you empty or replace another. |
+| A file is damaged or deleted. | It reads those records from the others. It checks its own disk at 8 MiB a second, and mends what it finds. | Check that disk. |
+| Only a replica that is away may have some blocks. | An export of them exits with 4. A starting node waits 20 s, and then books that money as `or_earlier`. | Start that replica. |
+| No replica has some blocks. | It warns of `archive_damaged`, and refuses to export them. | Copy that segment's files from a backup to any replica. |
+
+History is deleted in pieces of 16 MiB or more, once all of a piece is `archive_days` old. An export outlasts the loss of any one replica. It starts
+at the last state that the replicas kept before `--from`, so it may have earlier blocks than were asked for.

@@ -1,7 +1,7 @@
 # Proving what the ledger did
 
 **The problem.** Blocks had no transactions, parent or signature. The log dropped each sender's signature once one replica had checked it, so even the
-log could not show that a transfer was its payer's. [The manual](../docs/ledger-history.md) has the commands and figures. The options that lost were not built.
+log could not show that a transfer was its payer's. [The manual](../docs/operator.md#checking-the-ledger) has the commands and figures. The options that lost were not built.
 
 **What a block's hash covers.** The usual choice is the transactions that the block took. Here the queue is part of the state, and the rules decide
 which items get in, and in what order. So a block covers all that was *offered* since the last, and the digest of its results. `verify` then runs the

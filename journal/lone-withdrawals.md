@@ -6,7 +6,7 @@ six hours. That handed off every other lease of the sleeper, whose other ends we
 A run of `scenarios/naps.toml` showed it, on three crowded cores where the leases also missed their renewals. Traders slept for half a lease, and hubs
 closed 302 of their channels.
 
-Now the hub [withdraws alone](../docs/lone-withdrawals.md). The design came with an exhaustive model, and had already rejected paying a proxy outright,
+Now the hub [withdraws alone](../docs/desk.md#withdrawing-alone). The design came with an exhaustive model, and had already rejected paying a proxy outright,
 which needs receipts kept for ever. This page has what building it decided.
 
 ## Where the code differs from the design
@@ -56,4 +56,4 @@ A copy of `naps.toml` that fits three cores, with 800 contracts, 30 resizes a se
 of its lines. Sixteen contracts thawed, hubs withdrew alone 125 times, and no channel closed.
 The whole file overloaded six cores before the nap, and did not pass. Five channels closed, at least one because a trader found that its hub would not pay out a
 lease, and 33 later resizes found no path. No money was lost. We have not found the cause.
-On 21 cores no channel closed, 25 contracts thawed, and every later request was done. That run failed its audit, for [another reason](bugs/unshown-first-terms.md).
+On 21 cores no channel closed, 25 contracts thawed, and every later request was done. That run failed its audit, for [another reason](bugs/unshown-versions.md).

@@ -1,7 +1,7 @@
 # Ends that sleep
 
 Every renewal needed both ends, so a weekend offline handed off all of a member's leases. If both ends were off, a hub then closed one's channel after
-33 to 42 hours, to collect its principal (trader-2). Under edition 3 an end signs [a mandate](../docs/away.md), and the hubs extend by that.
+33 to 42 hours, to collect its principal (trader-2). Under edition 3 an end signs [a mandate](../docs/desk.md#switching-off), and the hubs extend by that.
 
 | option | why it lost |
 |---|---|
@@ -67,3 +67,9 @@ closed. Afterwards all 3,980 updates, 199 opens and 177 closes are confirmed, on
 
 Most are scripted, because an attack on a mandate takes 17 days and a schedule lasts at most nine. In random schedules, traders sleep in three of
 eleven stormy seeds, and cheats combine any price that they have seen with any deadline.
+
+## The details in 0.7.0
+
+Each lease takes for its interest reserve at most its share, by size, of what is free in the channel. `MANDATE_SHORT` comes only if the mandate is
+over a day short, and after a deposit the next renewal makes it whole. A hub that misses a deadline, and gets no late extension, must still close a
+channel to hand off.

@@ -34,7 +34,7 @@ keelrow run FOLDER                                    # on each machine
 keelrow drill SCENARIO --attach net --report report.json
 ```
 
-[drill.md](../docs/drill.md#on-many-machines) explains these. Three machines run only a ledger replica.
+[drill.md](../docs/internals/drill.md#on-many-machines) explains these. Three machines run only a ledger replica.
 Each of the others runs a node and a keeper.
 
 ## Faults, on 12 machines

@@ -84,3 +84,34 @@ machine. The five changes were timed together.
 The price is about 150 MB more of old generation in such a node. On the full book contracts take most of a traders' pool, so its leases gain less.
 We first tried RocksDB's own options. Without LZ4, or with blocks of 2 KB, a read was within the noise. Mapped files saved a quarter, and would count as the
 process's memory. Of what is left, the JDK's AES key schedule for the digest is 7%, and avoiding it would change every stored seal.
+
+## The details in 0.7.0
+
+### Starting
+
+Every start is the same, whether the disk is current, old or empty.
+
+1. **Restoring.** The node checks its live records against their digest, and [stands by](../docs/concepts.md#nodes-keepers-standbys-and-replicas) while another copy serves. It then has its [keepers](../docs/internals/architecture.md#the-keepers-log) shut out any older copy of it. It
+   fetches what its disk lacks, or refills them if they have lost what it had when it stopped in good order.
+2. **Loading.** It takes a snapshot from the ledger, and each party reads its records.
+3. **Serving.** It accepts commands and *mail*, which is other parties' messages. Until then a command is pending, with `NOT_READY`.
+   Any [history](../docs/internals/architecture.md#history) that its disk lacks comes in the background.
+
+A start that is still restoring after a second answers disputes meanwhile, from what its own disk holds.
+A party signs nothing while its view of the ledger may be more than 20 s old, which is a third of a dispute window.
+
+The `data` folder is a cache for as long as the node has its `party.keys` and a keeper has its records. Those in `data` are not synced. After a power cut it keeps the writes up to the first that was lost, and its keepers give back the rest. As a last check, the node notes in the background in `data/last-save` how far it has saved, and never starts from less. If it is damaged, the
+node [mends it](../docs/runbook.md#files-are-damaged) from its keepers.
+
+Set `threads` to the number of cores that the node may use. When it starts, it divides its parties among that many *shards*, evenly by their number
+and by the money in their channels. A shard is one [engine](engine.md#the-details-in-070), which one thread runs at a time. Spare threads sleep, check the signatures
+of mail that waits, or seal a busy shard's records, so a setting that is too high costs little.
+
+The node keeps contracts' records in up to a quarter of its heap, at about 650 bytes each. Leases get the room that those leave, up to a sixth of the
+heap, which spares an exit most of its reads. On a machine with one core the node starts first, and its keeper follows within 15 s.
+
+A node lets in only identities that the ledger lists for some party, and takes a party's mail only from that party's identity. Two nodes share one
+connection, unless the one that dials has a `proxy`.
+A dead peer is noticed within about 8 s of traffic to it, and parties repeat whatever was lost. A quiet connection between nodes carries only TCP's
+keep-alives, every 20 s, and is closed after five minutes. So a node with a thousand peers does no work for the idle ones. [Bounds](../docs/reference/bounds.md) has the
+limits on connections and queues.

@@ -95,3 +95,7 @@ Signatures are 1,900 of the 4,220 bytes that stay.
 | A lease's record leaves out its address | 4% of what stays | Keepers would need one more layout of answers. |
 | A channel's saved version implies the signature on a first term | 1 round trip | A restart could find a lease armed, with its proxy still in a claimed channel. |
 | Hubs send their signatures straight to the first end | 1 round trip | Parties that are not neighbours would need connections. |
+
+## The details in 0.7.0
+
+A hop's left party proposes its proxy. On any hop but the first, the right party may add that same proxy in a version that it proposes anyway.

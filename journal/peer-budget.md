@@ -13,7 +13,7 @@ Queued frames count 48 bytes more than their length, since the ledger's replies 
 
 ## Which bounds are tested
 
-Most rows of [the bounds](../docs/bounds.md) have a test that goes past them. These had none when the list was made:
+Most rows of [the bounds](../docs/reference/bounds.md) have a test that goes past them. These had none when the list was made:
 
 - At a port: the CPU for handshakes.
 - At a keeper: the time for a copy, checkpoints that readers cause, further answers, and the accounts that a node names.

@@ -2,7 +2,7 @@
 
 The drill sends marks and settlements, and audits them with the protocol's own documents. Nothing had yet asked, from
 outside and under faults, whether the API's words are true: done, failed, pending, numbered without gaps. So a model that
-had not written the product wrote `./keelrow check` ([the promises](../docs/promise-check.md)).
+had not written the product wrote `./keelrow check` ([the promises](../docs/internals/promise-check.md)).
 
 ## Design
 
@@ -108,7 +108,7 @@ Both scenarios were clean again at 2691dde.
 
 ## After 0.2.0
 
-A model that had written none of the round's code read its changes, and every change to a test or an audit. It found no fault in the product.
+A model that had written none of the new code read its changes, and every change to a test or an audit. It found no fault in the product.
 
 **Merged signatures** were read against RFC 8032's formulas and the source of Bouncy Castle 1.83's field. `CraftedSignaturesTest` compares them with affine
 arithmetic on `BigInteger`. At 150 rounds, that was 30,160 encodings, 1,800 sums and 316 crafted signatures, with no difference. The plain verifier takes
@@ -301,4 +301,73 @@ five replicas and two standbys. The runs overlapped on nine cores or fewer, so t
 
 In 7304 a hubs' node hung, while both traders' nodes crashed twice and were down when six of their leases reached their deadlines. Those leases had no verdict 124 blocks
 or more later, and were closed or renewed when the hubs woke. A withdrawal that was asked for just before the first crash failed with `EXPIRED`, and not until the hubs were back.
-Both rules take for granted that the party's own node runs. They were left as they are.
+Both rules take for granted that the party's own node runs. The next section says what became of them.
+
+## Before the release of 0.7.0
+
+Another model, which had written none of the code or the checker, listed the manual's promises again. It added partitions between a node's copies, lost sites,
+members that join under load and have no address, restores from a backup, and tokens that are revoked beside every fault. A block took 0.3 s and a window 24 blocks.
+Each run kept four or five cores busy, so none says much about time. A run *holds* if every rule does, and all the money is accounted for to the cent.
+
+| seed, commit | faults | requests | result |
+|---|---|---|---|
+| 8400, 5fc99365 | 17: switchovers, also with a crash, and paused copies that wake to queries and transfers | 6,580 | Held. |
+| 8401, 5fc99365 | 7, and then the script asked for a keeper that did not exist | 6,791 | **Failed** for that, and on `funding` and `transfers`. |
+| 8402, 5fc99365 | 11: partitions of a node and its standby, with flapping links and keepers split in half | 4,625 | Held. |
+| 8403, 76177b4e | 10, in which power cuts dropped 8.5 MB that was not synced | 6,122 | **Failed** on `stale`. |
+| 8404, babf0465 | A site of three lost, with six keepers and `replan`, and a hubs' node away twice | 10,101 | **Failed** on `issuers`, and the sums that follow from it. |
+| 7304 again, babf0465 | 10, with the checker unchanged | 8,574 | **Failed** on `deadline` again. The withdrawals got their outcomes in time. |
+| 8401, babf0465 | 12: three joins through crashes, four kinds of restore, and a frozen relay | 9,750 | Held. |
+| 8405, e92e7853 | Old states are claimed after a power cut, and only two keepers of each node are back. | | Held. |
+| 8406, e92e7853 | The same claims, while one keeper has the saves and none is current | | The money held. **Failed** on `no-crash`. |
+| 8410, e92e7853 | 3 sites lost in turn, each followed by a third keeper | 4,243 | Held. |
+| 8409, 7799ee47 | 14: takeovers, switchovers and emptied history, with power cuts that dropped 8.6 MB | 10,363 | Held. |
+| 8407, 7799ee47 | 7: two of six keepers lost with the node, and a list shortened through a crash | 6,115 | **Failed** on `interest`. |
+| 8408, 7799ee47 | 14: partitions and bad disks, with 200 leases to a channel | 9,021 | **Failed** on `interest`. |
+| 8406 again, 7799ee47, and 8412, 1c087e15 | Old states, as above and with one keeper lost | | Held. |
+| 8411, 1c087e15 | 8: new identities, twins, half of the keepers paused, and keepers that drop a node | 5,716 | Held. |
+
+Each failure was traced to a rule that demanded something else than the manual promises. A second model read the replacements. The same records hold under them, but for
+the script's error in the first 8401, and the miscounted kill in 8406.
+
+| rule | what was wrong | the new rule |
+|---|---|---|
+| `deadline` | It gave an end one window past a lease's deadline, even if the end was down. The hubs may have extended that lease, so a waking end [asks them first](../docs/protocol.md#mandates). | **Looser in that case.** An end that had not run for the two windows before the deadline must first run for two, or four after a long absence. Hubs get no such time. |
+| `stale` | A top-up was shown, and a hand-off then made it [dearer](../docs/reference/waits-and-prices.md#what-a-step-can-cost). The rule knew only changes of state. | **Looser in that case.** The report counts what either old rule would refuse. |
+| `issuers` | Three orders got a second signature after the first had lapsed. | Two signatures must act if they come within six days, and otherwise must not. |
+| `interest` | A first end woke and completed a renewal, which the hubs' extension of the term before then outranked. The sums paid were right, but the rule took each term to follow the last. | Such a term must equal the earlier one, and have the later deadline. |
+| `funding` | It held a hub that was back to its neighbour's first deposit, though a second had come meanwhile. | It counts the deposits until the hub saw the channel. |
+| `transfers` | No run had had a sponsorship. | That must be one transfer at both ends. |
+| `no-crash` | The supervisor saw the checker's own kill before it saw the config gone. | Unchanged. The checker notes that kill. |
+| `history` | It demanded a witness of a standby that had never served. | It demands one of each copy that has served. |
+
+Two earlier changes to the rules had been looser than the originals. `channels` let a hub take back any part of a match, and now demands the policy's amount to the cent. Seeds
+8402 and 8403 also ran with that policy off, under the original bound. `back-by` had lost its bound on the sum that is shown as withdrawn, and has it again.
+
+Errors were planted in the records to test the checker. The first exact rule for matches missed a cent in one of them, because it also took the channel's balance after the withdrawal as a ground
+for it. With that mended, each of the 64 kinds that were tried is caught in a record that has a place for it.
+
+The product and its manual had four small faults, none of which moved money:
+
+- The recipe for recomputing interest had the same gap as the rule `interest`, and is mended.
+- The asker of that dearer top-up was told only that the contract had changed, and could see no change. The message now names the cost too.
+- A newcomer's node warned of lost keepers eight times a second until it was sponsored. It now warns only of one that had answered.
+- Repeats that allowed 30 ms stayed `PENDING` for over four minutes after their requests were done, since each answer waits for the keepers. That is what keeps a fenced copy
+  silent, so it stays, and the programmer's guide now says so. It fits the late withdrawal in the first 7304, which now gets a longer wait under the same rule.
+
+### After the last fixes
+
+These ran once each at 22c5cc50, two at a time on nine cores. No rule changed after they began, and **all held**. The two looser rules excused 0 cases.
+
+| seed | faults | requests |
+|---|---|---|
+| 8420 | 7: joins through crashes, and restores | 8,900 |
+| 8421 | 8: lost hosts with `replan`, removed replicas, a takeover and a paused copy, with keepers 12 ms away | 6,337 |
+| 8422 | 9: partitions, takeovers and a switchover | 4,238 |
+| 8423 | 5: power cuts with old and empty disks, and the funding policy off | 4,573 |
+| 8424 | 4 sites lost in turn, with six keepers | 6,475 |
+| 8425, 8426 | Old states are claimed after a sudden stop, and while only one keeper has the saves. | |
+
+No run in this section had a lying keeper, a full ledger, a mass exit of full size or damaged files. None checked trading tokens' limits, the Java client, funding marks and caps,
+or a change of an issuer's signers. Peers were honest but for old states, so promise 11 was not tried. Members had no address, but no router stood before them, and only seed 8401
+demanded that they reach each other while a relay was frozen.

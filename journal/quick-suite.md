@@ -42,3 +42,20 @@ Without them it first took 5:24 on a nearly quiet machine. For its last minute o
 - A class-data archive for the tests' processes might save a third of each start. It needs a training run and a class path with no folders.
 - The chain of unit tests before `system` still takes about two minutes with most cores idle. A Maven builder that begins a module before the tests
   of its dependencies end would remove that.
+
+## The order of the work
+
+| change | gain by itself |
+|---|---|
+| `system` starts its longest classes first. | 19 to 39 s, by replaying the class times of four runs on 12 forks. The machines' tests gain nothing, since their longest class takes as long as all. |
+| Two slow classes moved from `deploy` to `system`. | `deploy` took 11 s, against 17 and 24 s. |
+| With 16 cores or more, the browser check and then the linters run beside the tests. | About four minutes, for which they had run alone. |
+
+In one run each on 32 cores, `.ci/run` went from 14:13 to 9:44, and the `mvn verify` in it from 6:05 to 5:19. The second shared the machine with the
+browser check and the linters. It was not timed alone, and earlier runs of it took from 5:26 to 6:48.
+
+The browser check starts beside the unit tests, and not beside the machines' tests, during which up to 250 threads wait for a core. It runs on the
+launcher's copy of the jars, which no later build rewrites. More forks were not tried, since overload is what has failed tests before.
+
+**The browser check now runs alone again, after the tests.** Beside them it failed one run of three: a transfer's line did not appear within 30 s. We did not find
+out whether that was the load or a race in the console.

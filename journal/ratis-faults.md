@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of 0.4.0 lost an acknowledged entry with one slow disk and two elections, and stopped the
+A model's review of 0.4.0 lost an acknowledged entry with one slow disk and two elections, and stopped the
 ledger with one damaged byte. Our tests had killed, paused and rolled back replicas, but none had
 held up a sync or changed a byte. We read Ratis 3.3.0's source for both kinds, and wrote
 `RandomFaultsTest`, which mixes them with elections, one-way cuts, late messages and restarts.
@@ -59,4 +59,19 @@ With 30 at a time and that run over, all 353 starts came up. The election timeou
 A seed fixes the faults, but not the timing of threads. The test closes replicas in good order, so it loses no unsynced write.
 
 One more hazard came from the source, and no seed showed it. A follower whose uncommitted tail reached past a snapshot that it received kept the
-stale entries before that point. [A later review](review-of-storage.md) provoked it and closed it.
+stale entries before that point. [A later review by a model](review-of-storage.md) provoked it and closed it.
+
+## The details in 0.7.0
+
+| what happens | what the ledger does | what you do |
+|---|---|---|
+| A replica cannot be dialled, but can dial the others. | They send it their calls over its own connections, and clients use the other replicas. | Open its port. |
+| A write fails, as on a full disk. | That replica exits. | Make room, and start it. |
+| A file is damaged or missing at a start. | That replica moves its files to `data/damaged`, and copies the others'. | Check that disk. |
+| A file in `data/finished` is damaged or missing. | That replica copies it from another, and reports `mending` until it can. It checks those files at 8 MiB a second, and builds their index again if that fails. | Check that disk. If no replica has the file, put it back from a backup. |
+| Only the file with its term and vote is lost, as after an election on a full disk. | That replica writes it again and keeps its log. An election follows. | Nothing. |
+| A read fails at a start. | That replica reads again, or exits. If the file stays unreadable, it counts as damaged. A later start takes it back if it is whole and nothing has been copied yet. | Check that disk, and restart the replica. |
+| A file goes bad while a replica runs. | It finds that within five minutes, and a new snapshot replaces the file. If the file is still being written, an election comes first. | Check that disk. |
+| The leader's disk is much slower than the others'. | That replica gives up the lead within seconds, and reports `disk_stalled` until that sync ends. | Check that disk. |
+| All disks or links are slow. | Elections wait longer, up to 10 s, and blocks come more slowly. Replicas warn of `disk_slow` or `link_slow`. | Check what they name. |
+| A disk stands still for 5 s, or for up to 15 s if all its syncs are slow. | That replica gives up the lead, and reports `disk_stalled`. | Check that disk. |

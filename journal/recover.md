@@ -46,3 +46,9 @@ better, since a checksum cannot be compared for less and a code that spelt out t
 
 A node that crashed no longer refills empty keepers by itself, since its note is written in the background and may lag. The promise check used to kill
 the nodes after it had spoiled all keepers, and start them again. It now also runs the recovery, and still requires that nothing confirmed is lost.
+
+## The details in 0.7.0
+
+Only `plan`, `up` and `join` begin a log, by a note in the new node's `data`. So a node and keepers whose disks all failed to mount wait for them, and
+a copy of `data` from before the first start cannot be told from a first start. The code of `--lose-after` holds only for the loss and the absent
+keepers that the earlier run showed.

@@ -45,3 +45,9 @@ One run of each, side by side on a 32-core machine whose load average rose from 
 | Their CPU in 10 idle seconds just after starting | 2.9 s | 4.5 s |
 
 SHA-256 took 120 to 230 ms for 100 MiB there. That is paid once for each snapshot, off the thread that makes blocks. We did not time a whole snapshot of that size.
+
+## The details in 0.7.0
+
+A node or keeper gets a *bookmark* in the ledger's history with each block, and shows it whenever it connects. A ledger that lacks that history is not
+followed, however high it has grown and however long the follower was away. A node keeps its bookmark in `data/ledger-seen`. It also saves one at its
+keepers with each block that concerns its parties or has a fixing.

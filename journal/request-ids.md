@@ -41,3 +41,18 @@ The Java client used to send an age of 0 for an id that its caller chose, which 
 before its contract exists, and that failure must be found too.
 
 **Not measured.** What the read and the write add to an update's CPU time.
+
+## The details in 0.7.0
+
+- A repeat that names another `accept_rate_ppm` is a different request, and is refused. One that names its contract by reference means the contract
+  that its first try meant.
+- If the node's keys have changed since the first try, a repeat that names no party is `PENDING` until it names the party that took it.
+- A token that lacks a command's role gets `PENDING` with `FORBIDDEN` if the party already has that request id, since an earlier try may have happened.
+- While a mark is remembered, any other request on its contract that reuses its id is refused. A request elsewhere is carried out, and each of the two
+  keeps its own outcome.
+
+On the command line, a command that is refused before it is sent leaves its id unused. A command exits with 3, and not 1, in these cases too:
+
+- It cannot learn what became of its id, as when its token has ended or no node here hosts its party.
+- It is `bulk mark`, `bulk settle` or `contract accept-rate`, and stops before it sends under the given id. An earlier run may have found other contracts.
+- It is an operator's command, and fails after it may have changed something.

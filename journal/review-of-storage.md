@@ -17,7 +17,7 @@ Each test was seen to fail without its remedy.
 | A stalled node's last save was not defended. Once it had fenced its keepers, those that had restarted no longer vouched for each other's tails. | A keeper stores where its log ended when it was fenced, and vouches up to there. | `LyingPeerTest` |
 | A liar could wedge a node beyond its own replacement. It gave a keeper a true copy of a state that was never saved. That keeper then refused its honest peer's earlier copy, and passed the state on to the replacement. | A keeper goes back to an earlier copy if the signed entries after it pass its own state by. | `UntrustedKeepersTest` |
 | Ratis kept a follower's overruled entries below a snapshot that it received. | The log is cut first, so that Ratis purges all of it. | `OverruledEntriesTest` |
-| Unsaved entries, frames that wait for a dial, and damaged files had no bound in all. | See [Bounds](../docs/bounds.md). | `BoundsTest`, `LinkTest`, `DamageTest` |
+| Unsaved entries, frames that wait for a dial, and damaged files had no bound in all. | See [Bounds](../docs/reference/bounds.md). | `BoundsTest`, `LinkTest`, `DamageTest` |
 
 A keeper's status also names the peers that hold it up, and it is no longer ready while a pledge keeps it from saving. The first version blamed the honest peer in 39 of 262 simulated stalls, for a longer log
 that it had never been asked for. A node forgets an address with its last route. A spooled copy's name is synced before the cache is cleared; that has no test.

@@ -1,6 +1,6 @@
 # What others can take from a party that has set no limits
 
-**Problem.** Reading the [review](review.md)'s list against the code gave five ways to take money or
+**Problem.** Reading the list from [a model's review](review.md) against the code gave five ways to take money or
 room from a party. `SafeDefaultsTest` tries each. None of the options below was timed.
 
 | who | could | now | not chosen |

@@ -69,7 +69,7 @@ moved to `sim/quorum-mutations.toml`, with the four that `SimulationTest` catche
 ## What stays, and wrong guesses
 
 Three keepers with a quorum of two cannot outvote a liar and an absent keeper together; that takes four. Waiting for all three would stop every start during one keeper's outage, so the node
-waits 2 s, and [the manual](../docs/keepers.md#what-one-lying-keeper-can-do) says what that leaves.
+waits 2 s, and [the manual](../docs/protocol.md#what-one-lying-keeper-can-do) says what that leaves.
 
 - I expected a keeper that only forges entries to be harmless. Seed 165 showed that it can hold a real, longer log and never show it, so that a restarted keeper never counts while the node is down. That is the
   same as being silent, and waiting is the safe answer, so the simulation stopped restarting an honest keeper beside such a liar. That [hid a fault](review-of-storage.md), and it does so again.

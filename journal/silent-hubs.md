@@ -42,3 +42,15 @@ The simulator's random schedules keep the default, which is longer than they are
 
 A drill with a wait of 4 s once repaid after 3.9. The count began with the first quiet round, in which an idle neighbour has not been pinged yet. So a hub that died just before that ping
 was left a sixth of the wait early, which by default is ten minutes. It now begins with the first ping that goes unanswered. The simulator's test had allowed two rounds either way, and now kills the hub at each block between two pings.
+
+## The details in 0.7.0
+
+A hub pings the neighbouring hubs that it has not heard from, several times in each wait. It may close the channel up to a third later than the wait,
+and only if that carries a lease in which both are hubs, whether or not they still have offers. The event `CHANNEL_DISPUTED` then gives the silence as its reason.
+A hub that cannot save answers no ping, so it counts as silent too.
+
+- **The wait starts again whenever fewer than half of those neighbours answer**, since the hub's own network may be what is down. A hub with few hubs
+  for neighbours also asks some of its traders.
+- The wait also starts again when the hub restarts. Time in which it was paused, or could not see the ledger, hardly counts.
+- **Traders are never left for being silent**, since their nodes may be [off for weeks](../docs/desk.md#switching-off). Nor is a hub that answers pings but signs nothing. Their leases
+  are handed off when they can no longer be renewed or extended.

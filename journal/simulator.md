@@ -217,7 +217,7 @@ A run from seed 20,000,000 at `4775963`, the first with quorums, was stopped aft
 | seed | cause | state |
 |---|---|---|
 | 20011445 | Our first fix of the multiplying releases only ignored floods. Thirty-four pots did the same. | Mended as above. |
-| 20080279, 20094049 | A dead node's fence arrived late, with a higher epoch than its successor's, and stopped that one. A real node takes its epoch from the clock, and the simulated one did not. | It now does. [With a wrong clock](../docs/keepers.md#limits) a real node needs another start. |
+| 20080279, 20094049 | A dead node's fence arrived late, with a higher epoch than its successor's, and stopped that one. A real node takes its epoch from the clock, and the simulated one did not. | It now does. [With a wrong clock](../docs/runbook.md#a-node-will-not-start) a real node needs another start. |
 
 Fuzzing also found a damaged lease record that threw the wrong exception, which is fixed.
 
@@ -263,3 +263,31 @@ Seeds 40,000,000 to 40,199,999 all held at d2f8060.
 | 70174283 | A fenced copy heard of its successor's withdrawal, and failed the invariant against debt. | [The invariant's fault](claim-in-mid-step.md), and the seed passes. |
 
 Later changes have sent 70012455, 70135647 and 70174283 on other courses, so they are not among the suite's seeds. `WatchtowerTest`, `OptionsTest` and seed 50120534 have their cases.
+
+**Before 0.7.0**, 200,000 new seeds ran, at about 0.1 s of a core each. Ten failed. One was a fault of the party, and one still fails.
+
+| from | seeds | commit |
+|---|---|---|
+| 271,000,000 | 20,000 | `babf0465` |
+| 272,000,000 | 30,000 | `f9de71c8` |
+| 273,000,000 | 30,000 | `8ddc5ba7` |
+| 274,000,000 | 120,000 | `5838a338` |
+
+| seed | cause | state |
+|---|---|---|
+| 271006105 | A rebalancing that was never signed kept the owner's withdrawal out. | [Fixed](bugs/endless-rebalancing.md). |
+| 272000898 | A cheat showed a higher version in the last block of a lone withdrawal, so the hub had to prove its proxy again. | The check now allows one proof under each version. |
+| 272005863 | An owner asked to close a channel that its node had not seen yet. | The simulated owner now waits for that. |
+| 272017726, 273026647, 274070615, 274116409 | The audit took a lease whose pot was not judged for void. | It now waits for a claimed pot's verdict, and needs none if a torn renewal would pay the same. |
+| 274027128, 274088928 | An end paid by the latest term that everyone had signed. Its hub then had an older, cheaper one stand. | If all hubs cheat, the audit now goes by the signed term. |
+| 274117269 | A cheat overpaid interest by 2,345 cents, and withdrew alone by the version before while the hub's acceptance was held up. The hub got its principal and interest exactly, but the closed channel still owes it the excess. | **[It still fails](bugs/overpaid-interest.md)** `CHANNEL_PAYS`, which allows nothing to stay owed. |
+
+We did not trace 274116409 and 274088928. They failed with the same words as the others in their rows, and pass with the same changes.
+
+**The keepers' simulations** ran from seed 270,000,000 at `8b7f288d`: 100,000 seeds of the log and 100,000 with segments all passed. Before that, 270038702 and 270065271
+had failed by [a copy that was cut short](bugs/half-a-copy.md). All 36 mutations of the keepers are caught. Two of 3,333 seeds with a standby failed by faults of the simulation, and all pass now.
+
+| seed | cause |
+|---|---|
+| 270003261 | A liar made one start sign a second epoch, which was counted as a second takeover. |
+| 270002842 | The standby woke before three keepers had seen the node save again, so their reports of its silence were true. |

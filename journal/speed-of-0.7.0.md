@@ -75,6 +75,29 @@ a353aa08 adds [packed hand-offs, a fuller first block and more room in the nodes
 **The worst run still misses 15 s.** Its plain updates already cost a sixth more than the best run's, and its first pots came only after 3.1 s. The exit is bound by CPU,
 so it then ran for 6.8 s after its last pot, against 2.3 and 3.4. The host was busier for 0.6.0, and only the third pair is fair. There the exit is two fifths shorter.
 
+### Once more, before the release
+
+fce4d59b adds only fixes. **Nothing in it was meant to shorten the exit**, so its better worst run is the host's doing, or chance. Five of the six runs of these two builds were under 15 s.
+
+| | 9345131b (0.6.0) | fce4d59b |
+|---|---|---|
+| **Neighbours repaid, s** | 22.3, 20.3, 23.5 | **13.5, 12.6, 11.8** |
+| The run's wait for the host's processors, s | 50, 7, 33 | 46, 26, 14 |
+| The last pot funded, s | 13.7, 13.1, 23.2 | 9.9, 9.3, 9.7 |
+| Updates' p99 meanwhile, ms | 1,999, 1,876, 1,688 | 319, 391, 272 |
+| Extra CPU for a lease, ms | 0.96, 0.88, 0.96 | 0.48, 0.46, 0.44 |
+| Extra disk for a lease, KB | 22, 21, 23 | 13, 13, 12 |
+| Cores for 20,000 even updates a second | 9.4, 9.0, 9.1 | 10.0, 9.9, 9.1 |
+| Their p50; p99, ms | 22, 20, 21; 48, 40, 41 | 15, 15, 15; 45, 35, 36 |
+| Opening 420,000 contracts, s | 102, 92, 97 | 100, 93, 96 |
+
+## The full market
+
+`peak.toml` first ran on 5fc99365, when the work on speed was over. [Its figures](../docs/performance.md#the-full-market) are far worse than those above, and than
+[0.5.0's](figures-of-0.5.0.md): the exit took 28.7 s, of which 18.9 went before the last pot. Builds kept three cores busy, and the host took 3 to 5%. The exit also began
+when updates still had a p99 of 5.6 s from the overload before it. 0.6.0 was not run beside it, so I cannot say how much is the code. **All of our timing used a book of
+420,000, and that was a mistake**: whatever grows with the book was never profiled.
+
 ## Wrong guesses
 
 - I took a high priority to be as good as an idle machine, and got exits of 46 and 27 s from code that takes about 27 and 16. With the kernel's automatic

@@ -48,7 +48,7 @@ stopped it for 5 s whenever the dead machine also had a keeper.
 
 ## The rule
 
-[The manual](../docs/standbys.md#when-a-standby-takes-over) has the rule. Four things were added to the first design.
+[The manual](#the-details-in-070) has the rule. Four things were added to the first design.
 
 - **Two seconds after a shared outage.** When the ledger or half of the keepers come back, the node has been silent for long, and whichever copy
   noticed first would win.
@@ -146,3 +146,32 @@ visit too, and the standby would have to know that the near one is over.
 
 It is a second process with the node's memory and disk, and reads the log once more from the keepers. It asks each keeper ten times a second, and an
 idle node saves two to three empty entries a second for it. Each peer keeps a second connection. Its CPU has not been measured alone.
+
+## The details in 0.7.0
+
+Both machines boot as standbys. While a standby watches, the node saves an entry at least twice a second, even when it is loading or overloaded, but
+only while it sees the ledger. A keeper calls the node *silent* after 3 s with no new epoch and no later save. A copy that is starting has 15 s.
+
+A standby [fences](../docs/internals/architecture.md#the-keepers-log) the other copy when all of this holds:
+
+- For the last 2 s it has seen the ledger, and has heard from a quorum of current keepers. So the end of an outage that both shared causes no takeover.
+- It has read up to the heads of such a quorum.
+- Each of them has said, within the last second, that the node is silent.
+
+It need not wait if they say that the node has stopped in good order, or if it has just booted and signed the latest epoch itself. These times decide
+only when to act. The keepers let one copy save, and no signature leaves unsaved, so a wrong guess costs a takeover and no money.
+
+One lying keeper causes no takeover, since any quorum has an honest keeper that sees the saves. If both copies start at once, the lower epoch becomes the
+standby. A standby with an old or empty disk is not ready until it has caught up. When links flap, each takeover from the third in ten minutes on doubles the
+3 s, up to 80 s. A process counts those that it took part in.
+
+Other nodes keep a connection to each copy. When one begins to serve it tells them, and they send again all mail from the last second before the old
+copy fell silent.
+
+`plan` gives each node of hubs a standby while it has a host for it: one of at least 4 GiB with no replica, hub or other standby, and at most one
+node. It adds none on the fewest hosts that a network needs. With sites, standbys may share hosts. A node that gets a standby publishes both
+addresses, for one fee for each of its parties.
+
+A takeover goes through the parties' channels, and reads those leases that the ledger has seen or whose channel is closing. A standby is ready once it
+has the finished requests of its history. A node with no party has no log for its tokens, so with a standby, changes to them get `NOT_READY`. If a
+quorum of keepers lose their disks while both copies are stopped, neither copy can know that the other saved nothing later.

@@ -2,7 +2,7 @@
 
 **Problem.** A strip was one forward a month, tied together by their references. The first end began none until all were approved,
 but a counterparty with changed software could approve all and sign some, and a month could find no path. The months share one price,
-so each alone is a bad deal for one end. The [review of deals](review-of-deals.md) found this by reading.
+so each alone is a bad deal for one end. A model's [review of deals](review-of-deals.md) found this by reading.
 
 **Options.** Only the last was built. The others were weighed on paper.
 

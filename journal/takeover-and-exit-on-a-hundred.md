@@ -67,7 +67,7 @@ was then nearly idle, with money still to recover. The rest appears to be the po
 - One traders' node had a keeper on one of those, and another beside hub 0's standby. So it had no quorum for 107 s. Three nodes met the same in the smaller run.
 
 So **a keeper that takes minutes to count again turns two faults in a row into two at once.** [The work on restarts](keeper-restarts.md) came between the runs, and
-took 160 and 197 s to 99 and 176, with three and a half times the book. A keeper also waits for the node beside it to serve, which took 34 and 46 s.
+took 160 and 197 s to 99 and 176, with three and a half times the book. A keeper also gives the node beside it a head start of up to 15 s. Those nodes served after 34 and 46 s.
 
 ## Wrong guesses
 
@@ -78,6 +78,6 @@ took 160 and 197 s to 99 and 176, with three and a half times the book. A keeper
 
 ## What to try next
 
-- Start a keeper before the node beside it, and check first the nodes that have no quorum without it.
-- Keep keepers off a standby's machine, and give every hub's machine two cores.
+- Run it again with [the later changes](keeper-restarts.md#after-the-run-on-115-machines) to the order of a keeper's checks, and to keepers beside standbys.
+- Give every hub's machine two cores.
 - The drill's book comes in waves of 20 s, with all but the slowest machines half idle between them. A gentler window in `Bulk` may open it sooner.

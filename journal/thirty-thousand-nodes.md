@@ -60,3 +60,19 @@ remain are the log's ticks and its questions to keepers. Failure detection count
 ## What is left
 
 A node is still sent its finished leases at each start, and the replica looks in every segment for them. A restart of the ledger sends none.
+
+## The details in 0.7.0
+
+Nodes and keepers reach the ledger through `LedgerClient`, whose Javadoc is the reference. A program that trades uses [the node's API](../docs/programs.md) instead.
+
+A client gets a snapshot and then every block, and fails over between replicas by itself. It keeps probing the ledger's height through a majority, so
+blocks that waited in a buffer or came from a cut-off replica never look fresh. A view also ages while its machine is suspended.
+A receipt means that a submission is in the replicated queue, and not
+that it is in a block. A client holds at most 64 MiB, or a sixteenth of its heap, of each of three kinds of submission.
+[Bounds](../docs/reference/bounds.md#at-a-replica) has a replica's limits.
+
+On a large network, a node or keeper holds one connection, to a replica that does not lead, and dials a second when it submits. A node keeps the
+directory in `data/directory`, and is sent only the pages of it that have changed. For 30,000 nodes, run five replicas, each with two cores, 1 GB of heap
+and a limit of 20,000 open files or more. `CrowdBench` [tries that](thirty-thousand-nodes.md) on one large machine:
+
+    mvn -pl system -am verify -Dtest=CrowdBench -Dtest.flags=

@@ -41,3 +41,8 @@ The audit excused a cheat's write-off only in an empty channel. That hid the cas
 It now also excuses one whose lease never armed, if the honest neighbour has no such proxy and the amount is the stake. Believing the cheat's node about which version added the proxy would have checked nothing.
 
 A drill attached to six machines' folders on one host then met the case for real, at three cheats whose channels were not empty. Its audit was clean, with 476 opens that never armed.
+
+## The details in 0.7.0
+
+A hub may die just before it passes on a lease that did arm. The next party then gets the complete version from the first end, once its channel with
+that hub is claimed.

@@ -15,3 +15,9 @@ The price is that a busy desk must raise the default of $100,000, which is one o
 The use of the limit is read back from the audit trail at a start. A record at the keepers would also outlive the disk, but would cost each deal one more save, and the tokens themselves are only on that disk.
 
 **The trail** counts marks and payments and does not list them, since they come by the thousand each second. We did not measure what listing them would cost.
+
+## The details in 0.7.0
+
+The party weighs a deal when it takes it, and saves the count with the deal, so a refusal is final. The 24 hours are counted in blocks, and a node
+that is still starting shows no `at_risk`. A change to a blotter that is already being saved when its token ends is finished and answered. If a backup
+brings back an operator's token that had been replaced, the node writes a new one.

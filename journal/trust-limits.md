@@ -27,3 +27,9 @@ A running balance has no publisher and cannot lose by itself, but could lock a s
 
 `trust_anyone` now means only that everyone is trusted. The drill and the simulator need what it used to do, and ask for it by `any_price` and an explicit limit.
 A policy saved by 0.4.0 is told apart by its first byte, which was a flag, and reads with the default limits.
+
+## The details in 0.7.0
+
+Trust does not approve an ask again once its owner has withdrawn that approval. If the blotter has a row for an open, that row decides. With
+`--trust-any-price` the band and the checks on a forward's terms are dropped, but a mark that could set the payout of a `forward.1` still waits for a
+person.

@@ -44,3 +44,9 @@ We first gave an unprompted move an id made from the contract and its lease, so 
 A later seed showed that a renewal completing late restarted the wait at the second end.
 
 We left the six hours at maturity. 600,000 contracts settle together there, at the node's pace, and with one hub away a short wait would put all of its share on the ledger.
+
+## The details in 0.7.0
+
+A node answers the ping that comes before a step only if it has just saved something, and an idle one makes a save to find out whether it can. A node
+that has not seen the ledger for a third of a window, as after a pause, may have old mail to read, so it waits two blocks and then pings. It also
+pings before it signs a change of collateral whose new lease is over a third of a window old.

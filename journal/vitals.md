@@ -26,3 +26,9 @@ Using that for all neighbours would be 15,000 pings a second at 30,000 members. 
 Counting declines as they leave the node needed no change to the party, but gave only the code, and `NO_CAPACITY` has eight causes with different remedies. So the party counts them with their words.
 
 A channel's `locked` looked like what is lent, but it includes for good whatever was handed off. The party keeps a running sum by channel instead.
+
+## The details in 0.7.0
+
+The node looks at 256 waiting requests a second, so in an overload it cannot say of each what it waited for. Bulk marks are left out. A hub's refusals
+include re-routes. An open that took another path, or found none, never reached the hub and is not counted. For `neighbour_silent`, a hub pings a
+neighbouring hub that has been quiet for 5 s, and a trader does so after 20 s.

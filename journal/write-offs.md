@@ -30,3 +30,9 @@ pots in the party's own leases would miss a hand-off of a lease that it has forg
 
 - A number below the one that added the proxy does not always mean that the proxy is missing: a crossed proposal of the party's own may have had it.
   Waiting whenever the stale version was the party's own proposal made every first end wait. So a channel notes its last overtaken proposal.
+
+## The details in 0.7.0
+
+When a lease that had closed is handed off unanswered, an end claims the contract if the other has not signed a release within four windows. A
+contract that goes on in another lease is claimed only after twelve, and only by an end whose channel closed stale or filled the pot. An end does this
+for as long as it still has the lease and the contract.

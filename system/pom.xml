@@ -33,6 +33,28 @@
           <skipIfEmpty>true</skipIfEmpty>
         </configuration>
       </plugin>
+      <!-- Surefire starts the longest classes first, by a file of times that it then overwrites. -->
+      <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>order</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <resources>
+                <resource>
+                  <directory>src/test/order</directory>
+                </resource>
+              </resources>
+              <outputDirectory>${project.basedir}</outputDirectory>
+              <overwrite>true</overwrite>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <executions>
@@ -44,7 +66,8 @@
         </executions>
         <configuration>
           <forkCount>${system.forks}</forkCount>
-          <runOrder>alphabetical</runOrder>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <archive>${project.basedir}/../cli/target/${archive.name}.tar.gz</archive>

@@ -13,10 +13,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [opens-in-a-lone-window](opens-in-a-lone-window.md): Before 0.7.0 was released, an open failed while a hub on its path withdrew alone.
 - [torn-on-credit](torn-on-credit.md): A torn open that went ahead on credit took over two windows to come back.
 - [catching-up](catching-up.md): A burst of writes or one liar kept a keeper from ever catching up.
+- [half-a-copy](half-a-copy.md): A crash while a node filled its empty disk could bring a deleted record back.
+- [endless-rebalancing](endless-rebalancing.md): A rebalancing that a neighbour never signed kept every other withdrawal out.
+- [overpaid-interest](overpaid-interest.md): A cheat's overpayment can stay owed in a closed channel. It is open.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
 - [withdrawn-due-ask](withdrawn-due-ask.md): A node made its own ask again in the block in which its owner had withdrawn it.
 - [choosing-hubs](choosing-hubs.md): Quotes went to dead hubs, and opens past hubs that rebalance (runner-1, runner-2, quote-1).
+- [newcomers-first-hour](newcomers-first-hour.md): Before 0.7.0 was released, a restore kept the lost host's addresses, and some refusals misled.
 - [first-start](first-start.md): Payments before a party's first start were one sum, with no payer.
 - [stale-standbys](stale-standbys.md): A takeover went on from older tokens, or an older view of the ledger, than the log.
 - [check-8](check-8.md): The promise check took the interest of an unfinished renewal for too much.
@@ -33,7 +37,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [archive-1](archive-1.md): A member could fill the replicas' disks for no fee, with failing transactions or ever higher answers.
 - [converting-a-machine](converting-a-machine.md): The upgrade trusted the folder that it was given.
 - [log-key-1](log-key-1.md): An upgraded node's old identity stayed the key to its records after it was replaced.
-- [unshown-first-terms](unshown-first-terms.md): The drill's audit counted a rightly voided lease as a stale claim that won.
+- [unshown-versions](unshown-versions.md): The drill's audit called a verdict stale for lacking a version that had never left its first end.
 - [clients-on-real-links](clients-on-real-links.md): Slow links, certificates, gateways, restarts and IPv6.
 
 ## Bugs of 0.5.0, and of the fixes to it
@@ -77,6 +81,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
 - [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.
 - [ci-3](ci-3.md): A test of identities ran ahead of `keeper forget`.
+- [ci-4](ci-4.md): Two tests on real networks needed a quick machine.
 - [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
 - [client-2](client-2.md): A token's FAILED was not final.
 - [client-3](client-3.md): A token that ended during the wait gave "refused".

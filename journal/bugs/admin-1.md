@@ -1,6 +1,6 @@
 # admin-1: a restore brought back a revoked token
 
-Found by a model that tested the product in this round.
+Found by a model that tested the product during the work on 0.6.0.
 
 **How it showed.** A node was restored from a backup, and a token that had been revoked since transferred $500,000.
 

@@ -1,6 +1,6 @@
 # admin-3: a change of listing was DONE though another took its revision
 
-Found by a model that tested the product in this round.
+Found by a model that tested the product during the work on 0.6.0.
 
 **How it showed.** A hub's `withdraw_offer` was `DONE` and its offer stayed listed, when `keys new-identity` published in the same block.
 

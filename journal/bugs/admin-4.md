@@ -1,6 +1,6 @@
 # admin-4: `hub drain --stop` said that it kept leases, and kept none
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** Five leases were drained, and the drain was stopped at once. The command, whose help said "Keep the leases that are left", printed
 "Stopped.", and all five were handed off.

@@ -1,6 +1,6 @@
 # admin-5: a second replacement of a replica stalled on an old invitation
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** Two replicas were replaced in turn with one invitation. Every command exited with 0, and the second new replica waited for a quorum for as
 long as it was watched.

@@ -1,6 +1,6 @@
 # admin-6: a repeated `keeper replace` printed no `keeper serve` lines
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** With the first run's output lost, a second run said only that no config named the old keeper. The new keeper then served nobody.
 

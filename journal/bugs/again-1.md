@@ -1,6 +1,6 @@
 # again-1: trust opened a forward whose cut-off left out most of its dates
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** After desk-4 was fixed, a trusted seller chose a cut-off early in the month. The band priced the missing dates at the latest value,
 but they never counted, and the buyer lost $60,714 with the index unmoved.

@@ -1,6 +1,6 @@
 # again-2: an upgrade told of a strip's waiting month twice
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A strip whose last month was waiting under 0.5.0 gave both ends a second `MATURITY_DELAYED` after the upgrade.
 

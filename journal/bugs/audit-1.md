@@ -1,6 +1,6 @@
 # audit-1: a stopping node gave a state that read as zero
 
-**Found by** a model that checked clients' records against the promises in this round.
+**Found by** a model that checked clients' records against the promises during the work on 0.6.0.
 
 **How it showed.** A re-route's repeat was `DONE` with its state as raw bytes, so the Java client read a balance of 0.
 

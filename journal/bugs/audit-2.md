@@ -1,6 +1,6 @@
 # audit-2: a hand-off took a mark's id, and the mark's repeat then failed
 
-**Found by** a model that checked clients' records against the promises in this round.
+**Found by** a model that checked clients' records against the promises during the work on 0.6.0.
 
 **How it showed.** A `hand_off` under a mark's id was `DONE`, and the mark's repeat got `REQUEST_REUSED` although it had happened.
 

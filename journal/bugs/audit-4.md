@@ -1,6 +1,6 @@
 # audit-4: a hub was promised its loan back too early while the lease was installed
 
-**Found by** a model that tested this round's code.
+**Found by** a model that tested the code for 0.6.0.
 
 **How it showed.** `ListMoney` promised a hub $120,101.05 by block 11,104. The lease armed, and the promise moved to block 86,870.
 

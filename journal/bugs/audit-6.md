@@ -1,6 +1,6 @@
 # audit-6: an id that was reused with another price was not refused
 
-**Found by** a model that checked clients' records against the promises in this round.
+**Found by** a model that checked clients' records against the promises during the work on 0.6.0.
 
 **How it showed.** An open "at no more than 10%" under the id of one at 50% was `DONE`, and paid 24%.
 

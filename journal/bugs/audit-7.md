@@ -1,6 +1,6 @@
 # audit-7: a pot was promised back early although a move could still name its lease
 
-**Found by** a model that tested this round's code.
+**Found by** a model that tested the code for 0.6.0.
 
 **How it showed.** A lease was handed off while the move to it was half signed. `ListMoney` promised the stake in six hours, and once the move was done,
 at maturity.

@@ -33,3 +33,9 @@ armed, no record says which proposals had it. A newer lease could be told apart 
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
 To go on offering past the bound, and doubt the rest, would let the same cheat who closes the channel bring the wrong sum back.
+
+## The known issue
+
+A channel closes unanswered at a stale version that your node proposed under 0.5.0 or earlier. Until the channel is empty, the summary can count a later stake as both returned and locked. If that proposal was refused or crossed, the books can give a lost stake as returned. No money moves wrongly.
+
+**What to do.** Keep the node or a keeper running, so that claims are answered.

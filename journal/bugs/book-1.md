@@ -1,6 +1,6 @@
 # book-1: `ListMoney` left out a channel whose claim was in no block yet
 
-**Found by** a model, from a tester's lead that the locks differed from the totals in 2 to 7% of reads under load.
+**Found by** a model, from another model's lead that the locks differed from the totals in 2 to 7% of reads under load.
 
 **How it showed.** With the replicas stopped, a party closed a channel. The totals had its balance as `closing`, and the list had no lock for it. That
 lasts for as long as the claim waits, which is long in a flood of claims.

@@ -1,6 +1,6 @@
 # check-6: thirteen bounds had never been tried past their limit
 
-**Found by** the check of the project's own tests that began the round.
+**Found by** the check of the project's own tests that began the work on 0.6.0.
 
 **How it showed.** `docs/bounds.md` had marked thirteen bounds as untested, and the marks had been removed.
 

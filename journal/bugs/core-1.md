@@ -1,6 +1,6 @@
 # core-1: failed syncs made a node and its keepers discard their records
 
-**Found by** a model that tested the core in the round that made 0.6.0.
+**Found by** a model that tested the core during the work on 0.6.0.
 
 **How it showed.** Storage failed one sync in five for a few seconds. A node and its three keepers moved their good files aside, began an empty log,
 and said ready.

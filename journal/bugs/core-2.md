@@ -1,6 +1,6 @@
 # core-2: a node that waited for its keepers answered no dispute
 
-**Found by** a model that tested the core in the round that made 0.6.0.
+**Found by** a model that tested the core during the work on 0.6.0.
 
 **How it showed.** A node was restarted while its keepers were down. A stale claim took $50,000, though the node ran and had the answer on its disk.
 

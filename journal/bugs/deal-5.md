@@ -1,6 +1,6 @@
 # deal-5: a bulk settlement's repeat failed once a strip's month had matured
 
-**Found by** a model that tested deals in this round.
+**Found by** a model that tested deals during the work on 0.6.0.
 
 **How it showed.** The printed repeat got `REQUEST_REUSED` and exited with 1, and the strip then settled.
 

@@ -1,6 +1,6 @@
 # deal-6: a repeat under a script's own id failed once its reference was offered again
 
-**Found by** a model that tested deals in this round.
+**Found by** a model that tested deals during the work on 0.6.0.
 
 **How it showed.** The printed repeat of an unwind said "More than one contract matches" and exited with 1. The unwind then happened.
 

@@ -1,6 +1,6 @@
 # deal-8: a mark's failure gave back the count of a deal under its id
 
-**Found by** a model that tested deals in this round.
+**Found by** a model that tested deals during the work on 0.6.0.
 
 **How it showed.** A trading token with a limit of $100,000 staked $450,000. It used each open's request id for two marks first, and withdrew one.
 

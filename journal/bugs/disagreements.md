@@ -4,7 +4,7 @@ A model listed 21 places where the manual, the schema and the changelog disagree
 
 | place | outcome |
 |---|---|
-| Whom you trust, and the brief's sizes (1, 2) | They stay. The four assumptions and the sizes that were run are stated. |
+| Whom you trust, and the sizes aimed at (1, 2) | They stay. The four assumptions and the sizes that were run are stated. |
 | Answers "under any load" (3) | Open, as read-1.md. It was tried and not shown. |
 | A contract outlives any crash, but can freeze (4) | It now thaws; see read-12-freeze.md. |
 | Promise 10's bounds (5) | The price is mended in the product (known-1.md, record-2.md). The longer waits for a change of path and at maturity stay in the manual, and read-2.md is open. |

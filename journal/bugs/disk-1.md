@@ -2,7 +2,7 @@
 
 This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
 
-**Found by** a model that tried to break this round's fixes to keepers. The fix of [retry-1](retry-1.md) caused it.
+**Found by** a model that tried to break the keepers' fixes for 0.6.0. The fix of [retry-1](retry-1.md) caused it.
 
 **How it showed.** Two keepers set their files aside, and caught up for one of their nodes. The operator moved the files back, as the manual said, and
 their other node still waited for them.

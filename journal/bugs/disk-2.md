@@ -2,7 +2,7 @@
 
 This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
 
-**Found by** a model that tried to break this round's fixes to keepers. The fix of [retry-1](retry-1.md) caused it.
+**Found by** a model that tried to break the keepers' fixes for 0.6.0. The fix of [retry-1](retry-1.md) caused it.
 
 **How it showed.** One byte of the log changed at each of a node's three keepers. The node ran on and saved nothing, and after a restart it did not
 start. The manual said to leave it running. Nothing was lost.

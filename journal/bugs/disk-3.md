@@ -1,6 +1,6 @@
 # disk-3: a keeper counted on the head that its peer gave while that one's files were aside
 
-**Found by** a model that tried to break this round's fixes to keepers. It is a gap in the fix of [retry-1](retry-1.md).
+**Found by** a model that tried to break the keepers' fixes for 0.6.0. It is a gap in the fix of [retry-1](retry-1.md).
 
 **How it showed.** Two keepers held a confirmed $50,000, and set their files aside in an outage of reads. One took its files back, and its reads failed
 again. The other two then counted, and a node with an empty disk started without the payment.
@@ -13,7 +13,7 @@ as an answer about promises, so a running node brings two such keepers back as b
 
 **Test.** `LyingPeerTest.theHeadThatAPeerGaveWhileItWasBlankDoesNotCountOnceItHasItsFilesBack` is the port of one that failed before.
 
-**On processes.** The tester's script then ended with no verdict, because the node waited: both keepers had caught up for other nodes, which is what is
+**On processes.** That model's script then ended with no verdict, because the node waited: both keepers had caught up for other nodes, which is what is
 left of [disk-1](disk-1.md). In a copy of the script the operator put their files back, and the node started with the payment.
 
 **Cost.** A keeper that waits for a peer's pledge to end now catches up to that peer's later head.

@@ -20,3 +20,9 @@ client that keeps its ids unique, in order to help one that does not. 0.6.0 writ
 
 **Wrong guesses.** Refusing the mark on a contract with few steps would have turned into `DONE` at that contract's ninth step. The record's version number
 does not tell contracts apart either, since 0.5.0 kept one record for all that shared an id.
+
+## The known issue
+
+Just after the upgrade, a new mark reuses the request id of a mark that 0.5.0 made on another contract. It may be `DONE` without being made, as on 0.5.0. Marks move no cash.
+
+**What to do.** Keep a party's request ids unique, as the API requires.

@@ -1,6 +1,6 @@
 # hold-1: a change of collateral tried only the old path, if its own node refused that
 
-**Found by** a model that tested this round's code on real processes.
+**Found by** a model that tested the code for 0.6.0 on real processes.
 
 **How it showed.** After an unwind of a forward that held over half of its first channel, $2 million a side stayed locked, though another hub had room
 at the same price. A top-up failed in the same way, and so did one whose hub had withdrawn its offer.

@@ -1,6 +1,6 @@
 # last-1: one failed read of a table made keepers set their files aside
 
-**Found by** a model that tried to break this round's last fixes on real processes.
+**Found by** a model that tried to break the last fixes for 0.6.0 on real processes.
 
 **How it showed.** After a power cut, one read of a RocksDB table failed once at each of a node's three keepers. All set their files aside in four
 runs of four. In three the node was ready without a confirmed $50,000.

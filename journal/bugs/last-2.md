@@ -1,6 +1,6 @@
 # last-2: trust settled a forward at values that it could never count
 
-**Found by** a model that tried to break this round's last fixes on real processes.
+**Found by** a model that tried to break the last fixes for 0.6.0 on real processes.
 
 **How it showed.** A trusted seller opened a forward that ended before its first pricing date. The index fell by a fifth, and trust approved the
 seller's ask for $40,000. Had the index risen, the seller would have let it mature at nothing.

@@ -1,6 +1,6 @@
 # last-3: an expired duplicate stood for a row that had been cancelled
 
-**Found by** a model that tried to break this round's last fixes on real processes.
+**Found by** a model that tried to break the last fixes for 0.6.0 on real processes.
 
 **How it showed.** 0.5.0 had left an expired row under one Unicode form of an id, and a live one under the other. After the upgrade the live one was
 cancelled. The unchanged daily file then counted as an amendment, and the trade opened.

@@ -1,6 +1,6 @@
 # last-4: a cancellation on amended terms did not stop a live line with those terms
 
-**Found by** a model that tried to break this round's last fixes on real processes.
+**Found by** a model that tried to break the last fixes for 0.6.0 on real processes.
 
 **How it showed.** A row had $50,000 of collateral. A line cancelled it with $60,000, and a late file had it live with $60,000. The trade opened.
 

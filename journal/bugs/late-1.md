@@ -9,8 +9,8 @@ files became readable, the keepers took them back, and the node started on an em
 
 **Fix.** `unused` goes before a keeper serves any node that has no mark, at a start or when its list changes.
 
-**Test.** `MendingTest.filesThatServeANewNodeAreNotDisplacedByThoseThatCanBeReadAgain`, which failed without the fix. It covers the start, and the
-tester's script covers the change of the list.
+**Test.** `MendingTest.filesThatServeANewNodeAreNotDisplacedByThoseThatCanBeReadAgain`, which failed without the fix. It covers the start, and that
+model's script covers the change of the list.
 
 **Cost.** After a node is added, old files must be put back by hand, as in [disk-1](disk-1.md).
 

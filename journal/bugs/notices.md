@@ -32,8 +32,22 @@ of the other side's rows were waiting again about 100 s later.
 **Tests.** These failed without the fix: `RejectionsTest`, `BlotterPassTest.aLastNoticeThatCameToNothingIsSentAgain`, and in `BlottersOnNetworkTest`,
 `aBuyerThatWasAwayLearnsWhatDiffers` and `aRowNoLongerDiffersThoughItsRejectionCrossedTheOthersMove`.
 
-**Left.** A withdrawal is still sent once. An end that misses it sees the ask until it expires, and an approval of it comes to nothing.
-`RejectionsTest.anEndThatMissedAWithdrawalLearnsOfIt` is expected to fail.
+## A withdrawal
+
+An end that missed a withdrawal saw the ask until it expired, and an approval of it came to nothing.
+
+| option | verdict |
+|---|---|
+| The asker repeats the withdrawal until it is acknowledged | It needs a new message, and a stored list of those that are owed. |
+| **The other end asks** | Chosen. At a start and every two windows, it repeats that the ask waits for a person. An asker that has saved the ask's failure answers with that, as it does a grant. No format changes. |
+
+An asker that knows of no failure says nothing. It may have lost an open that was never saved, and its client may yet repeat that. So an ask with no
+request's record, such as a node's own, still ends at its expiry if the news is lost.
+
+**Cost.** Each waiting ask takes one more read and message in two windows. Its asker already repeats it once a window. A failed request's record names no contract, so a
+counterparty that guesses any request's id learns whether it failed, and its code. A model found that in review. Mending it would change the record's format.
+
+**Tests.** Four in `RejectionsTest` failed without the fix, from `anEndThatMissedAWithdrawalLearnsOfIt` to `aWithdrawnInvitationEndsToo`.
 
 ## Two small bugs of the same imports
 

@@ -11,7 +11,7 @@ known-9 show that no rule for three keepers closes theirs.
 ## The fix
 
 Any two quorums now share two keepers, and a keeper has one rule for every kind of start: it votes once it has caught up.
-[The manual](../../docs/keepers.md#the-log) has the rules.
+[The manual](../../docs/internals/architecture.md#the-keepers-log) has the rules.
 
 | bug | what happened | what happens now | test |
 |---|---|---|---|

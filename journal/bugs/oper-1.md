@@ -1,6 +1,6 @@
 # oper-1: a backup from the middle of a change of identity began an empty log
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** An operator backed up a node when `keys new-identity` said to, and lost the machine before the node had started under the new
 identity. The restored node was ready with no contracts.

@@ -1,6 +1,6 @@
 # oper-2: a node of 0.5.0 began an empty log under a new identity
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0. The fix of ops-1 caused it.
+**Found by** a model that tested the operator's tools during the work on 0.6.0. The fix of ops-1 caused it.
 
 **How it showed.** In the middle of an upgrade, `keys new-identity` accepted a pinned node with an empty disk. The node was then ready with no contracts.
 

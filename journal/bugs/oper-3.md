@@ -1,6 +1,6 @@
 # oper-3: `keys new-identity` exited with 1 after it had listed some parties
 
-**Found by** a model that tested the operator's tools in this round.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** One of a node's two parties could not pay a fee. The command exited with 1, and the other was listed under the new identity.
 

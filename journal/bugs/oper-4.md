@@ -1,6 +1,6 @@
 # oper-4: a node that a thief had fenced stayed down under its new identity
 
-**Found by** a model that tested the operator's tools in the round that made 0.6.0.
+**Found by** a model that tested the operator's tools during the work on 0.6.0.
 
 **How it showed.** After a second copy had fenced a node, the steps for a leaked identity failed at `keelrow restart`, and again after `down` and `up`.
 

@@ -1,6 +1,6 @@
 # oper-6: an election on a full disk made a replica set its whole log aside
 
-**Found by** a model that tested this round's code.
+**Found by** a model that tested the code for 0.6.0.
 
 **How it showed.** Two followers' disks were full when the leader restarted. Once there was room, both reported `mending`, and no block was made again.
 

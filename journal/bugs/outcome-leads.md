@@ -1,6 +1,6 @@
 # Leads on outcomes and exit codes
 
-**Found by** models that read or tested this round's fixes. Unless it says so, a row was found by reading, and then shown by its test.
+**Found by** models that read or tested the fixes for 0.6.0. Unless it says so, a row was found by reading, and then shown by its test.
 
 | how it showed | cause and fix | test |
 |---|---|---|

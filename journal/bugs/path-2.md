@@ -1,6 +1,6 @@
 # path-2: opens that were sent together failed, though a hub that had been busy had room
 
-**Found by** a model that tested this round's code on real processes. It also showed on 0.5.0.
+**Found by** a model that tested the code for 0.6.0 on real processes. It also showed on 0.5.0.
 
 **How it showed.** Of 40 opens that needed both of two hubs, four failed with `NO_PATH` or `NO_CAPACITY`, with $5.2 million free at one hub.
 

@@ -1,6 +1,6 @@
 # promise-1: a mark acted twice if only its first try gave an age
 
-Found by a model that tested the product in this round.
+Found by a model that tested the product during the work on 0.6.0.
 
 **How it showed.** A mark with `age_ms` was repeated without it 16 minutes later, and put the old price back.
 

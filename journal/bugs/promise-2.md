@@ -1,6 +1,6 @@
 # promise-2: a renewed blotter row was not counted
 
-Found by a model that tested the product in this round.
+Found by a model that tested the product during the work on 0.6.0.
 
 **How it showed.** A token with a limit of one cent renewed a $5,000,000 row for a year before it expired.
 

@@ -1,6 +1,6 @@
 # promise-4: a row could not be cancelled while its open was under way
 
-**Found by** a model that tested the promises on real processes during the work on 0.6.0. A tester of 0.5.0 had seen it once.
+**Found by** a model that tested the promises on real processes during the work on 0.6.0. A model that tested 0.5.0 had seen it once.
 
 **How it showed.** The seller's node had approved an offer, and the buyer was off. `blotter cancel` was refused as "already agreed" with nothing signed,
 and the trade opened when the buyer came back.

@@ -10,7 +10,7 @@ only each next state was checked.
 **Fix.** Both ends refuse such an open, and say to split it. The rules give the length that the state has when every month has realised all it can and
 is marked at twice the price. At $24.55 a tonne the most lots still open.
 
-**Test.** `StripsTest.aYearWhoseStateCouldGrowTooLongIsRefusedAtItsOpen`. The tester's script expected the open to succeed, so it now stops at the
+**Test.** `StripsTest.aYearWhoseStateCouldGrowTooLongIsRefusedAtItsOpen`. That model's script expected the open to succeed, so it now stops at the
 refusal.
 
 **Cost.** A strip that is open already keeps the fault, and one whose marks or collateral grow far past its terms can still meet the limit. Such a

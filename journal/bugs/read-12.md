@@ -1,6 +1,6 @@
 # read-12: one dead replica and one restart stop a ledger of three
 
-**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code. **It is open.**
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested the code for 0.6.0. **It is open.**
 
 **How it showed.** With one replica down, a second was killed and restarted. No block was made until the third was back. Nothing was lost.
 
@@ -22,3 +22,9 @@ neither goes on with A alone, but only while A's port refuses connections, since
 second history.
 
 The other half, a contract that freezes when one end is away for four minutes, is by design, and I did not work on it.
+
+## The known issue
+
+One replica of three is down, and a second restarts. The ledger stops until the first is back. Nothing is lost.
+
+**What to do.** Run five replicas, as `plan` does with five hosts. A running ledger can [grow](../../docs/operator.md#adding-and-removing-replicas).

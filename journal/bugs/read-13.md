@@ -1,6 +1,6 @@
 # read-13: two ways out of a double fault dropped confirmed data with no word
 
-**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code.
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested the code for 0.6.0.
 
 **How it showed.** Two replicas were emptied while the third was behind. A confirmed transfer of $500,000 was gone, and every node followed the new
 chain and said ready. Separately, a node that was killed and had lost its identity went on from version 120, where 124 was confirmed.

@@ -28,3 +28,9 @@ victim was due one. The argument does not cover that run itself, whose flood cam
 
 **Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail. An equal share would pass it and
 leave the bug open for many accounts, so a pass must not be read as a fix.
+
+## The known issue
+
+A richer party floods the ledger with claims. Until the flood ends your claims get in at one a block, or more slowly if it also fills the blocks. Even a single claim can wait. Answers are not delayed.
+
+**What to do.** Your share of claims goes by your money on the ledger. No rule can give more against many accounts.

@@ -1,6 +1,6 @@
 # read-3: a node that never ran 0.4 took made-up records
 
-**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code.
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested the code for 0.6.0.
 
 **How it showed.** Two keepers held a made-up log in 0.4's format. A node with an empty disk sealed it as its own, and then trusted anyone.
 

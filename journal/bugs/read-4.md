@@ -2,7 +2,7 @@
 
 This page is as of 0.6.0. [The quorum of 0.7.0](one-shared-keeper.md) closed what it leaves open.
 
-**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code.
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested the code for 0.6.0.
 
 **How it showed.** A payment of $50,000 was saved at keepers A and B while C was paused. The node lost its disk, A was paused, and B went back to an
 old disk and lied that it was current. The node started without the payment. A mere crash was as bad as a lost disk, since the node synced nothing.

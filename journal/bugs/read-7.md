@@ -1,6 +1,6 @@
 # read-7: the ledger was upgraded under an old node
 
-**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code.
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested the code for 0.6.0.
 
 **How it showed.** `replica upgrade` succeeded while a hub's node was on 0.4.0. That node stopped at the edition's first block, with $1,200,000 lent.
 

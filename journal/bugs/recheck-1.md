@@ -1,6 +1,6 @@
 # recheck-1: a token whose revocation was not saved worked again after a restart
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** With the keepers down, `token revoke` exited with 4 and the token stopped. After a restart it transferred $500,000.
 

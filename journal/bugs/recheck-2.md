@@ -1,6 +1,6 @@
 # recheck-2: a row that was cancelled as a duplicate kept its offer
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** 0.5.0 had saved one trade id in two Unicode forms, and the desk had cancelled the second. After the upgrade both rows were
 cancelled, and the first one's offer still opened the trade.

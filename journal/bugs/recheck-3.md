@@ -1,6 +1,6 @@
 # recheck-3: a status such as "❌ Cancelled" no longer cancelled a row
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** The row was bad, so with `--skip-bad-rows` the trade stayed on offer and opened.
 

@@ -1,6 +1,6 @@
 # recheck-4: a trading token's freeze or hand-off was refused when it was repeated after the upgrade
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** Both were `DONE` on 0.5.0. Repeated under the same ids on 0.6.0 they were `FAILED` with `FORBIDDEN`.
 

@@ -1,6 +1,6 @@
 # recheck-5: a cancellation written as a reversal let the live line open again
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A purchase was cancelled by a line with the side `sell`. The first file came again, counted as an amendment, and the trade opened.
 

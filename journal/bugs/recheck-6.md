@@ -1,6 +1,6 @@
 # recheck-6: a mark that 0.5.0 took by reference failed when it was repeated under a reused reference
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** After the upgrade the contract was settled and another opened under its reference. The mark's repeat was `FAILED`. No money moved.
 

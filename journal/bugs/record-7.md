@@ -1,6 +1,6 @@
 # record-7: an open in half days under a used id stopped the node
 
-**Found by** a model that checked clients' records against the promises, on this round's code.
+**Found by** a model that checked clients' records against the promises, on the code for 0.6.0.
 
 **How it showed.** An open of half days was sent again under its id with other terms. The node stopped, and stopped again at each repeat. It first
 showed as the rule `no-crash` on seed 8103, where the id was reused with another price.

@@ -1,6 +1,6 @@
 # record-8: a hub was promised its interest sooner than it might wait for it
 
-**Found by** a model that checked clients' records against the promises, on this round's code.
+**Found by** a model that checked clients' records against the promises, on the code for 0.6.0.
 
 **How it showed.** `ListMoney` promised a hub its principal and interest by one block. The first end was away, and the interest then stayed locked for
 a lease length.

@@ -1,6 +1,6 @@
 # repeat-1: a repeated bulk settlement exited with 1 under a new token
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `bulk settle` was run again under its id with another trading token, or after the upgrade. It exited with 1, though one row had
 been done and another then happened.

@@ -1,6 +1,6 @@
 # repeat-2: a repeat exited with 1 once its name meant another contract
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `contract reject` was done, the reference was offered again, and the same command under a new token was refused with
 `REQUEST_REUSED`.

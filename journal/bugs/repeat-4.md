@@ -1,6 +1,6 @@
 # repeat-4: a pending command's repeat was refused under a weaker token
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A transfer was pending. Its repeat under a trading token was `FAILED` with `FORBIDDEN`, and the transfer was then paid.
 

@@ -1,6 +1,6 @@
 # repeat-5: a request became done when a mark of 0.5.0 was filed
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** 0.5.0 had taken a mark under an id. After the upgrade a transfer under that id failed. Twenty marks later its repeat was `DONE`,
 with no money moved. So was a request that was pending over a restart, and a mark on another contract that came after the filing.

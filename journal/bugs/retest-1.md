@@ -1,6 +1,6 @@
 # retest-1: a done mark of 0.5.0 was failed after the upgrade
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** On 0.5.0 a script marked three contracts under one id. After the upgrade the repeats of the second and third were `FAILED` with
 `REQUEST_REUSED`. So was a mark whose id a transfer had taken.

@@ -1,6 +1,6 @@
 # retest-2: a node with no key confirmed a token's change without saving it
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A node started with an empty `party.keys`, and confirmed a lower limit and a revocation. With the keys back the old limit stood
 again, and with `tokens` from a backup the revoked token paid.

@@ -1,6 +1,6 @@
 # retest-3: the repeat of a request that named no party was failed
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A node with one party paid a transfer that named none. With a second key in `party.keys` the repeat was `FAILED` with `INVALID`.
 With only the other key, it would have been paid again from the other account. The command line also exited with 2 for a repeat whose party's key was

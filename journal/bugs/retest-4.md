@@ -1,6 +1,6 @@
 # retest-4: an import that was cut short counted whole against its token
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** Two keepers paused while a trading token imported 40,000 rows. 2,000 were entered, but all had counted, so the repeat did not fit
 the token's limit.

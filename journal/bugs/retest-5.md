@@ -1,6 +1,6 @@
 # retest-5: a revoked token cancelled a blotter row
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A `CancelBlotterRow` waited behind a large import. It was carried out 15 s after its token's revocation was confirmed.
 

@@ -1,6 +1,6 @@
 # retry-1: one failed read made keepers set whole files aside
 
-**Found by** a model that tested this round's fixes. The fix of store-3 caused it.
+**Found by** a model that tested the fixes for 0.6.0. The fix of store-3 caused it.
 
 **How it showed.** After a power cut, the first read of the log failed once at each of a node's keepers. Each moved its files to `data/damaged`. The
 node refilled them from its own disk, which lacked its last saves, and was ready without a confirmed $50,000.

@@ -1,6 +1,6 @@
 # retry-2: a log that had forked erased the keepers' good disks
 
-**Found by** a model that tested this round's fixes. It is [known-8](known-8.md) the other way round.
+**Found by** a model that tested the fixes for 0.6.0. It is [known-8](known-8.md) the other way round.
 
 **How it showed.** A node ran once on an empty disk and its keepers' old ones. When the keepers got their good disks back, the node refilled all
 three with its short log, and no copy of a contract was left.

@@ -1,6 +1,6 @@
 # retry-3: a node refused its own disk after a power cut in a change of identity
 
-**Found by** a model that tested this round's fixes. The fixes of ops-1 and store-11 caused it together.
+**Found by** a model that tested the fixes for 0.6.0. The fixes of ops-1 and store-11 caused it together.
 
 **How it showed.** The power failed in a node's first start under a new identity, when only one keeper had the new log. That keeper came back last.
 From then on the node died at each start, saying that its disk may be another node's. No record was lost.

@@ -1,6 +1,6 @@
 # retry-4: a replica whose open log file was deleted exited
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** With one replica down, another's open file was deleted. It exited within 10 s and waited for a quorum, so the ledger stopped. 0.5.0
 had run on.

@@ -1,6 +1,6 @@
 # review-1: a printed repeat exited with 1, and its command then happened
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** The repeat's token had expired, so it was refused before it reached its request. The other end then approved the unwind.
 

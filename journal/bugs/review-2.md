@@ -1,6 +1,6 @@
 # review-2: a printed repeat exited with 1 once its reference was shared
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A third party offered a contract under the reference, so the repeat found two. The unwind then happened.
 

@@ -1,6 +1,6 @@
 # review-3: an operator's command that lost its output exited with 1
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** With output on a full disk, `keys new-identity` replaced the identity and exited with 1.
 

@@ -1,6 +1,6 @@
 # review-4: a request that the node turned away was called pending
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `policy --distrust` on a node of 0.5.0 was refused for an unknown field, and exited with 3.
 

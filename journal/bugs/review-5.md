@@ -1,6 +1,6 @@
 # review-5: a change to a token that timed out took effect at the next restart
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** With two keepers paused, `token update` exited with 4, and the list kept the $1,000 limit. After a restart the limit was
 $5,000,000.

@@ -1,6 +1,6 @@
 # review-6: a disk that 0.5.0 closed in good order was said not to have been
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `keys new-identity` refused it when its identity was lost.
 

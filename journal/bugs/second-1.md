@@ -1,6 +1,6 @@
 # second-1: a publisher that changed its form of an accent starved the other form
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** Once a name had been posted in both forms, the publisher could go on in the composed one with no question asked. Two forwards that
 differed only in that form paid $0 and $32,727.

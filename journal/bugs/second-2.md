@@ -1,6 +1,6 @@
 # second-2: a row's offer outlived its month after the ledger had stood still
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** The replicas were paused for 45 s just before a month's end. The row's offer then stood for that long past it, and opened at known
 values.

@@ -1,6 +1,6 @@
 # second-3: an ended contract kept an offer under the same id from being cancelled
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** A trade was opened by hand, settled, and offered again under its id. A cancelling line was accepted, the offer stood, and it
 opened.

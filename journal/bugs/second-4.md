@@ -1,6 +1,6 @@
 # second-4: dropping a heading's brackets dropped its meaning
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `Trade (Status)` and `Price (Currency)` were no longer read, so a cancelled trade and one in euros opened. `Status (Invoice)`
 cancelled a live one, and a line `Grand Total` stopped its file. 0.5.0 read all of these rightly.

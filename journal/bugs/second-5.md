@@ -1,6 +1,6 @@
 # second-5: entries of a new day were hidden after the audit disk was full over midnight
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** `ListAudit` with `since_ms` left out the new day's entries for good.
 

@@ -1,6 +1,6 @@
 # second-6: a trade that was cancelled, booked and cancelled again opened from its first file
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** The first file counted as an amendment, and the trade opened.
 

@@ -1,6 +1,6 @@
 # second-7: a blotter rewrote an index's name to a form that an old publisher never posts
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** With the publisher on 0.5.0, both desks' blotters composed the name's accent, and the forward got no values. The same files worked
 on 0.5.0.

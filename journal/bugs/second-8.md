@@ -1,6 +1,6 @@
 # second-8: an emptied audit file made the list fail
 
-**Found by** a model that tried to break this round's fixes on real processes.
+**Found by** a model that tried to break the fixes for 0.6.0 on real processes.
 
 **How it showed.** After a file had been emptied to make room, `ListAudit` failed with `INTERNAL`.
 

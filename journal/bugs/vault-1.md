@@ -12,7 +12,7 @@ and C. A and the node lost their disks while C was paused. A counted on B's word
 **The same mistake elsewhere.** A keeper also forgot its pledge to a peer that was replaced and then put back without a restart. Once it has dropped a
 peer that may hold its pledge, it now believes a new peer whose first answer claims one, and takes it back.
 
-**Tests.** That of vault-2, and `PledgeTest.aPledgeIsTakenBackFromAPeerThatWasReplacedForAWhile`, which failed before. The tester's script passes.
+**Tests.** That of vault-2, and `PledgeTest.aPledgeIsTakenBackFromAPeerThatWasReplacedForAWhile`, which failed before. That model's script passes.
 
 **Cost.** That of vault-2.
 

@@ -9,7 +9,7 @@ and A took D's place. It logged `Caught up for node` at once, and the node was r
 
 **Fix.** Whenever a node joins a keeper's list, its replica begins a new life (`Replica.rejoin`), and counts by the rules for a restart.
 
-**Test.** `KeeperServerTest.aKeeperThatServesANodeAgainCountsOnlyOnceItHasCaughtUp`, which failed before. The tester's script passes.
+**Test.** `KeeperServerTest.aKeeperThatServesANodeAgainCountsOnlyOnceItHasCaughtUp`, which failed before. That model's script passes.
 
 **Cost.** A keeper that is given a node again needs both of its peers, or one that holds its pledge, before it counts.
 

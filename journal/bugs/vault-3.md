@@ -9,7 +9,7 @@ payment, where the manual says that it refuses to start. The loss of three disks
 
 **Cause.** `ReplicatedLog.onState` confirms a save that all three keepers have, whatever `data/last-save` holds.
 
-**A fix that was tried.** Without the line `confirm(writer.heldByAll())`, every confirmation waits for that file's sync. The tester's script and the test
+**A fix that was tried.** Without the line `confirm(writer.heldByAll())`, every confirmation waits for that file's sync. That model's script and the test
 below then passed, and an update's median took 23.6 to 23.8 ms against 23.5 to 26.6 ms, in two runs each. It changes the path of every save, and
 there was no time to run the other fault tests on it, so it was not kept. Nothing is known against it, except that a slow disk would slow all saves.
 

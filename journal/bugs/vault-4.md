@@ -7,5 +7,5 @@ without the saves that only the new files had.
 
 **Cause.** `Mending.onPutBack` marked only the nodes that were listed at that start.
 
-**Fix, test and cost.** See [mend-1](mend-1.md), whose marks name the set of files that holds each node's last saves. The tester's script passed once
+**Fix, test and cost.** See [mend-1](mend-1.md), whose marks name the set of files that holds each node's last saves. That model's script passed once
 it was adapted to those marks. Nobody else checked that adaptation.

@@ -6,5 +6,5 @@
 
 **Cause.** A put-back was known only by the file `incomplete`, which such marks did not keep.
 
-**Fix, test and cost.** See [mend-1](mend-1.md), whose marks name the set of files that holds each node's last saves. The tester's script passed once
+**Fix, test and cost.** See [mend-1](mend-1.md), whose marks name the set of files that holds each node's last saves. That model's script passed once
 it was adapted to those marks. Nobody else checked that adaptation.

@@ -23,8 +23,8 @@ at most. Work that has long waited for a fresh view now counts as being behind.
 
 **The first fix was too wide.** It gave the hour after any restart or lag, and so told every end that its money would be back an hour later than 0.6.0 did.
 Every end also waited three hours after a late verdict, so one that never slept missed the promised block for a torn open's stake. Now the hour follows
-only a pause of over an hour, or a start over a window after the wait's end. The three hours are only for a verdict that came before a start or waking, or
-within an hour of it. A node cannot tell how long it was stopped, so a brief restart around a late verdict still gets them.
+only an absence of over an hour. The three hours are only for a verdict that came before such a waking, or within an hour of it.
+A party [saves when it ran](restarted-waits.md), so it can tell a brief restart from a sleep.
 
 **A resize that failed after waking** had another cause. Its move was queued, and its new lease then stopped counting for a moment, as it does while a
 later term is unsaved. The proposer dropped the move, and now keeps it. `QueuedMovesTest` failed without that.

@@ -1,5 +1,5 @@
 // Works through a desk's and a hub's day in Chromium, on the network of `keelrow demo --keep`.
-// docs/console.md says how to run it.
+// docs/internals/architecture.md says how to run it.
 
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 
 /**
@@ -13,9 +14,11 @@ import java.util.Optional;
 public record AddressFile(Path folder) {
   /** With no address, it removes the file. */
   public void write(Optional<URI> address) throws IOException {
-    Files.deleteIfExists(file());
     if (address.isPresent()) {
-      Files.writeString(file(), address.get() + "\n");
+      Path draft = Files.writeString(folder.resolve("api.url.new"), address.get() + "\n");
+      Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.deleteIfExists(file());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
@@ -184,6 +185,34 @@ public record Backup(String node, Blob genesis, Map<String, Blob> own, Map<Strin
             home.data(),
             "ledger",
             Invitation.of(site).upToDateFor(site).ledger()));
+    if (listen != null && !listen.equals(old.listen()) && Standbys.isDiallable(listen)) {
+      changeHost(home, old.listen().host(), listen.host());
+    }
+  }
+
+  /** Or the node would publish the old machine's address, and try to listen on it. */
+  private static void changeHost(Home home, String from, String to) {
+    UnaryOperator<Address> moved =
+        at ->
+            at.host().equals(from) && !at.equals(Address.loopback(at.port()))
+                ? new Address(to, at.port())
+                : at;
+    NodeSettings old = home.config().nodeSettings();
+    var next =
+        new NodeSettings(
+            moved.apply(old.api()),
+            old.tokens(),
+            old.keys(),
+            old.policy(),
+            old.tls(),
+            old.archive(),
+            old.lostSegments(),
+            null);
+    TomlFiles.change(home.configFile(), Map.of("node", old), Map.of("node", next));
+    if (home.config().monitor() instanceof Address monitor) {
+      TomlFiles.change(
+          home.configFile(), Map.of("monitor", monitor), Map.of("monitor", moved.apply(monitor)));
+    }
   }
 
   /** Or the node would move its log back to keepers that it has left since the backup. */

@@ -76,7 +76,11 @@ public record Blueprint(
     }
 
     public Server {
-      require(name.matches("[A-Za-z][A-Za-z0-9-]*"), "'" + name + "' is not a process's name");
+      require(
+          name.matches("[A-Za-z][A-Za-z0-9-]*"),
+          "'"
+              + name
+              + "' is not a process's name, which is a letter and then letters, digits or hyphens");
     }
   }
 

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  * Chooses the machines of each node's keepers: those with the least work for each core. It avoids
  * machines that already keep another node together, so the loss of one falls on many. It leaves
  * alone the machines that updates keep busy; see journal/keeper-placement.md. A node's own machine
- * is the last choice. Before all of that, no site gets more than the node can do without.
+ * and its standby's are the last choices. Before all of that, no site gets more than the node can
+ * do without.
  */
 final class KeeperChoice {
   /** What keeping a node costs, as a part of what running it does. */
@@ -27,6 +28,7 @@ final class KeeperChoice {
   private final List<Machine> machines;
   private final int count;
   private final List<Integer> eligible;
+  private final List<List<Integer>> copies;
   private final List<Long> loads;
   private final double usualLoad;
   private final int mostServed;
@@ -35,12 +37,18 @@ final class KeeperChoice {
   private final Map<Set<Integer>, Integer> keptTogether = new HashMap<>();
 
   /**
-   * The nodes with these loads are dealt round the machines, of which there are enough.
+   * There must be enough machines.
    *
    * @param count how many keepers each node has
+   * @param copies for each node, its machine and that of any standby, which may get all of its load
    * @param ends for each machine, of how many updates a second its traders are an end
    */
-  KeeperChoice(List<Machine> machines, int count, List<Long> loads, double[] ends) {
+  KeeperChoice(
+      List<Machine> machines,
+      int count,
+      List<List<Machine>> copies,
+      List<Long> loads,
+      double[] ends) {
     this.machines = machines;
     this.count = count;
     List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
@@ -50,13 +58,16 @@ final class KeeperChoice {
         new FailureDomains(machines).canKeepOn(roomy.stream().map(machines::get).toList(), count)
             ? roomy
             : all;
+    this.copies = copies.stream().map(its -> its.stream().map(machines::indexOf).toList()).toList();
     this.loads = loads;
     this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
     this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(count * loads.size(), eligible.size());
     this.work = new double[machines.size()];
     this.served = new int[machines.size()];
     for (int node = 0; node < loads.size(); node++) {
-      work[node % machines.size()] += loads.get(node);
+      for (int machine : this.copies.get(node)) {
+        work[machine] += loads.get(node);
+      }
     }
   }
 
@@ -82,7 +93,7 @@ final class KeeperChoice {
               .filter(i -> !own.contains(i))
               .min(
                   Comparator.<Integer>comparingLong(i -> excessInSite(i, own))
-                      .thenComparing(i -> i == node % machines.size())
+                      .thenComparing(i -> copies.get(node).contains(i))
                       .thenComparing(i -> served[i] >= mostServed)
                       .thenComparingDouble(i -> workWith(i, cost, own))
                       .thenComparing(Comparator.reverseOrder()))

@@ -1,19 +1,28 @@
 package org.keelrow.deploy;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -21,6 +30,8 @@ import org.keelrow.protocol.crypto.Hash;
 public record Newcomers(Site site, Invitation invitation) {
   /** A member's node is idle most of the time, and shares a laptop with other work. */
   private static final List<String> MEMBER_FLAGS = List.of("-Xmn24m");
+
+  private static final int DIRECTORY_SECONDS = 10;
 
   /** A keeper with the default offer. */
   public Endpoint addKeeper(Server server) {
@@ -62,6 +73,16 @@ public record Newcomers(Site site, Invitation invitation) {
     Rewiring.checkKeepers(keepers);
     // A name that the ledger would refuse is found before anything is written.
     var _ = new Profile(server.name(), "", Hash.ZERO, offer);
+    Path noted = site.home(server.name()).folder().resolve("registration.txt");
+    if (Files.exists(noted)) {
+      throw new DeployException(
+          "%s already has a process called %s. Its registration is in %s, and 'keelrow up' starts it."
+              .formatted(site.folder(), server.name(), noted));
+    }
+    if (isTaken(server.name())) {
+      throw new DeployException(
+          "The network already has a party called " + server.name() + ". Choose another name.");
+    }
     Profile profile = Layout.profile(server.name(), admit(server), offer);
     byte[] seed = Keys.random();
     Server sized =
@@ -78,9 +99,22 @@ public record Newcomers(Site site, Invitation invitation) {
         site, node, invitation.ledger(), keepers, new LinkedHashMap<>(Map.of(server.name(), seed)));
     Registration registration =
         Registration.sign(site.genesis().network().id(), Ed25519.SCHEME.signer(seed), profile);
-    TextFiles.write(
-        site.home(server.name()).folder().resolve("registration.txt"), registration.toString());
+    TextFiles.write(noted, registration.toString());
     return registration;
+  }
+
+  /** If the ledger does not say in time, it is left to the sponsor to find out. */
+  private boolean isTaken(String name) {
+    var directory = new CompletableFuture<List<Status>>();
+    var network = GenesisFile.read(invitation.genesis()).network();
+    try (var transport = new Transport(Identity.generate(), null, 1);
+        var ledger = new LedgerClient(transport, invitation.ledger(), network);
+        var _ = ledger.follow(List.of(), block -> directory.complete(block.statuses()))) {
+      return directory.completeOnTimeout(List.of(), DIRECTORY_SECONDS, SECONDS).join().stream()
+          .anyMatch(
+              status ->
+                  status instanceof Status.Listing party && party.profile().name().equals(name));
+    }
   }
 
   private Endpoint admit(Server server) {

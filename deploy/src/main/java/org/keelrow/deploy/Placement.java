@@ -83,7 +83,11 @@ public final class Placement {
   private final List<String> keepers = new ArrayList<>();
   private final List<String> nodes = new ArrayList<>();
   private final Map<String, List<String>> keepersOf = new HashMap<>();
+  private final List<Machine> working;
   private final List<Machine> spare;
+  private final int keeperCount;
+  private final List<Long> loads;
+  private final double[] ends;
   private final FailureDomains domains;
 
   /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
@@ -113,30 +117,23 @@ public final class Placement {
       double updates) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
-    List<Machine> working = working(all, replicaCount, keeperCount);
+    this.keeperCount = keeperCount;
+    working = working(all, replicaCount, keeperCount);
     domains = new FailureDomains(all);
     spare = all.size() > Math.max(keeperCount, replicaCount) || hasSites() ? working : List.of();
     for (Machine machine : domains.interleaved().subList(0, replicaCount)) {
       replicas.add(seat(machine, "ledger-" + replicas.size(), Kind.REPLICA));
     }
     // An update has two ends, and no hub sees it.
-    double[] ends = new double[working.size()];
+    ends = new double[working.size()];
     for (int i = hubNodes.size(); i < nodes.size(); i++) {
       ends[i % working.size()] += 2 * updates / traderNodes.size();
     }
-    List<List<Machine>> keeping =
-        new KeeperChoice(working, keeperCount, nodes.stream().map(load::applyAsLong).toList(), ends)
-            .choose();
-    Set<Machine> used = keeping.stream().flatMap(List::stream).collect(Collectors.toSet());
-    Map<Machine, String> keeperOn = new HashMap<>();
-    for (Machine machine : working.stream().filter(used::contains).toList()) {
-      keepers.add(seat(machine, "keeper-" + keepers.size(), Kind.KEEPER));
-      keeperOn.put(machine, keepers.getLast());
-    }
+    loads = nodes.stream().map(load::applyAsLong).toList();
     for (int i = 0; i < nodes.size(); i++) {
       seat(working.get(i % working.size()), nodes.get(i), Kind.NODE);
-      keepersOf.put(nodes.get(i), keeping.get(i).stream().map(keeperOn::get).toList());
     }
+    placeKeepers();
   }
 
   /** The machines that run keepers and nodes. */
@@ -188,6 +185,36 @@ public final class Placement {
                 free.remove(machine);
                 seat(machine, Standbys.nameFor(node), Kind.NODE);
               });
+    }
+    placeKeepers();
+  }
+
+  /** Chooses them afresh, for the nodes and standbys that are placed by now. */
+  private void placeKeepers() {
+    keepers.forEach(machines::remove);
+    keepers.clear();
+    seats.values().forEach(sharing -> sharing.removeIf(seat -> seat.kind == Kind.KEEPER));
+    seats.values().removeIf(List::isEmpty);
+    List<List<Machine>> copies =
+        nodes.stream()
+            .map(
+                node ->
+                    Stream.of(node, Standbys.nameFor(node))
+                        .filter(machines::containsKey)
+                        .map(this::machineOf)
+                        .toList())
+            .toList();
+    List<List<Machine>> keeping =
+        new KeeperChoice(working, keeperCount, copies, loads, ends).choose();
+    Set<Machine> used = keeping.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<Machine, String> keeperOn = new HashMap<>();
+    for (Machine machine : working.stream().filter(used::contains).toList()) {
+      keepers.add(seat(machine, "keeper-" + keepers.size(), Kind.KEEPER));
+      keeperOn.put(machine, keepers.getLast());
+    }
+    seats.values().forEach(sharing -> sharing.sort(Comparator.comparing(Seat::kind)));
+    for (int i = 0; i < nodes.size(); i++) {
+      keepersOf.put(nodes.get(i), keeping.get(i).stream().map(keeperOn::get).toList());
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * What one process may use.
  *
  * @param threads how many cores it spreads its work over
+ * @param heapMb its heap, in megabytes
  * @param flags more JVM flags, which override the usual ones
  */
 public record Resources(int threads, int heapMb, List<String> flags) {

@@ -105,7 +105,7 @@ public final class Standbys {
     }
   }
 
-  private static boolean isDiallable(Address address) {
+  static boolean isDiallable(Address address) {
     return address.port() != 0
         && !(address.literal() instanceof InetAddress ip && ip.isAnyLocalAddress());
   }

@@ -33,6 +33,20 @@ class PlacementTest {
         IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList());
   }
 
+  @Test
+  void aStandbysMachineIsNotTakenForAnIdleOne() {
+    Placement placement = place(24, 3, 4, 10, 10);
+
+    placement.addStandbys(List.of("hubs-0"));
+
+    Machine standby = placement.machineOf(Standbys.nameFor("hubs-0"));
+    assertThat(placement.nodes(Map.of()))
+        .extracting(node -> node.server().name())
+        .filteredOn(node -> placement.keeping(node).contains(standby))
+        .hasSizeLessThanOrEqualTo(4)
+        .doesNotContain("hubs-0");
+  }
+
   @ParameterizedTest
   @CsvSource({"4,1,0", "12,3,3", "12,6,3", "100,40,40"})
   void hubsGetStandbysWhileThereAreMachinesWithNoHubOrReplica(

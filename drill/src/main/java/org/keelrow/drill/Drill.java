@@ -34,10 +34,17 @@ public final class Drill {
   private final Run run;
   private final Publisher publisher;
   private final List<Hooks> hooks;
+  private final Consumer<ObjectNode> save;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
   private Drill(
-      Market market, Testbed network, Drivers crew, Threads threads, Consumer<String> log) {
+      Market market,
+      Testbed network,
+      Drivers crew,
+      Threads threads,
+      Consumer<String> log,
+      Consumer<ObjectNode> save) {
+    this.save = save;
     this.scenario = market.scenario();
     this.network = network;
     this.crew = crew;
@@ -57,27 +64,40 @@ public final class Drill {
     Market market = new Market(scenario);
     try (LocalNetwork network = new LocalNetwork(market, folder, cores)) {
       log.accept("starting " + network.processes() + " processes in " + folder);
-      return runOn(network, new Drivers(1), market, log).put("cores", cores);
+      return runOn(network, new Drivers(1), market, log, _ -> {}).put("cores", cores);
     }
   }
 
-  /** The same on a new network that already runs on other machines, laid out in the folder. */
+  /**
+   * The same on a new network that already runs on other machines, laid out in the folder.
+   *
+   * @param save is given the report so far, before each phase and before the audit
+   */
   public static ObjectNode attach(
-      Scenario scenario, Path folder, Drivers crew, Consumer<String> log) {
+      Scenario scenario,
+      Path folder,
+      Drivers crew,
+      Consumer<String> log,
+      Consumer<ObjectNode> save) {
     Market market = new Market(scenario);
     try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
       log.accept("attaching to " + network.processes() + " processes");
-      return runOn(network, crew, market, log);
+      return runOn(network, crew, market, log, save);
     }
   }
 
-  static ObjectNode runOn(Testbed network, Drivers crew, Market market, Consumer<String> log) {
-    return runOn(network, crew, market, log, Drill::perform);
+  static ObjectNode runOn(
+      Testbed network,
+      Drivers crew,
+      Market market,
+      Consumer<String> log,
+      Consumer<ObjectNode> save) {
+    return runOn(network, crew, market, log, save, Drill::perform);
   }
 
   /** Opens the book and runs the phases, with no audit. */
   static void load(Testbed network, Market market) {
-    runOn(network, new Drivers(1), market, _ -> {}, Drill::trade);
+    runOn(network, new Drivers(1), market, _ -> {}, _ -> {}, Drill::trade);
   }
 
   private static ObjectNode runOn(
@@ -85,13 +105,14 @@ public final class Drill {
       Drivers crew,
       Market market,
       Consumer<String> log,
+      Consumer<ObjectNode> save,
       Function<Drill, ObjectNode> script) {
     try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {
             network.awaitReady(threads);
             crew.awaitAssistants();
-            return script.apply(new Drill(market, network, crew, threads, log));
+            return script.apply(new Drill(market, network, crew, threads, log, save));
           });
     }
   }
@@ -124,6 +145,7 @@ public final class Drill {
 
   private ObjectNode perform() {
     trade();
+    save.accept(report);
     hooks.forEach(Hooks::afterPhases);
     if (scenario.cashOut()) {
       new CashOut(run).perform();
@@ -148,6 +170,7 @@ public final class Drill {
     ArrayNode entries = report.putArray("phases");
     for (Traffic traffic : phases) {
       run.log("phase " + traffic.phase().name());
+      save.accept(report);
       ObjectNode entry =
           entries
               .addObject()

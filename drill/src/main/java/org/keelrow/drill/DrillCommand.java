@@ -2,7 +2,6 @@ package org.keelrow.drill;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -144,7 +143,7 @@ public final class DrillCommand implements Callable<Integer> {
 
   private boolean runThere(Scenario scenario, Path folder) throws IOException {
     if (leader == null) {
-      return conclude(Drill.attach(scenario, folder, new Drivers(1), this::log));
+      return conclude(Drill.attach(scenario, folder, new Drivers(1), this::log, this::save));
     }
     Address address;
     try {
@@ -162,7 +161,7 @@ public final class DrillCommand implements Callable<Integer> {
       }
       Drivers crew = new Drivers(drivers);
       crew.listen(transport, address);
-      return conclude(Drill.attach(scenario, folder, crew, this::log));
+      return conclude(Drill.attach(scenario, folder, crew, this::log, this::save));
     }
   }
 
@@ -180,11 +179,19 @@ public final class DrillCommand implements Callable<Integer> {
     }
   }
 
-  /** Writes and prints the report, and says whether the audit is clean. */
-  private boolean conclude(ObjectNode report) throws IOException {
+  private void save(ObjectNode report) {
     if (reportFile != null) {
-      new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(reportFile.toFile(), report);
+      try {
+        Files.writeString(reportFile, report.toPrettyString());
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot write " + reportFile, e);
+      }
     }
+  }
+
+  /** Writes and prints the report, and says whether the audit is clean. */
+  private boolean conclude(ObjectNode report) {
+    save(report);
     Summaries.whole(report).forEach(spec.commandLine().getOut()::println);
     boolean clean = Drill.isClean(report);
     spec.commandLine()

@@ -15,7 +15,15 @@ import picocli.CommandLine.Spec;
 /** {@code keelrow train}. */
 @Command(
     name = "train",
-    description = "Make the cache with which replicas, keepers and nodes start quickly.")
+    description = "Make the cache with which replicas, keepers and nodes start quickly.",
+    footer = {
+      "%nTo spare other hosts this work, run it on one, and copy its whole installation"
+          + " to those that have the same JDK. Keep the files' times, unless the service's"
+          + " user owns them. Any added rules must be at the same path on each host.",
+      "%nThe cache is 'lib/servers-HASH.aot', of about 120 MB. If 'lib' cannot be written it"
+          + " goes to '~/.cache/keelrow', so give the service's user a home. You can delete it"
+          + " at any time. A damaged one is ignored, with '[aot]' lines in the log."
+    })
 public final class TrainCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 

@@ -12,7 +12,10 @@ record Figures(SyncLoop loop, Peers peers, Quotas quotas) {
     for (Fingerprint log : roster.byLog().keySet()) {
       String[] label = {"node", roster.name(log)};
       scrape.gauge(
-          "keeper.node.bytes", "Disk that a node's records take", quotas.bytes(log), label);
+          "keeper.node.bytes",
+          "Disk that a node's records take, by node",
+          quotas.bytes(log),
+          label);
     }
     loop.call(
         () -> {
@@ -26,21 +29,21 @@ record Figures(SyncLoop loop, Peers peers, Quotas quotas) {
     String[] label = {"node", log.node()};
     scrape.gauge(
         "keeper.node.caught.up",
-        "1 once it has caught up for a node",
+        "1 once it has caught up and counts, by node",
         log.isCurrent() ? 1 : 0,
         label);
     Quotas.Excess excess = quotas.excess(log.id);
     scrape.gauge(
         "keeper.node.over.quota",
-        "1 while a node has stored too much",
+        "1 while a node has stored too much, by node",
         excess == null ? 0 : 1,
         label);
     scrape.gauge(
         "keeper.node.refused",
-        "1 while nothing more is saved for it",
+        "1 while nothing more is saved, by node",
         excess != null && excess.refused() ? 1 : 0,
         label);
     scrape.gauge(
-        "keeper.node.entry", "The last entry of a node's log", log.replica.head().seq(), label);
+        "keeper.node.entry", "The last entry of the log, by node", log.replica.head().seq(), label);
   }
 }

@@ -73,7 +73,7 @@ public final class KeeperServer implements AutoCloseable {
           peers.tick();
           vault.tick();
         });
-    sealCheck = new SealCheck(vault, loop);
+    sealCheck = new SealCheck(vault, loop, peers::isWaitedFor);
     histories.start(quotas);
   }
 

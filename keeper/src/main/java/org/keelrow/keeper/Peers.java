@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.CatchUp;
 import org.keelrow.keeper.disk.Vault;
@@ -175,6 +176,7 @@ final class Peers implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).factory());
   private volatile Roster roster = Roster.of(List.of());
   private volatile Set<Fingerprint> admitted = Set.of();
+  private volatile Set<Fingerprint> stalled = Set.of();
   private boolean closed;
 
   Peers(Transport transport, Vault vault, SyncLoop loop, DamagedFiles damaged) {
@@ -192,6 +194,11 @@ final class Peers implements AutoCloseable {
   /** Whether this is a served node, or one of their keepers. From any thread. */
   boolean admits(Fingerprint identity) {
     return admitted.contains(identity);
+  }
+
+  /** Whether a log seems to have no quorum until this keeper votes. From any thread. */
+  boolean isWaitedFor(Fingerprint log) {
+    return stalled.contains(log);
   }
 
   @Nullable ServedLog log(Fingerprint id) {
@@ -213,6 +220,11 @@ final class Peers implements AutoCloseable {
 
   void tick() {
     logs().forEach(ServedLog::tick);
+    stalled =
+        logs.values().stream()
+            .filter(log -> !log.isCurrent() && log.acceptor.isNeededForQuorum())
+            .map(log -> log.id)
+            .collect(Collectors.toSet());
     if (logs.values().stream().anyMatch(log -> !log.dialled.equals(log.acceptor.peers()))) {
       redial();
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Fingerprint;
@@ -26,8 +27,8 @@ final class SealCheck implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("seal-check").factory());
 
-  SealCheck(Vault vault, SyncLoop loop) {
-    thread.execute(() -> run(vault, loop));
+  SealCheck(Vault vault, SyncLoop loop, Predicate<Fingerprint> isUrgent) {
+    thread.execute(() -> run(vault, loop, isUrgent));
   }
 
   @Override
@@ -36,13 +37,13 @@ final class SealCheck implements AutoCloseable {
     thread.close();
   }
 
-  private static void run(Vault vault, SyncLoop loop) {
+  private static void run(Vault vault, SyncLoop loop, Predicate<Fingerprint> isUrgent) {
+    CheckQueue.Check check =
+        (log, yieldPoint) -> loop.execute(vault.compareWithSeal(log, yieldPoint));
     try {
       while (true) {
         long began = System.nanoTime();
-        for (Fingerprint node : smallestFirst(vault)) {
-          loop.execute(vault.compareWithSeal(node));
-        }
+        new CheckQueue(smallestFirst(vault), isUrgent, check).run();
         vault.findOlderEntries();
         long rest = Math.max(LEAST_REST_NANOS, REST_PER_WORK * (System.nanoTime() - began));
         Thread.sleep(Duration.ofNanos(rest));

@@ -13,13 +13,16 @@ import org.keelrow.protocol.ledger.Ledger;
 record Figures(Chain chain, Intake intake, Archive archive) {
   void addTo(Scrape scrape, boolean leads) {
     scrape.gauge("replica.leader", "1 if it leads", leads ? 1 : 0);
-    scrape.counter("signatures.checked", "By the whole process", Ed25519.SCHEME.checked());
     scrape.counter(
-        "replica.archived.bytes", "Since the archive began, without its states", archive.length());
+        "signatures.checked", "Signatures checked by the whole process", Ed25519.SCHEME.checked());
+    scrape.counter(
+        "replica.archived.bytes",
+        "The history that it has archived, without the copies of its state",
+        archive.length());
     for (Traffic traffic : Traffic.values()) {
       scrape.gauge(
           "replica.unchecked.bytes",
-          "Submissions that wait to be checked",
+          "Submissions that wait to be checked, by traffic. If answers stay here, add cores",
           intake.bytesWaiting(traffic),
           "traffic",
           label(traffic));
@@ -35,7 +38,11 @@ record Figures(Chain chain, Intake intake, Archive archive) {
         "replica.open.windows", "Claims and hand-offs not decided yet", ledger.openWindows());
     for (Lane lane : List.of(Lane.ANSWERS, Lane.HAND_OFFS, Lane.CLAIMS, Lane.REST)) {
       scrape.gauge(
-          "replica.queued", "What waits for a block", ledger.waiting(lane), "lane", label(lane));
+          "replica.queued",
+          "What waits for a block, by lane",
+          ledger.waiting(lane),
+          "lane",
+          label(lane));
     }
     return scrape;
   }

@@ -64,7 +64,13 @@ public final class Problems {
     for (Problem problem : all) {
       String kind = problem.kind().name().toLowerCase(Locale.ROOT);
       scrape.gauge(
-          "problem", "1 for each problem that it has", 1, "kind", kind, "cause", problem.cause());
+          "problem",
+          "1 for each problem that it has, by kind and cause",
+          1,
+          "kind",
+          kind,
+          "cause",
+          problem.cause());
     }
   }
 }

@@ -12,17 +12,21 @@ import org.jspecify.annotations.Nullable;
  * Everything that a ledger replica, a keeper or a node is told at its start. In the TOML file,
  * paths are relative to the file; here they are absolute.
  *
- * @param listen where it accepts other processes
- * @param identity the file of its TLS {@link Identity}
+ * @param role one of "ledger", "keeper" and "node"
+ * @param name what the process is called
+ * @param listen where it accepts other processes. A node with port 0 is called through relays.
+ * @param identity the file of its TLS key and certificate, with mode 600
  * @param genesis the file of the network's encoded genesis
  * @param data the folder of its state, which holds no key
  * @param proxy a SOCKS5 proxy for all its outgoing connections
  * @param threads how many cores it should spread its work over; 0 or absent is 1
  * @param ledger every replica of the ledger, in the same order in every config
- * @param keepers the keepers that a node is to have. Its log moves to this list by itself.
- * @param serves the nodes that a keeper serves
+ * @param keepers the four or six keepers that a node is to have. Its log moves to this list by
+ *     itself.
+ * @param serves the nodes that a keeper serves, beside those that it admits by itself. A change
+ *     needs no restart, and deletes no records.
  * @param node what only a node needs
- * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
+ * @param monitor where it serves its health and metrics, if not at a free port on loopback
  * @param seat a replica's number, if that is not its place in {@code ledger}
  * @param archiveDays for how long a replica keeps the ledger's history, if not for good
  * @param standby a node's other copy, whichever of the two serves
@@ -57,10 +61,11 @@ public record ProcessConfig(
   /**
    * A node that a keeper serves.
    *
-   * @param fingerprint of the node's TLS identity
+   * @param fingerprint the fingerprint of the node's TLS identity
    * @param log the id of its log, if that is not the same
    * @param secondKey the key to which that log has moved from the one that is its id, if any
-   * @param keepers whom to ask for the log, if the keeper has lost its own list of them
+   * @param keepers whom to ask for the log, if the keeper has lost its own list of them. The log
+   *     says who votes.
    * @param quotaMb the most disk that its records may take, if there is such a limit
    */
   public record Served(
@@ -115,9 +120,11 @@ public record ProcessConfig(
   /**
    * @param api where the client API listens
    * @param tokens the file of the API's access tokens
-   * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party
+   * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party, and the
+   *     key of its log
    * @param policy the starting policy of its parties, by field name; absent fields keep defaults
-   * @param tls required unless {@code api} is a loopback address
+   * @param tls the API's certificate and key, which are required unless {@code api} is a loopback
+   *     address
    * @param archive where release 0.6 or earlier kept old events, if not beside the data folder
    * @param lostSegments the numbers of segments of its history that it is to stop waiting for
    * @param address what other nodes dial, if that is not {@code listen}
@@ -154,7 +161,12 @@ public record ProcessConfig(
     }
   }
 
-  /** The PEM files of the client API's certificate chain and its private key. */
+  /**
+   * The files for the client API's TLS.
+   *
+   * @param certificate the PEM file of the certificate, with its chain
+   * @param key the PEM file of its private key, with mode 600
+   */
   public record ApiTls(
       @JsonProperty(required = true) Path certificate, @JsonProperty(required = true) Path key) {}
 

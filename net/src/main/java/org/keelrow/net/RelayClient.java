@@ -25,10 +25,17 @@ public final class RelayClient {
   private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(1);
   private static final int TUNNELS_A_RELAY = 4096;
 
+  /**
+   * So many calls at once may go to peers that have an address. Those are mostly slow or down, and
+   * all nodes would otherwise call all of them through the same few relays.
+   */
+  private static final int FALLBACK_CALLS = 2;
+
   private final Transport transport;
   private final EventLoop loop;
   private final Predicate<Fingerprint> admitsCaller;
   private final FrameHandler callers;
+  private final CallSlots fallbacks;
   private volatile int attachments;
 
   // Used on the loop only.
@@ -41,6 +48,7 @@ public final class RelayClient {
     this.loop = transport.nextLoop();
     this.admitsCaller = admits;
     this.callers = callers;
+    this.fallbacks = new CallSlots(FALLBACK_CALLS, call -> Transport.execute(loop, call));
   }
 
   /**
@@ -65,7 +73,8 @@ public final class RelayClient {
    */
   public Link connectOnDemand(
       Endpoint peer, Duration headStart, Supplier<List<Endpoint>> relays, FrameHandler handler) {
-    var dialler = new RelayDialler(this, loop, headStart, relays);
+    CallSlots slots = peer.address().canBeDialled() ? fallbacks : null;
+    var dialler = new RelayDialler(this, loop, headStart, slots, relays);
     return new Link(transport, loop, peer, handler, Link.Kind.ON_DEMAND).through(dialler);
   }
 

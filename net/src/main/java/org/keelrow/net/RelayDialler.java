@@ -26,20 +26,29 @@ final class RelayDialler implements Link.Dialler {
   /** So that mail for a peer that is switched off costs its relays little. */
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
 
+  private static final Duration SLOT_KEPT_AFTER_A_FAILURE = Duration.ofSeconds(4);
+
   private final RelayClient client;
   private final EventLoop loop;
   private final Duration headStart;
+  private final @Nullable CallSlots slots;
   private final Supplier<List<Endpoint>> relays;
   private long notBeforeNanos = System.nanoTime();
+  private boolean lastCallFailed;
 
   /** It is tried last, since a relay can let a handshake through and then hold back the rest. */
   private @Nullable Endpoint lastBroken;
 
   RelayDialler(
-      RelayClient client, EventLoop loop, Duration headStart, Supplier<List<Endpoint>> relays) {
+      RelayClient client,
+      EventLoop loop,
+      Duration headStart,
+      @Nullable CallSlots slots,
+      Supplier<List<Endpoint>> relays) {
     this.client = client;
     this.loop = loop;
     this.headStart = headStart;
+    this.slots = slots;
     this.relays = relays;
   }
 
@@ -47,7 +56,7 @@ final class RelayDialler implements Link.Dialler {
   public Runnable dial(Link link, FrameHandler handler, Consumer<String> onEnd) {
     Call call = new Call(link.endpoint().fingerprint(), handler, onEnd);
     long wait = Math.max(headStart.toNanos(), notBeforeNanos - System.nanoTime());
-    var _ = loop.schedule(call::advance, wait, NANOSECONDS);
+    var _ = loop.schedule(call::begin, wait, NANOSECONDS);
     return call::close;
   }
 
@@ -58,6 +67,7 @@ final class RelayDialler implements Link.Dialler {
     private final Set<Endpoint> tried = new HashSet<>();
     private final Map<Endpoint, Channel> open = new HashMap<>();
     private @Nullable Endpoint winner;
+    private @Nullable CallSlots slotFrom;
     private boolean over;
 
     Call(Fingerprint callee, FrameHandler handler, Consumer<String> onEnd) {
@@ -66,7 +76,23 @@ final class RelayDialler implements Link.Dialler {
       this.onEnd = onEnd;
     }
 
-    void advance() {
+    void begin() {
+      if (slots == null) {
+        advance();
+      } else {
+        slots.acquire(lastCallFailed, this::onSlot);
+      }
+    }
+
+    private void onSlot() {
+      slotFrom = slots;
+      if (over) {
+        releaseSlot(Duration.ZERO);
+      }
+      advance();
+    }
+
+    private void advance() {
       if (over || winner != null) {
         return;
       }
@@ -80,12 +106,15 @@ final class RelayDialler implements Link.Dialler {
       }
       if (open.isEmpty()) {
         notBeforeNanos = System.nanoTime() + AFTER_A_FAILURE.toNanos();
+        lastCallFailed = !tried.isEmpty();
+        releaseSlot(lastCallFailed ? SLOT_KEPT_AFTER_A_FAILURE : Duration.ZERO);
         end();
       }
     }
 
     void close() {
       over = true;
+      releaseSlot(Duration.ZERO);
       List.copyOf(open.values()).forEach(Channel::close);
     }
 
@@ -107,6 +136,8 @@ final class RelayDialler implements Link.Dialler {
         return false;
       }
       winner = relay;
+      lastCallFailed = false;
+      releaseSlot(Duration.ZERO);
       Channel won = open.get(relay);
       open.values().stream().filter(other -> !other.equals(won)).toList().forEach(Channel::close);
       return true;
@@ -122,6 +153,13 @@ final class RelayDialler implements Link.Dialler {
         lastBroken = relay;
       }
       end();
+    }
+
+    private void releaseSlot(Duration after) {
+      if (slotFrom != null && !loop.isShuttingDown()) {
+        var _ = loop.schedule(slotFrom::release, after.toNanos(), NANOSECONDS);
+        slotFrom = null;
+      }
     }
 
     private void end() {

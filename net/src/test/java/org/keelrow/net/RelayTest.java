@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -172,6 +173,29 @@ class RelayTest {
 
     assertThat(next(bob.frames)).isEqualTo(SECRET);
     assertThat(good.server.load().bytes()).isPositive();
+  }
+
+  @Test
+  void mailForManyNodesThatAreDownCostsTheRelaysFewCalls() throws Exception {
+    Relay relay = new Relay();
+    Member alice = new Member();
+    Member bob = new Member().attachedTo(1, relay);
+    AtomicInteger calls = new AtomicInteger();
+    relay.meddler =
+        frame -> {
+          calls.addAndGet(RelayFrame.kind(frame) == RelayFrame.CALL ? 1 : 0);
+          return true;
+        };
+    Fingerprint absent = Identity.generate().fingerprint();
+    for (int port = 1; port <= 100; port++) {
+      Endpoint down = new Endpoint(Address.loopback(port), absent);
+      alice.client.connectOnDemand(down, Duration.ZERO, () -> endpoints(relay), alice).send(SECRET);
+    }
+
+    alice.linkTo(bob, relay).send(SECRET);
+
+    assertThat(next(bob.frames)).isEqualTo(SECRET);
+    assertThat(calls).hasValueLessThan(20);
   }
 
   @Test

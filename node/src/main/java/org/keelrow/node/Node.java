@@ -228,7 +228,8 @@ public final class Node implements Host, AutoCloseable {
             () -> keepers,
             standbyView::isFresh,
             history::couldLead,
-            () -> new Preload(network.params(), cache, forParties, invitations));
+            () -> new Preload(network.params(), cache, forParties, invitations),
+            System::nanoTime);
     useStandby(config.standby());
   }
 

@@ -29,8 +29,7 @@ final class SinglePeer implements Peer {
     this.peers = peers;
     this.node = endpoint.fingerprint();
     this.link = peers.linkTo(endpoint, peers.dialler(this::isConnected));
-    this.relayed =
-        peers.relayedLinkTo(endpoint, () -> link.connection() == null, peers.dialler(() -> true));
+    this.relayed = peers.relayedLinkTo(endpoint, () -> direct() == null, peers.dialler(() -> true));
     this.leads = Arrays.compare(node.bytes(), peers.self().bytes()) < 0;
   }
 

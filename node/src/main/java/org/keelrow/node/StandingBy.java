@@ -3,6 +3,7 @@ package org.keelrow.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
@@ -37,6 +38,7 @@ final class StandingBy implements FollowedLog.Copy {
   private final BooleanSupplier seesLedger;
   private final BooleanSupplier hasHistory;
   private final Supplier<Preload> loader;
+  private final LongSupplier clock;
 
   private @Nullable Preload preload;
 
@@ -44,11 +46,12 @@ final class StandingBy implements FollowedLog.Copy {
   private boolean isWarm;
 
   private volatile @Nullable Problem problem;
-  private long endedNanos = System.nanoTime();
-  private long checkedNanos = endedNanos;
+  private long endedNanos;
+  private boolean isChecked;
+  private long checkedNanos;
   private long writesRead;
   private long bytesRead;
-  private long complainAt = System.nanoTime() + LATE_NANOS;
+  private long complainAt;
 
   StandingBy(
       Tenure tenure,
@@ -56,13 +59,16 @@ final class StandingBy implements FollowedLog.Copy {
       Supplier<List<Endpoint>> keepers,
       BooleanSupplier seesLedger,
       BooleanSupplier hasHistory,
-      Supplier<Preload> loader) {
+      Supplier<Preload> loader,
+      LongSupplier nanos) {
     this.tenure = tenure;
     this.isPaired = isPaired;
     this.keepers = keepers;
     this.seesLedger = seesLedger;
     this.hasHistory = hasHistory;
     this.loader = loader;
+    this.clock = nanos;
+    this.endedNanos = nanos.getAsLong();
   }
 
   Takeover untilDue(Transport transport, LogKey key, Cache cache) throws InterruptedException {
@@ -70,7 +76,7 @@ final class StandingBy implements FollowedLog.Copy {
     try {
       Takeover due = FollowedLog.untilDue(transport, key, cache, tenure.backoff(), this);
       if (due.why() == Standby.Verdict.TAKE_OVER || due.why() == Standby.Verdict.SUCCEED) {
-        endedNanos = System.nanoTime();
+        endedNanos = clock.getAsLong();
         LOG.info(
             "Taking over, since the other copy {}",
             due.why() == Standby.Verdict.SUCCEED ? "has stopped" : "is silent");
@@ -118,10 +124,15 @@ final class StandingBy implements FollowedLog.Copy {
 
   @Override
   public boolean tend(LogFollower follower) {
-    checkedNanos = checkedNanos == endedNanos ? System.nanoTime() : checkedNanos;
+    if (!isChecked) {
+      // No keeper is asked until the disk has been checked, which may take long.
+      isChecked = true;
+      checkedNanos = clock.getAsLong();
+      complainAt = checkedNanos + LATE_NANOS;
+    }
     if (preload == null && follower.keepsUp()) {
       problem = Problem.waitingFor("standby", "its records to load, as the standby");
-      long began = System.nanoTime();
+      long began = clock.getAsLong();
       preload = loader.get();
       LOG.info(
           "Standing by, after {} ms to check the disk, {} ms to catch up on {} writes of {} MB and {} ms to load",
@@ -129,14 +140,14 @@ final class StandingBy implements FollowedLog.Copy {
           Duration.ofNanos(began - checkedNanos).toMillis(),
           writesRead,
           bytesRead >> 20,
-          Duration.ofNanos(System.nanoTime() - began).toMillis());
+          Duration.ofNanos(clock.getAsLong() - began).toMillis());
     }
     isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
     Standby standby = follower.standby();
     if (standby.standsBy()) {
       problem = describe(follower);
-    } else if (System.nanoTime() - complainAt >= 0) {
-      complainAt = System.nanoTime() + LATE_NANOS;
+    } else if (clock.getAsLong() - complainAt >= 0) {
+      complainAt = clock.getAsLong() + LATE_NANOS;
       String needed =
           standby.unheard().isEmpty()
               ? "its keepers to say that no other copy of it runs"

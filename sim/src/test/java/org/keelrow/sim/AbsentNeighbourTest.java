@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -188,6 +189,37 @@ class AbsentNeighbourTest {
     world.host(BOB).start();
     assertThat(world.runUntil(2 * LEASE, () -> scene.summary(HUB).reserved() == 0)).isTrue();
     assertThat(world.height()).isLessThanOrEqualTo(promised);
+  }
+
+  @Test
+  void aRebalancingThatIsNeverSignedMakesWayForTheOwnersWithdrawal() {
+    rebalanceWithoutAlice();
+    int channel = scene.channel(HUB, ALICE).id();
+    scene.clients.ask(HUB, new Command.Withdraw(channel, 1));
+    world.run(5 * WINDOW);
+    assertThat(scene.channel(HUB, ALICE).withdrawn().total()).isEqualTo(1);
+
+    world.host(ALICE).start();
+    world.run(3 * WINDOW);
+    assertThat(scene.channel(HUB, ALICE).withdrawn().total()).isGreaterThan(STAKE);
+  }
+
+  @Test
+  void aRebalancingThatIsNeverSignedMakesWayForALoneWithdrawal() {
+    world.run(LEASE / 4);
+    rebalanceWithoutAlice();
+    scene.done(scene.clients.ask(BOB, new Command.HandOff(lease().address())));
+    world.run(PATIENCE + 6 * WINDOW);
+    scene.assertEveryChannelIsOpen();
+    assertThat(world.host(HUB).withdrawnAlone(scene.channel(HUB, ALICE).id())).isPositive();
+  }
+
+  private void rebalanceWithoutAlice() {
+    world.host(ALICE).kill();
+    Policy usual = world.host(HUB).policy;
+    var policy = new Policy(usual.trading(), usual.lending(), new Policy.Rebalancing(0, STAKE));
+    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(policy)));
+    world.run(2);
   }
 
   private void handOffWithInterestOwed() {

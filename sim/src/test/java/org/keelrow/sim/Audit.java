@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +111,7 @@ final class Audit {
     }
     Status.Lease status = ledger.lease(address);
     if (status != null && status.verdict() != null) {
-      return status.verdict();
+      return Objects.requireNonNullElse(byTheWaivedTerm(account, terms, status), status.verdict());
     }
     for (LeaseVersion version : archive.versionsOfLease(address)) {
       if (version instanceof LeaseVersion.Closed closed
@@ -119,6 +121,28 @@ final class Audit {
       }
     }
     return new Verdict.Voided();
+  }
+
+  /**
+   * Hubs that all cheat can extend an earlier, cheaper term to outrank the one that everyone signed
+   * since. The first end still owes the interest that it signed for, and may have paid it already.
+   */
+  private @Nullable Verdict byTheWaivedTerm(int account, LeaseTerms terms, Status.Lease status) {
+    var held = world.defences.of(account, terms.address()).lastEntry();
+    if (account != terms.parties().getFirst()
+        || terms.parties().subList(1, terms.hubs() + 1).stream().anyMatch(world.plan::isHonest)
+        || !(status.verdict() instanceof Verdict.HandedOff verdict)
+        || !(status.shown() instanceof LeaseVersion.Active stood)
+        || held == null
+        || !(((Answer.OnLease) held.getValue()).version().version()
+            instanceof LeaseVersion.Active term)
+        || term.number() <= stood.number()
+        || !(status.pot() instanceof Status.Pot pot)
+        || pot.height() > term.deadline()) {
+      return null;
+    }
+    Verdict signedFor = term.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
+    return signedFor.interestOn(0) > verdict.interestOn(0) ? signedFor : null;
   }
 
   /**
@@ -137,12 +161,14 @@ final class Audit {
       return null;
     }
     Status.Pot pot = requireNonNull(fast.pot());
-    boolean highest =
+    Function<LeaseVersion.Active, Verdict> by =
+        each -> each.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
+    Verdict verdict = by.apply(term);
+    boolean certain =
         archive.versionsOfLease(address).stream()
-            .noneMatch(v -> v.rank() > term.rank() && archive.hasSigned(account, address, v));
-    return highest && pot.height() <= term.deadline()
-        ? term.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS)
-        : null;
+            .filter(v -> v.rank() > term.rank() && archive.hasSigned(account, address, v))
+            .allMatch(v -> v instanceof LeaseVersion.Active torn && by.apply(torn).equals(verdict));
+    return certain && pot.height() <= term.deadline() ? verdict : null;
   }
 
   /** What an end got from a lease over its stake. A hub gets back exactly what it lent. */

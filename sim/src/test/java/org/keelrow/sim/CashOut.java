@@ -114,7 +114,25 @@ final class CashOut {
     } while (world.chain.channels().size() > before);
   }
 
+  /** The audit goes by verdicts, and a hub may claim a pot after it has all of its money. */
+  void awaitVerdicts() {
+    world.runUntil(
+        2L * world.window(),
+        () ->
+            world.chain.fastPots.keySet().stream()
+                .map(world.chain.ledger::lease)
+                .noneMatch(lease -> lease != null && lease.isBeingJudged()));
+  }
+
+  private boolean isKnownToItsOwners(Status.Channel channel) {
+    return channel.accounts().stream()
+        .filter(account -> channel.isUsable() && world.plan.isHonest(account))
+        .allMatch(account -> world.host(account).views().channel(channel.id()) != null);
+  }
+
   private void closeTheOpenOnes() {
+    world.runUntil(
+        world.window(), () -> world.chain.channels().stream().allMatch(this::isKnownToItsOwners));
     int count = world.chain.channels().size();
     for (Status.Channel channel : world.chain.channels()) {
       channel.accounts().stream()

@@ -119,7 +119,7 @@ final class ExitCosts {
     Check.LEAVES_ALONE.that(taken.merge(step, 1, Integer::sum) == 1, "a second %s", step);
   }
 
-  private static Step stepOf(int hub, Item item) {
+  private Step stepOf(int hub, Item item) {
     return switch (item) {
       case Item.ClaimLease claim ->
           new Step(hub, closes(claim) ? "close" : "lease claim", claim.terms());
@@ -129,6 +129,9 @@ final class ExitCosts {
       case Item.ClaimChannel claim -> new Step(hub, "channel claim", claim.channel());
       case Item.PayProxy pay ->
           new Step(hub, "payout", List.of(pay.channel(), pay.proxy().proxy()));
+      // A higher version clears what was proved, so each needs its own proof.
+      case Item.ProveProxy proof ->
+          new Step(hub, "proof", List.of(proof, world.chain.channel(proof.channel()).shown()));
       default -> new Step(hub, "errand", item);
     };
   }

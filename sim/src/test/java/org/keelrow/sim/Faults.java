@@ -60,6 +60,9 @@ final class Faults {
       long at = dice.percent(25) ? 0 : dice.between(0, world.plan.blocks() * Clock.BLOCK - 1);
       world.clock.at(at, () -> strike(dice.pick(world.hosts)));
     }
+    if (world.plan.hasPauses()) {
+      new Pauses(world).schedule();
+    }
     for (Host host : world.hosts) {
       if (host.quorum != null) {
         strikeKeepers(host, host.quorum);

@@ -13,7 +13,10 @@ import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.Waits;
 
-/** A forward's price at maturity, written again from docs/forward.md and tried block by block. */
+/**
+ * A forward's price at maturity, written again from docs/reference/forward.md and tried block by
+ * block.
+ */
 record ForwardModel(ForwardTerms terms, List<Status.Fixing> posted) {
   ForwardModel(World world, ForwardTerms terms) {
     this(

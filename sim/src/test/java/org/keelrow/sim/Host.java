@@ -151,6 +151,15 @@ final class Host {
     effectsToLive = -1;
   }
 
+  /**
+   * As when its machine sleeps. It wakes to old mail, and only then to the blocks that it missed.
+   */
+  void pause(long ticks) {
+    world.trace.log(this, "is paused for", ticks);
+    feedFrozenUntil = Math.max(feedFrozenUntil, world.clock.now() + ticks + feedTicks);
+    each(process -> process.pause(ticks));
+  }
+
   void retire() {
     retired = true;
     kill();

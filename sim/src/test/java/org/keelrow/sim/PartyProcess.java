@@ -59,6 +59,9 @@ final class PartyProcess {
   /** When each block that has not arrived yet was made. */
   private final Deque<Long> unseen = new ArrayDeque<>();
 
+  /** What it will do when its pause ends, in order. Null while it runs. */
+  private @Nullable List<Runnable> afterPause;
+
   private Disk disk;
   private boolean inTurn;
   private int written;
@@ -126,6 +129,20 @@ final class PartyProcess {
     alive = false;
     if (log != null) {
       log.close();
+    }
+  }
+
+  /** It keeps its memory, but takes no turn and lets nothing out. Saves that have left arrive. */
+  void pause(long ticks) {
+    if (afterPause == null) {
+      List<Runnable> held = new ArrayList<>();
+      afterPause = held;
+      world.clock.after(
+          ticks,
+          () -> {
+            afterPause = null;
+            held.forEach(this::guarded);
+          });
     }
   }
 
@@ -202,6 +219,10 @@ final class PartyProcess {
   }
 
   private void turn() {
+    if (afterPause != null) {
+      afterPause.add(this::turn);
+      return;
+    }
     // The boldest reading that rule 7 allows: current until the first block that it has not seen.
     engine.onCurrent(unseen.isEmpty() ? nanos() : unseen.element() * NANOS_A_TICK);
     stirred = false;
@@ -273,6 +294,10 @@ final class PartyProcess {
   private void effect(Runnable effect) {
     if (inTurn) {
       output.add(effect);
+      return;
+    }
+    if (afterPause != null) {
+      afterPause.add(() -> effect(effect));
       return;
     }
     if (alive) {

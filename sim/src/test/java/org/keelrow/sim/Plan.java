@@ -96,6 +96,11 @@ record Plan(
     return weather == Weather.STORMY && seed / 10 % 11 < 3;
   }
 
+  /** Whether nodes are paused just as they sign. */
+  boolean hasPauses() {
+    return weather == Weather.STORMY && (seed / 10 + 13) % 17 < 6;
+  }
+
   /** The rise in a contract's price that owners allow unasked. */
   long rateRisePpm() {
     return List.of(1_000_000L, 0L, 0L, 30_000L).get(Math.floorMod(seed / 10, 4));

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
@@ -55,14 +57,58 @@ class RejectionsTest {
   }
 
   @Test
-  @ExpectedToFail("a withdrawal is sent only once: journal/bugs/notices.md")
   void anEndThatMissedAWithdrawalLearnsOfIt() {
-    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Deny));
-    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(contract, ask)));
-    world.run(1);
-    world.wires.gates.clear();
+    withdrawUnheard(contract, ask);
     scene.restart(BOB);
     world.run(3);
     assertThat(scene.view(BOB, contract).asks()).isEmpty();
+  }
+
+  @Test
+  void soItDoesIfItRunsOnAndTheAskerRestarts() {
+    withdrawUnheard(contract, ask);
+    scene.restart(ALICE);
+    world.run(2 * WINDOW);
+    assertThat(scene.view(BOB, contract).asks()).isEmpty();
+  }
+
+  @Test
+  void anApprovalOfAWithdrawnAskEndsAtOnce() {
+    withdrawUnheard(contract, ask);
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    world.run(1);
+    assertThat(scene.view(BOB, contract).asks()).isEmpty();
+    assertThat(scene.view(BOB, contract).version().settled()).isFalse();
+  }
+
+  @Test
+  void aWithdrawnInvitationEndsToo() {
+    List<ContractMessage.Request> sent = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> !(letter.message() instanceof ContractMessage.Request open) || sent.add(open));
+    scene.askToOpen(3 * LEASE);
+    world.run(1);
+    sent.removeIf(request -> request.contract().equals(contract));
+    Hash invitation = sent.getLast().contract();
+    withdrawUnheard(invitation, sent.getLast().ask().step().id());
+    scene.restart(BOB);
+    world.run(3);
+    assertThat(scene.view(BOB, invitation).asks()).isEmpty();
+  }
+
+  @Test
+  void anAskThatStandsOutlastsTheQuestion() {
+    scene.restart(BOB);
+    world.run(2 * WINDOW);
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    scene.done(settle);
+  }
+
+  private void withdrawUnheard(Hash address, long id) {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Deny));
+    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(address, id)));
+    world.run(1);
+    world.wires.gates.clear();
+    assertThat(scene.view(BOB, address).asks()).hasSize(1);
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -8,12 +9,13 @@ import static org.keelrow.sim.Scene.STAKE;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
 
 /** An end's only hub is dead, and the end's own node restarts. */
 class RepeatedRestartsTest {
@@ -58,12 +60,41 @@ class RepeatedRestartsTest {
   }
 
   @Test
-  @ExpectedToFail("a claim needs one run of two windows: journal/bugs/restarted-waits.md")
   void runsOfOneWindowAddUpToAClaim() {
     restart(LEASE + WINDOW, WINDOW);
     for (int run = 1; run < 12; run++) {
       restart(1, WINDOW);
     }
+    assertThat(channel().isUsable()).isFalse();
+  }
+
+  @Test
+  void runsOfUnderAWindowAddUpToAHandOffBeforeTheDeadline() {
+    long deadline = deadline();
+    while (world.height() < deadline - WINDOW) {
+      restart(1, WINDOW - 4);
+    }
+    assertThat(lease().status()).isNotNull();
+    assertThat(channel().isUsable()).isTrue();
+  }
+
+  @Test
+  void runsTooShortToHearAnAnswerDoNotCount() {
+    restart(LEASE + WINDOW, 3);
+    for (int run = 0; run < 3 * WINDOW; run++) {
+      restart(1, 3);
+    }
+    world.run(3 * WINDOW);
+    assertThat(channel().isUsable()).isTrue();
+  }
+
+  @Test
+  void briefOutagesOverADeadlineAreNoSleep() {
+    world.chain.heldUp = sender -> sender == ALICE;
+    world.run(deadline() - WINDOW - world.height());
+    restart(5 * WINDOW / 2, WINDOW);
+    world.chain.heldUp = _ -> false;
+    restart(5 * WINDOW / 2, 2 * WINDOW - 1);
     assertThat(channel().isUsable()).isFalse();
   }
 
@@ -102,6 +133,14 @@ class RepeatedRestartsTest {
     world.run(blocksDown);
     world.host(ALICE).start();
     world.run(blocksUp);
+  }
+
+  private long deadline() {
+    return ((LeaseVersion.Active) requireNonNull(lease().term()).version()).deadline();
+  }
+
+  private LeaseView lease() {
+    return world.host(ALICE).leases().getFirst();
   }
 
   private long withdrawn() {

@@ -68,6 +68,7 @@ final class Schedule {
     CashOut cashOut = new CashOut(world, clients);
     cashOut.awaitTheEnd();
     cashOut.closeChannels();
+    cashOut.awaitVerdicts();
     catchUp();
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Edition;
 
 class SchedulesTest {
@@ -49,6 +50,38 @@ class SchedulesTest {
   @Test
   void staleClaimsAfterThePotsPaidUndoNoStep() {
     passes(20080035);
+  }
+
+  /** A cheat shows a higher version in the last block of a hub's lone withdrawal. */
+  @Test
+  void aHubProvesItsProxyAgainUnderAHigherVersion() {
+    passes(272000898);
+  }
+
+  @Test
+  void aChannelThatIsReopenedAsTheOwnersCashOutIsClosedToo() {
+    passes(272005863);
+  }
+
+  @Test
+  void aPotThatIsClaimedAsTheOwnersCashOutIsAuditedByItsVerdict() {
+    passes(272017726);
+  }
+
+  @Test
+  void anEndPaysTheInterestThatItSignedThoughItsHubThenAsksForLess() {
+    passes(274027128);
+  }
+
+  @Test
+  void aHubNeedsNoVerdictIfATornRenewalWouldPayTheSame() {
+    passes(274070615);
+  }
+
+  @Test
+  @ExpectedToFail("overpaid-interest: no lock covers what a neighbour pays beyond its debt")
+  void aClosedChannelPaysInterestThatACheatOverpaid() {
+    passes(274117269);
   }
 
   /** An approval that no person gave is withdrawn, and its step comes after it has lapsed. */
@@ -110,6 +143,7 @@ class SchedulesTest {
 
   /** The seeds that once failed were found under edition 2, and take another course under 3. */
   private static void passes(long seed) {
+    assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
     for (int edition = 2; edition <= Edition.LATEST; edition++) {
       assertThatCode(new Schedule(Plan.of(seed), Chain.BOOK.latest().numbered(edition), null)::run)
           .doesNotThrowAnyException();

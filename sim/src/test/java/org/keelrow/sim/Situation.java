@@ -131,6 +131,16 @@ enum Situation {
                                                   run.world.plan.isHonest(party)
                                                       && run.world.archive.hasSigned(
                                                           party, end.address(), v))))),
+  A_HAND_OFF_THAT_BEATS_AN_UNSHOWN_CLOSE(
+      run ->
+          run.world.honest().stream()
+              .flatMap(host -> host.leases().stream())
+              .anyMatch(
+                  lease ->
+                      lease.position() == 0
+                          && lease.closed() != null
+                          && lease.verdict() instanceof Verdict.HandedOff
+                          && lease.terms().parties().stream().allMatch(run.world.plan::isHonest))),
   A_PARKED_DEPOSIT(run -> hadAPot(run, (_, end) -> isInvented(run, end) && end.verdict() != null)),
   A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
       run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());

@@ -154,6 +154,7 @@ class StepCostsTest {
     handOff();
     approveAll(ALICE);
     assertStale(topUp);
+    assertThat(((Reply.Failed) requireNonNull(topUp.outcome)).detail()).contains("cost");
   }
 
   @Test

@@ -108,7 +108,7 @@ class UnshownFirstTermsTest {
     return named ? Reached.NAMED : Reached.SHOWN;
   }
 
-  /** The simulator has no pause, so Alice keeps her memory and is cut off from everything. */
+  /** Alice keeps her memory and is cut off from everything, even her saves under way. */
   private static void pause(World world, long until) {
     Host alice = world.host(ALICE);
     alice.savesStalledUntil = until;

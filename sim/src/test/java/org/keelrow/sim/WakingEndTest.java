@@ -7,10 +7,13 @@ import static org.keelrow.sim.Scene.PATH;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -102,15 +105,64 @@ class WakingEndTest {
 
   @Test
   void anEndThatNeverSleptHasATornOpensStakeWhenPromised() {
+    assertRefundedBy(tearAnOpen().backBy());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 1, 3})
+  void aBriefRestartAroundALateVerdictKeepsThePromise(int windowsAfterTheClaim) {
+    LeaseView lease = tearAnOpen();
+    world.run(lease.waitsFrom() + PATIENCE + windowsAfterTheClaim * WINDOW - world.height());
+    leave(Absence.RESTART, 2);
+    assertRefundedBy(lease.backBy());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-WINDOW, WINDOW})
+  void aStopForMostOfTheWaitIsASleep(int blocksAfterTheWait) {
+    beOwedAPayout();
+    long waitEnds = world.host(ALICE).leases().getFirst().waitsFrom() + PATIENCE;
+    long wakesAt = leave(Absence.RESTART, (int) (waitEnds + blocksAfterTheWait - world.height()));
+    isLost = letter -> letter.to() == ALICE && world.height() < wakesAt + 3 * WINDOW;
+    assertPaidAfter(wakesAt);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRestartDoesNotForgetASleep(Absence absence) {
+    Hash lease = lend();
+    long wakesAt = leave(absence);
+    handOff(lease);
+    isLost = letter -> letter.to() == ALICE && world.height() < wakesAt + 3 * WINDOW;
+    world.run(wakesAt + 3 - world.height());
+    leave(Absence.RESTART, 1);
+    assertPaidAfter(wakesAt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RESTART, 1", "RESTART, 99", "PAUSE_AND_EVERY_BLOCK, 99", "PAUSE_AND_A_SNAPSHOT, 99"})
+  void shortRunsAddUpAgainstAHubThatRefuses(Absence absence, int blocksAway) {
+    beOwedAPayout();
+    world.run(leave(absence, NAP) + 3 * WINDOW - world.height());
+    assertThat(channel().isUsable()).isTrue();
+    world.run(leave(absence, blocksAway) + 3 * WINDOW - world.height());
+    assertThat(channel().isUsable()).isFalse();
+  }
+
+  private LeaseView tearAnOpen() {
     world.run(PATIENCE);
     isLost = letter -> letter.to() == ALICE && letter.message() instanceof LeaseMessage.Signatures;
     scene.askToOpen(LEASE);
     world.run(3);
     world.hosts.stream().filter(host -> host.account != ALICE).forEach(Host::kill);
     world.run(3 * WINDOW);
-    var lease = world.host(ALICE).leases().getFirst();
+    LeaseView lease = world.host(ALICE).leases().getFirst();
     assertThat(lease.right()).isNotNull();
-    world.run(lease.backBy() - world.height());
+    return lease;
+  }
+
+  private void assertRefundedBy(long height) {
+    world.run(height - world.height());
     assertThat(channel().closed()).isTrue();
     assertThat(world.host(ALICE).leases()).allMatch(each -> each.right() == null);
   }

@@ -52,6 +52,28 @@ class BackupTest {
         .contains("already has alice");
   }
 
+  @Test
+  void aNodeThatIsRestoredOnAnotherHostKeepsNoAddressOfTheOld() throws IOException {
+    Path config = folder.resolve("old/alice/config.toml");
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replaceFirst(
+                "(?m)^listen = .*", "listen = '192.0.2.1:7400'\nmonitor = '192.0.2.1:7402'")
+            .replaceFirst(
+                "(?m)^((?:node\\.)?)api = .*",
+                "$1api = '192.0.2.1:7401'\n$1address = 'old.invalid:443'"));
+    run("backup @moved --node alice --passphrase-file @words --dir @old").done();
+
+    run("restore @moved --listen 192.0.2.2:7500 --no-start --passphrase-file @words --dir @new")
+        .done();
+
+    assertThat(folder.resolve("new/alice/config.toml"))
+        .content()
+        .contains("192.0.2.2:7500", "192.0.2.2:7401", "192.0.2.2:7402")
+        .doesNotContain("192.0.2.1", "old.invalid");
+  }
+
   private Outcome run(String line) {
     return Outcome.of(line.replace("@", folder + "/"));
   }

@@ -9,12 +9,12 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 
-/** Money comes in, moves and goes out, with signers on two nodes and a replica killed midway. */
+/** Money comes in, moves and goes out, with signers on two nodes and replicas killed midway. */
 class IssuerCommandsTest extends OnAMachineTestBase {
   @TempDir Path elsewhere;
 
   @Test
-  void moneyComesInAndGoesOutOnceWhileReplicasAreKilled() {
+  void moneyComesInAndGoesOutOnceWhileReplicasAreKilled() throws Exception {
     Site site = Layout.write(TwoDesks.blueprint(ports, 1_000_000), folder);
     keelrow("up").done();
     assertThat(keelrow("redeem bob 5 --as alice").failed(1)).contains("not an issuer");
@@ -40,9 +40,14 @@ class IssuerCommandsTest extends OnAMachineTestBase {
     assertThat(keelrow("issuer redeem bob alice 3 201 OUT-1 --as bob").err()).contains("$200.00");
     keelrow("issuer redeem bob alice 3 200 OUT-1 --as bob").failed(3);
     keelrow("issuer return bob alice 4 --as bob").failed(3);
+    // Until ledger-1 has caught up, another kill would leave no quorum.
+    awaitStatus(0, "ledger-1");
     kill(site, "ledger-0");
     assertThat(keelrow("issuer list --as alice").done())
         .contains("2 of alice, bob", "home", "OUT-1");
+    kill(site, "ledger-1");
+    kill(site, "ledger-2");
+    awaitOutput("issuer list --as alice", 0, "OUT-1");
     keelrow("issuer redeem bob alice 3 200 OUT-1 --as alice").done();
     keelrow("issuer return bob alice 4 --reason closed --as alice").done();
 
@@ -61,6 +66,8 @@ class IssuerCommandsTest extends OnAMachineTestBase {
   }
 
   private static void kill(Site site, String name) {
-    RunLock.process(site, site.home(name)).orElseThrow().destroyForcibly();
+    ProcessHandle process = RunLock.process(site, site.home(name)).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().join();
   }
 }

@@ -103,6 +103,7 @@ class JoinTest extends OnAMachineTestBase {
     keelrow("keeper offer keeper-1 --operator North").done();
     assertThat(on("laptop", join).failed(1)).contains("keepers of four operators, and only 3");
     keelrow("keeper offer keeper-1 --operator south").done();
+    assertThat(on("laptop", join.replace("acme", "bob")).failed(1)).contains("party called bob");
 
     String sponsor =
         on("laptop", join)
@@ -114,6 +115,11 @@ class JoinTest extends OnAMachineTestBase {
     await(
         "the keepers' refusal",
         () -> on("laptop", "status").out().contains("no member has sponsored its party yet"));
+    assertThat(new Site(elsewhere.resolve("laptop")).home("acme").log())
+        .content()
+        .doesNotContain("Lost the connection to keeper");
+    assertThat(on("laptop", "channel list").failed(4)).contains("no member has sponsored");
+    assertThat(on("laptop", join).failed(1)).contains("registration.txt");
     keelrow(sponsor.replace("keelrow ", "").replace(" DOLLARS", " 500,000") + " --as bob").done();
     on("laptop", "channel open hub 200,000").done();
 

@@ -3,7 +3,6 @@ package org.keelrow.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,18 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Jvm;
 import org.keelrow.deploy.NodeRecovery;
-import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.formats.Kept;
-import org.keelrow.net.EncryptedText;
 import org.keelrow.net.PlainFiles;
 
-/**
- * Today's processes on whole machines' folders that {@code kept/write-machine} had releases write.
- */
-class KeptMachineTest extends OnAMachineTestBase {
+/** Folders of 0.4.0 to 0.6.0, which must first be converted. */
+class KeptMachineTest extends KeptMachineTestBase {
   private static final String NEW_TRADE =
       "contract open buy --with shipowner --index C5 --month 2026-03 --matures-in 300d --publisher"
           + " publisher --lots 1 --unit tonne --price 24.55 --collateral 1,000 --as charterer";
@@ -150,23 +144,6 @@ class KeptMachineTest extends OnAMachineTestBase {
     assertThat(keelrow("upgrade").failed(1)).contains("is running");
   }
 
-  private void start(String release) throws Exception {
-    Kept.unpack("/machine-" + release + ".zip", folder);
-    moveToFreePorts();
-    up();
-  }
-
-  /** In a process of its own, since the nodes find the passphrase through their environment. */
-  private void up() throws Exception {
-    var up =
-        new ProcessBuilder(
-            Jvm.command(Resources.LIGHT, Keelrow.class.getName(), "up", "--dir", "" + folder));
-    up.environment().put(EncryptedText.PASSPHRASE_VARIABLE, "" + folder.resolve("passphrase"));
-    Process process = up.redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-  }
-
   /** With no columns named, every cell of each row must be the same. */
   private void theBooksAreAsTheyWere(int rows, String... columns) throws IOException {
     List<NamedCsvRecord> then = statement(Files.readString(folder.resolve("charterer.csv")));
@@ -181,13 +158,6 @@ class KeptMachineTest extends OnAMachineTestBase {
     }
     assertThat(keelrow("contract show SETTLED --as charterer").done()).contains("+$30,000.00");
     assertThat(keelrow("blotter list --as charterer").done()).containsPattern("FFA-1002 .* opened");
-  }
-
-  /** Only the rows of events. */
-  private static List<NamedCsvRecord> statement(String csv) {
-    return CsvReader.builder().ofNamedCsvRecord(csv).stream()
-        .filter(row -> row.getField(0).matches("\\d+") && row.getField(1).matches("\\d+"))
-        .toList();
   }
 
   private void policiesAndTokensHold(String trustLimit) {
@@ -285,17 +255,5 @@ class KeptMachineTest extends OnAMachineTestBase {
     Home node = new Site(folder).home("west-desks");
     return Outcome.of(
         "%s --node %s --token-file %s".formatted(line, node.api().uri(), folder.resolve(file)));
-  }
-
-  /** Only the configs change, as when a machine moves. Nodes publish their new addresses. */
-  private void moveToFreePorts() throws IOException {
-    Map<String, String> moved = new HashMap<>();
-    for (Home home : new Site(folder).homes()) {
-      Files.writeString(
-          home.configFile(),
-          Pattern.compile("127\\.0\\.0\\.1:\\d+")
-              .matcher(Files.readString(home.configFile()))
-              .replaceAll(old -> moved.computeIfAbsent(old.group(), _ -> ports.next().toString())));
-    }
   }
 }

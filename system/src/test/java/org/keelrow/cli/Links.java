@@ -22,8 +22,16 @@ final class Links {
   /** Looks at the pages of a clone or an unpacked archive, and at those in its docs. */
   static List<String> deadInTheManual(Path root) throws IOException {
     var dead = new ArrayList<>(deadIn(root));
-    dead.addAll(deadIn(root.resolve("docs")));
+    for (Path folder : folders(root.resolve("docs"))) {
+      dead.addAll(deadIn(folder));
+    }
     return dead;
+  }
+
+  static List<Path> folders(Path top) throws IOException {
+    try (Stream<Path> files = Files.walk(top)) {
+      return files.filter(Files::isDirectory).toList();
+    }
   }
 
   static List<String> deadIn(Path folder) throws IOException {

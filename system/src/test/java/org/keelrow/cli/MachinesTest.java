@@ -27,7 +27,7 @@ import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.core.Defended;
 import org.keelrow.protocol.party.core.Stored;
 
-/** Holds the party to its structure, which docs/architecture.md describes. */
+/** Holds the party to its structure, which docs/internals/architecture.md describes. */
 class MachinesTest {
   private static final String PARTY = Party.class.getPackageName();
 

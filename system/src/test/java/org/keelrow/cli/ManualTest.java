@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,10 @@ class ManualTest {
   private static final List<Path> JOURNAL =
       List.of(ROOT.resolve("journal"), ROOT.resolve("journal/bugs"));
   private static final Pattern MENTION =
-      Pattern.compile("\\b(docs|journal|journal/bugs)/[\\w-]+\\.md(#[\\w-]+)?");
+      Pattern.compile("\\b(docs|journal)/[\\w/-]+\\.md(#[\\w-]+)?");
+  private static final Pattern CAUSE =
+      Pattern.compile("\\b(?:waitingFor|fault|warning)\\(\\s*\"([a-z_]+)\",");
+  private static final Pattern OPTION = Pattern.compile("(?<=[ `])--[a-z][a-z-]+");
 
   @Test
   void everyLinkLeadsToAFileAndAHeading() throws IOException {
@@ -32,8 +37,14 @@ class ManualTest {
 
   @Test
   void everyPageIsInItsIndex() throws IOException {
-    for (Path page : Links.pages(ROOT.resolve("docs"))) {
-      assertThat(README).content().contains("(docs/" + page.getFileName() + ")");
+    for (Path folder : Links.folders(ROOT.resolve("docs"))) {
+      Path index = folder.endsWith("docs") ? README : folder.resolve("README.md");
+      String prefix = index.equals(README) ? "docs/" : "";
+      for (Path page : Links.pages(folder)) {
+        if (!page.equals(index)) {
+          assertThat(index).content().contains("(" + prefix + page.getFileName() + ")");
+        }
+      }
     }
     for (Path folder : JOURNAL) {
       Path index = folder.resolve("README.md");
@@ -42,6 +53,37 @@ class ManualTest {
           assertThat(index).content().contains("(" + entry.getFileName() + ")");
         }
       }
+    }
+  }
+
+  @Test
+  void theJournalSaysWhichDecisionsHold() throws IOException {
+    assertThat(Files.readAllLines(ROOT.resolve("journal/README.md")))
+        .filteredOn(line -> line.startsWith("- ["))
+        .isNotEmpty()
+        .allMatch(line -> line.matches(".* \\*\\*(Current|Replaced|Partly replaced|Record).*"));
+  }
+
+  @Test
+  void theRunbookHasEveryCauseOfAProblem() throws IOException {
+    String runbook = Files.readString(ROOT.resolve("docs/runbook.md"));
+    var causes = new TreeSet<String>();
+    for (Path source : sources()) {
+      if (source.toString().contains("/src/main/java/")) {
+        CAUSE.matcher(Files.readString(source)).results().forEach(it -> causes.add(it.group(1)));
+      }
+    }
+    assertThat(causes).isNotEmpty().allMatch(cause -> runbook.contains("`" + cause + "`"));
+  }
+
+  @Test
+  void everyOptionInTheGuidesExists() throws IOException {
+    String commands = Files.readString(ROOT.resolve("docs/reference/commands.md"));
+    List<String> known = OPTION.matcher(commands).results().map(MatchResult::group).toList();
+    for (Path guide : Links.pages(ROOT.resolve("docs"))) {
+      assertThat(OPTION.matcher(Files.readString(guide)).results().map(MatchResult::group))
+          .as(guide.toString())
+          .isSubsetOf(known);
     }
   }
 

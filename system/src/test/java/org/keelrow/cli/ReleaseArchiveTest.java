@@ -80,6 +80,11 @@ class ReleaseArchiveTest {
           .contains("$20,000,010.00");
       assertThat(run(folder, "env", "LC_ALL=C", "./keelrow", "token", "audit", "--as", "miller"))
           .contains("hire-S\u00f8by", "hire-S\u00e6by");
+      String unapproved =
+          "ln -s keelrow 'my keelrow'; './my keelrow' contract open buy --with shipowner --index C5"
+              + " --month 2035-03 --publisher publisher --lots 1 --unit tonne --price 24"
+              + " --collateral 1000 --as miller --wait 1s || true";
+      assertThat(run(folder, "bash", "-c", unapproved)).contains("'./my keelrow' contract open");
     } finally {
       run(folder, "./keelrow", "down");
     }

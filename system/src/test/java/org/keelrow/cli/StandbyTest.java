@@ -45,6 +45,10 @@ class StandbyTest extends OnAMachineTestBase {
     String token = keelrow("token create --as charterer --role trading").done().strip();
     var client = new KeelrowClient(List.of(apiOf(DESKS_STANDBY), apiOf(DESK)), token);
     assertThat(servingCopy(client)).isEqualTo(DESK);
+    String atTheStandby =
+        "money --as charterer --node %s --token-file %s"
+            .formatted(apiOf(DESKS_STANDBY), home(DESK).operatorTokenFile());
+    assertThat(Outcome.of(atTheStandby).failed(4)).contains("Send this to its other copy");
     String first = open("T1");
     String events = keelrow("events --as charterer --json").done();
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,7 @@ class DriversTest {
     Market market = new Market(ScenarioFile.parse(SCENARIO, "crew", 1));
     Drivers.writeKey(folder);
     ObjectNode report;
+    List<ObjectNode> saved = new ArrayList<>();
     CompletableFuture<Void> assisting;
     try (Ports ports = Ports.reserve();
         LocalNetwork network = new LocalNetwork(market, folder.resolve("net"), 2);
@@ -50,7 +53,7 @@ class DriversTest {
       try (Transport leaders = Drivers.transport(folder)) {
         Drivers crew = new Drivers(2);
         crew.listen(leaders, address);
-        report = Drill.runOn(network, crew, market, _ -> {});
+        report = Drill.runOn(network, crew, market, _ -> {}, soFar -> saved.add(soFar.deepCopy()));
       }
       assisting.join();
     }
@@ -65,5 +68,10 @@ class DriversTest {
     assertThat(report.at("/audit/operations_checked").asInt())
         .isGreaterThanOrEqualTo(
             phase.at("/update/confirmed").asInt() + opensMarksAndFurtherUpdates);
+
+    assertThat(saved).extracting(soFar -> soFar.path("phases").size()).containsExactly(0, 1);
+    assertThat(saved)
+        .allMatch(soFar -> soFar.path("book").equals(report.path("book")))
+        .noneMatch(Drill::isClean);
   }
 }

@@ -46,7 +46,8 @@ final class ArchivingReplicas implements AutoCloseable {
 
   void start(int... seats) throws Exception {
     var settings =
-        new Archive.Settings(keep, SEGMENT_BYTES, spareBytes, () -> Instant.now().plus(ahead));
+        new Archive.Settings(
+            keep, SEGMENT_BYTES, SEGMENT_BYTES >> 10, spareBytes, () -> Instant.now().plus(ahead));
     for (int seat : seats) {
       servers.put(seat, new LedgerServer(net.config(seat), 30, StandardRules.BOOK, settings));
     }

@@ -65,7 +65,8 @@ class LedgerAgeBench {
   void leasesAreHandedOffJudgedAndPaid() throws Exception {
     try (var net =
         new TestNetwork(folder, 1, 1 + HUBS + TRADERS, TestNetwork.params(600_000, 30))) {
-      var briefly = new Archive.Settings(Duration.ZERO, 16 << 20, 0, InstantSource.system());
+      var briefly =
+          new Archive.Settings(Duration.ZERO, 16 << 20, 16_384, 0, InstantSource.system());
       try (var server = new LedgerServer(net.config(0), 20_000, StandardRules.BOOK, briefly)) {
         net.settle();
         long fresh = liveMb();

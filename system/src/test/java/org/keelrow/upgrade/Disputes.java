@@ -23,8 +23,8 @@ import org.keelrow.protocol.crypto.Hash;
 
 /** Watches the ledger's windows, and claims channels with old versions as a cheat would. */
 final class Disputes {
-  /** A claim that a desk will make against its hub, with a version that will be old by then. */
-  record Stale(Desk cheat, String hub, Channel channel) {}
+  /** A claim that a desk will make against a neighbour, with a version that will be old by then. */
+  record Stale(Desk cheat, String victim, Channel channel) {}
 
   final Map<Hash, Status.Lease> leases = new ConcurrentHashMap<>();
   private final Map<Integer, Status.Channel> channels = new ConcurrentHashMap<>();
@@ -45,38 +45,47 @@ final class Disputes {
     }
   }
 
-  static Channel channel(Desk desk, String hub) {
-    var query = ChannelQuery.newBuilder().setParty(desk.name()).setPeer(hub).setWithDocuments(true);
+  static Channel channel(Desk desk, String peer) {
+    var query =
+        ChannelQuery.newBuilder().setParty(desk.name()).setPeer(peer).setWithDocuments(true);
     return desk.ask(node -> node.listChannels(query.build())).getChannels(0);
   }
 
   /** Notes the version that an answer must reach, and gives what makes the claim. */
   Runnable prepare(Stale stale) throws IOException {
     Desk cheat = stale.cheat;
-    Channel latest = channel(cheat, stale.hub);
+    Channel latest = channel(cheat, stale.victim);
     assertThat(latest.getVersion()).isGreaterThan(stale.channel.getVersion());
-    defended.add(latest);
     int account = cheat.summary().getParty().getId();
     String seed =
         Files.readAllLines(cheat.node().keysFile())
             .get(cheat.node().parties().indexOf(cheat.name()));
     var signer = Ed25519.SCHEME.signer(HexFormat.of().parseHex(seed));
     Item claim = new Item.ClaimChannel(latest.getId(), Exports.channelVersion(stale.channel));
-    return () ->
-        Machines.await(
-            "the stale claim",
-            () -> {
-              ledger.submit(
-                  Tx.sign(network, account, signer, ledger.height() + 20, List.of(claim)));
-              Threads.sleep(Duration.ofMillis(250));
-              return !status(latest).isUsable();
-            });
+    return () -> {
+      defended.add(latest);
+      Machines.await(
+          "the stale claim",
+          () -> {
+            ledger.submit(Tx.sign(network, account, signer, ledger.height() + 20, List.of(claim)));
+            Threads.sleep(Duration.ofMillis(250));
+            return !status(latest).isUsable();
+          });
+    };
   }
 
   /** Whether the last claim has been answered, or can no longer be. */
   boolean isLastDecided() {
     Status.Channel status = status(defended.getLast());
     return status.closed() || status.shown() >= defended.getLast().getVersion();
+  }
+
+  boolean isLastOpen() {
+    return !status(defended.getLast()).closed();
+  }
+
+  long unjudgedPots() {
+    return leases.values().stream().filter(lease -> lease.unjudged() != null).count();
   }
 
   /** Returns how many stale claims there were. */
@@ -88,6 +97,7 @@ final class Disputes {
           .isGreaterThanOrEqualTo(channel.getVersion());
     }
     assertThat(leases.values()).allMatch(lease -> lease.window() == null);
+    assertThat(unjudgedPots()).isZero();
     return defended.size();
   }
 

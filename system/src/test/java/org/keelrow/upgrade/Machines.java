@@ -17,13 +17,13 @@ import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.drill.run.Threads;
 
-/** Four machines' folders, planned by the old release, and an operator's steps on them. */
+/** Five machines' folders, planned by the old release, and an operator's steps on them. */
 final class Machines implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(6);
 
   /** With two transactions a block, hand-offs queue. A window outlasts a process's restart. */
   private static final String PLAN =
-      "--hubs 2 --traders 8 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
+      "--hubs 2 --traders 12 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
           + " --lease-blocks 300 --rate 24%";
 
   private static final int PORTS_PER_MACHINE = 6;
@@ -38,7 +38,7 @@ final class Machines implements AutoCloseable {
     this.old = old;
     this.next = next;
     List<String> hosts = new ArrayList<>();
-    for (int machine = 0; machine < 4; machine++) {
+    for (int machine = 0; machine < 5; machine++) {
       hosts.add(ports.next().toString());
       sites.add(new Site(work.resolve(hosts.getLast().replace(':', '-'))));
       for (int port = 1; port < PORTS_PER_MACHINE; port++) {

@@ -124,7 +124,7 @@ final class Trading {
     }
   }
 
-  private void update(Deal deal, int times) {
+  void update(Deal deal, int times) {
     for (int i = 0; i < times; i++) {
       boolean byFirst = i % 2 == 0;
       long cents = byFirst ? 3 : 7;

@@ -27,7 +27,7 @@ import org.keelrow.upgrade.Disputes.Stale;
 import org.keelrow.upgrade.Trading.Deal;
 
 /**
- * Takes a running network through the upgrade in docs/operations.md, under load and with disputes
+ * Takes a running network through the upgrade in docs/operator.md, under load and with disputes
  * open, and checks every contract and every party's money afterwards.
  */
 public final class UpgradeCheck {
@@ -54,6 +54,9 @@ public final class UpgradeCheck {
   private final List<Desk> traders;
   private final List<Desk> everyone;
 
+  /** Three members on a node of their own, which is away until the new rules are in force. */
+  private final List<Desk> absent;
+
   /** Whether the old release is 0.4.0, which has the ledger's first edition. */
   private final boolean isFromFirstEdition;
 
@@ -62,8 +65,12 @@ public final class UpgradeCheck {
     this.ledger = ledger;
     isFromFirstEdition = machines.sites.getFirst().genesis().edition().isFirst();
     disputes = new Disputes(ledger, machines.sites.getFirst().genesis().network().id());
-    traders = IntStream.range(0, 8).mapToObj(i -> desk("trader-" + i)).toList();
-    everyone = Stream.concat(traders.stream(), Stream.of(desk(HUB), desk(OTHER_HUB))).toList();
+    traders = Stream.of(0, 1, 3, 4, 6, 7, 9, 10).map(i -> desk("trader-" + i)).toList();
+    absent = List.of(desk("trader-2"), desk("trader-5"), desk("trader-8"));
+    everyone =
+        Stream.of(traders, absent, List.of(desk(HUB), desk(OTHER_HUB)))
+            .flatMap(List::stream)
+            .toList();
   }
 
   /** Takes the old and the new release, each an unpacked archive, and a new folder to work in. */
@@ -88,9 +95,12 @@ public final class UpgradeCheck {
     Map<Desk, Long> before = new HashMap<>();
     everyone.forEach(desk -> before.put(desk, worth(desk.summary())));
     long supply = ledger.supply();
+    approveEverything();
+    Stale amongTheAbsent = theAbsentTrade();
     List<Stale> stale = startTrading();
     List<Deal> burst = openAtOnce();
     tradeIn(EVERYTHING);
+    Runnable claimAgainstTheLongAbsent = disputes.prepare(amongTheAbsent);
     Runnable claimInTheExit = disputes.prepare(stale.get(0));
     Runnable claimAgainstTheAbsent = disputes.prepare(stale.get(1));
 
@@ -110,6 +120,10 @@ public final class UpgradeCheck {
     log(machines.upgradeRules());
     postFixing(", unit: DAY");
     tradeIn(EVERYTHING);
+    claimAgainstTheLongAbsent.run();
+    await("the end of the absent member's window", () -> !disputes.isLastOpen());
+    Machines.bringBack(absent.getFirst().node());
+    machines.start(machines.next);
 
     trading.stage = "4 cash-out";
     trading.stop();
@@ -120,13 +134,16 @@ public final class UpgradeCheck {
     machines.sites.forEach(site -> machines.awaitStatus(machines.next, site));
   }
 
-  /** Traders 0 and 1 hold the crowd, 2 to 5 will cheat, and all but 0 trade throughout. */
-  private List<Stale> startTrading() {
+  private void approveEverything() {
     postFixing(isFromFirstEdition ? "" : ", unit: DAY");
-    for (Desk trader : traders) {
+    for (Desk trader : Stream.concat(traders.stream(), absent.stream()).toList()) {
       trader.done("set_policy: {trust_anyone: true}");
       trading.approveFor(trader);
     }
+  }
+
+  /** Traders 0 and 1 hold the crowd, 2 to 5 will cheat, and all but 0 trade throughout. */
+  private List<Stale> startTrading() {
     List<Stale> stale = new ArrayList<>();
     for (Desk cheat : traders.subList(2, 6)) {
       trading.open(cheat, traders.get(7), false, quoted(OTHER_HUB));
@@ -151,6 +168,31 @@ public final class UpgradeCheck {
         trading.keepOpeningAndSettling(traders.get(pair[0]), traders.get(pair[1]), forward);
       }
     }
+    return stale;
+  }
+
+  /** The first is the others' hub, so that nobody closes those channels while they are away. */
+  private Stale theAbsentTrade() {
+    Desk cheat = absent.getFirst();
+    Desk victim = absent.getLast();
+    assertThat(cheat.node()).isEqualTo(victim.node());
+    trading.update(trading.open(victim, traders.get(7), false, quoted(HUB)), 2);
+    trading.update(trading.open(traders.get(7), victim, true, quoted(OTHER_HUB)), 2);
+
+    Desk loser = absent.get(1);
+    cheat.done("publish: {offer: {rate_ppm: 240000, least: 1, most: 5000000}}");
+    for (Desk end : List.of(victim, loser)) {
+      cheat.done("open_channel: {peer: '%s', deposit: 5000000}".formatted(end.name()));
+      int channel = Disputes.channel(cheat, end.name()).getId();
+      String deposit = "deposit: {channel: %d, amount: 5000000}".formatted(channel);
+      await("the second deposit", () -> Desk.isDone(end.run(deposit)));
+    }
+    String via = quoted(cheat.name());
+    Deal won = trading.open(victim, loser, true, via);
+    var stale = new Stale(cheat, victim.name(), Disputes.channel(cheat, victim.name()));
+    trading.settle(won);
+    trading.update(trading.open(victim, loser, false, via), 2);
+    log("those who will be away have traded");
     return stale;
   }
 
@@ -199,9 +241,10 @@ public final class UpgradeCheck {
     log(stage + ": trading works at block " + ledger.height());
   }
 
-  /** Starts all but two nodes, whose keepers must answer from what the old release wrote. */
+  /** Starts all but three nodes, whose keepers must answer from what the old release wrote. */
   private void onlyKeepersAnswer(Runnable claim, Stale stale) throws IOException {
-    List<Home> away = List.of(stale.cheat().node(), machines.nodeOf(stale.hub()));
+    List<Home> away = List.of(stale.cheat().node(), machines.nodeOf(stale.victim()));
+    Machines.hide(absent.getFirst().node());
     for (Home node : away) {
       Machines.hide(node);
     }
@@ -235,8 +278,11 @@ public final class UpgradeCheck {
     machines.stop();
     long stopped = ledger.height();
     log(
-        "stopped at block %d, with %d hand-offs in their windows and %d transactions of them queued"
-            .formatted(stopped, disputes.handOffs(from, stopped), queued[0]));
+        "stopped at block %d, with %d hand-offs taken, %d unjudged and %d transactions of them queued"
+            .formatted(
+                stopped, disputes.handOffs(from, stopped), disputes.unjudgedPots(), queued[0]));
+    assertThat(disputes.isLastOpen()).as("the stale claim's window is open").isTrue();
+    assertThat(disputes.unjudgedPots() > 0).as("pots are unjudged").isEqualTo(!isFromFirstEdition);
     return stopped;
   }
 
@@ -279,7 +325,7 @@ public final class UpgradeCheck {
           .isEqualTo(gains + net);
       assertThat(lost > 0)
           .as("only cheats lose a bond")
-          .isEqualTo(traders.subList(2, 6).contains(desk));
+          .isEqualTo(traders.subList(2, 6).contains(desk) || desk.equals(absent.getFirst()));
     }
     assertThat(interest).isZero();
   }

@@ -162,7 +162,7 @@ final class Nemesis implements Faults {
   /**
    * All keepers get empty or old disks, so each node's own is the only copy. The nodes must say
    * that they are not ready. Then they are killed, unless they have stopped by themselves, and
-   * recovered as docs/operations.md says. That must lose nothing.
+   * recovered as docs/runbook.md says. That must lose nothing.
    */
   private boolean spoilAllKeepers() {
     List<String> unsound = network.copies().stream().filter(flipped::contains).toList();

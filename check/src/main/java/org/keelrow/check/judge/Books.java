@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.keelrow.api.v1.Profit;
 
-/** Checks the closing statements' columns and the profit of each trade, from docs/books.md. */
+/**
+ * Checks the closing statements' columns and the profit of each trade, from
+ * docs/reference/statement.md.
+ */
 final class Books {
   private static final List<String> COLUMNS =
       List.of("principal", "gain", "interest", "reserve", "fees", "bonds", "transfer");

@@ -10,7 +10,10 @@ import java.util.stream.Collectors;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 
-/** What the publisher was told it had posted, and which of that counts, from docs/forward.md. */
+/**
+ * What the publisher was told it had posted, and which of that counts, from
+ * docs/reference/forward.md.
+ */
 final class Fixings {
   /** By date, oldest first. The clients post one index, one request at a time. */
   private final Map<String, List<IndexValue>> posted = new TreeMap<>();

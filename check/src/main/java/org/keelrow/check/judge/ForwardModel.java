@@ -4,7 +4,7 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 
-/** A single forward, written from docs/forward.md. Every gain is the buyer's. */
+/** A single forward, written from docs/reference/forward.md. Every gain is the buyer's. */
 record ForwardModel(Forward terms, Fixings fixings) {
   ForwardPosition start() {
     return ForwardPosition.newBuilder()

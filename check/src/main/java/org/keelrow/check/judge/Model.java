@@ -9,7 +9,7 @@ import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Split;
 import org.keelrow.api.v1.Terms;
 
-/** The kinds of contract, written from docs/forward.md and the schema's comments. */
+/** The kinds of contract, written from docs/reference/forward.md and the schema's comments. */
 record Model(Terms terms, String firstEnd, Fixings fixings) {
   ContractState opened() {
     return terms.hasBalance()

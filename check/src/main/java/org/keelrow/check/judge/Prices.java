@@ -14,7 +14,10 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.Result;
 
-/** Checks what hubs charge against what first ends accepted, from docs/waits-and-prices.md. */
+/**
+ * Checks what hubs charge against what first ends accepted, from
+ * docs/reference/waits-and-prices.md.
+ */
 final class Prices {
   private Prices() {}
 

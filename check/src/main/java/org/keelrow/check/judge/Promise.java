@@ -1,6 +1,6 @@
 package org.keelrow.check.judge;
 
-/** What a client is promised. docs/promise-check.md says where each comes from. */
+/** What a client is promised. docs/internals/promise-check.md says where each comes from. */
 public enum Promise {
   RECOVERS("every process comes back, and everyone can cash out"),
   RESOLVES("a pending request ends as done or failed"),

@@ -11,7 +11,9 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 
-/** A quarter, written from docs/forward.md: a forward whose lots each belong to a month. */
+/**
+ * A quarter, written from docs/reference/forward.md: a forward whose lots each belong to a month.
+ */
 record StripModel(Forward terms, Fixings fixings) {
   private static final int MONTHS = 3;
 

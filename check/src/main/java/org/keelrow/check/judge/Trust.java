@@ -12,7 +12,7 @@ import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 
-/** Checks what was done with no person's approval against the limits in docs/approvals.md. */
+/** Checks what was done with no person's approval against the limits in docs/desk.md. */
 final class Trust {
   private final History history;
   private final Map<String, PartyPolicy> policies = new HashMap<>();

@@ -10,7 +10,7 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
-/** The judge's reading of "Which values count" in docs/forward.md. */
+/** The judge's reading of "Which values count" in docs/reference/forward.md. */
 class FixingsTest {
   private static final Forward FORWARD =
       Forward.newBuilder()

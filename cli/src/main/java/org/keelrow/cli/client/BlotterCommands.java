@@ -126,7 +126,10 @@ public final class BlotterCommands {
   }
 
   @Command(description = "Stop matching a trade that has not opened")
-  void cancel(@Parameters(paramLabel = "TRADE_ID") String id, @Mixin Session session) {
+  void cancel(
+      @Parameters(paramLabel = "TRADE_ID", description = "As 'keelrow blotter list' shows it")
+          String id,
+      @Mixin Session session) {
     var wanted = BlotterRowId.newBuilder().setParty(session.party()).setTradeId(id);
     BlotterRow row = session.change(calls -> calls.cancelBlotterRow(wanted.build()), CHECK);
     String but = row.getDetail().isEmpty() ? "" : ", but " + row.getDetail();

@@ -21,7 +21,14 @@ import picocli.CommandLine.Parameters;
 /** Index values on the ledger. */
 @Command(name = "fixings", description = "Post and list index values")
 public final class FixingCommands {
-  @Command(description = "Post a CSV file's values. A new value for a date revises the old one")
+  @Command(
+      description = "Post a CSV file's values. A new value for a date revises the old one",
+      footer = {
+        "%nA file of over 5,000 values is checked whole, for slips and for its price, and"
+            + " then posted in parts. It may have 10,000 values of one index. If the account is"
+            + " spent meanwhile, or the ledger does not take a later part, the command exits"
+            + " with 5."
+      })
   void post(
       @Parameters(
               paramLabel = "FILE",

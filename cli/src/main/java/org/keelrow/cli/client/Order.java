@@ -337,8 +337,7 @@ public final class Order {
   private String repeat() {
     List<String> words = new ArrayList<>(session.screen().arguments());
     words.addAll(words.contains("--") ? words.indexOf("--") : words.size(), pinned);
-    return words.stream()
-        .map(Words::quoted)
-        .collect(joining(" ", System.getProperty("keelrow.command", "keelrow") + " ", ""));
+    words.addFirst(System.getProperty("keelrow.command", "keelrow"));
+    return words.stream().map(Words::quoted).collect(joining(" "));
   }
 }

@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
@@ -71,17 +74,35 @@ public final class Background {
    */
   static Condition awaitSettled(Site site, Home home, Runnable check) {
     long started = System.nanoTime();
+    return awaitSettled(
+        home,
+        () -> {
+          check.run();
+          return Condition.of(site, home);
+        },
+        () -> System.nanoTime() - started > START_PATIENCE.toNanos());
+  }
+
+  static Condition awaitSettled(Home home, Supplier<Condition> look, BooleanSupplier timeIsUp) {
+    boolean hasRun = false;
+    Condition stopped = null;
     while (true) {
-      check.run();
-      Condition now = Condition.of(site, home);
+      Condition now = look.get();
       if (now.isSettled()) {
         return now;
       }
-      if (System.nanoTime() - started > START_PATIENCE.toNanos()) {
+      // A process that keeps stopping is silent during each new start, which would hide the cause.
+      hasRun |= now.runs();
+      if (hasRun && !now.runs()) {
+        stopped = now;
+      } else if (!now.version().isEmpty()) {
+        stopped = null;
+      }
+      if (timeIsUp.getAsBoolean()) {
         throw new Failure(
             Failure.Exit.UNAVAILABLE,
             "%s is not ready yet, and goes on trying. It %s. See %s."
-                .formatted(home.name(), now.why(), home.log()));
+                .formatted(home.name(), requireNonNullElse(stopped, now).why(), home.log()));
       }
       LockSupport.parkNanos(POLL.toNanos());
     }

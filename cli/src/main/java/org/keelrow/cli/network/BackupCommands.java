@@ -86,7 +86,16 @@ public final class BackupCommands {
             + " trades. Make another if its keepers, keys or identity change.");
   }
 
-  @Command(description = "Bring a node back from its backup, and start it. Any older copy stops")
+  @Command(
+      description = "Bring a node back from its backup, and start it. Any older copy stops",
+      footer = {
+        "%nIf the node had an address, give its new one with '--listen'.",
+        "%nThe restored keys are encrypted if 'KEELROW_PASSPHRASE_FILE' is set, and are"
+            + " otherwise in clear.",
+        "%nA node that was lost before it had ever been ready has no log yet, and needs"
+            + " 'keelrow recover'.",
+        "%nThe notes in 'blocks-seen' are not in the backup."
+      })
   static void restore(
       @Parameters(paramLabel = "FILE", description = "From 'keelrow backup'") Path file,
       @Option(

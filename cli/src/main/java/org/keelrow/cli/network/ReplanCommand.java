@@ -24,7 +24,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replan",
     description =
-        "Give the keepers of lost hosts or sites new places. It is safe to interrupt and repeat")
+        "Give the keepers of lost hosts or sites new places. It is safe to interrupt and repeat",
+    footer = {
+      "%nKeepers stay where they are unless their site has more than its share. A host"
+          + " with none gets one if there are too few, on the first free port above its"
+          + " agent's. With only four or five hosts left, lists of six are shortened to four."
+    })
 public final class ReplanCommand implements Runnable {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final String AGAIN = "Run this command again to finish.";

@@ -30,7 +30,31 @@ import picocli.CommandLine.Parameters;
 /** {@code keelrow ledger verify}. */
 @Command(
     name = "verify",
-    description = "Replay an export with no network, and check every signature and rule in it")
+    description = "Replay an export with no network, and check every signature and rule in it",
+    footer = {
+      "%n'verify' uses no network, and needs as much heap as a replica. An export holds"
+          + " every lease that had finished before its first block, and 'verify' keeps those"
+          + " in the temporary folder. It exits with 1, and names the first block that is"
+          + " wrong, unless all of these hold:",
+      "%n- A majority of the replicas that you know has signed the last block, and the"
+          + " state that the export starts from. A majority of those that this machine knew"
+          + " before replicas were admitted or removed will also do, if one of the signers"
+          + " still has a seat.",
+      "%n- Every signature of a sender, a party or a replica is good, and the ledger's"
+          + " rules give each block's results and hash again.",
+      "%n- The blocks are those that this machine's nodes were shown, with the same"
+          + " statuses. To compare with another node, give its folder 'blocks-seen' with"
+          + " '--seen'.",
+      "%nOnly the last check catches replicas that together rewrite history within the"
+          + " rules, as by leaving a transfer out. A node notes each block that shows it a"
+          + " status and every 32nd of the others, in 80 bytes each. If it did not note the"
+          + " first wrong block, 'verify' gives a range.",
+      "%nAn export does not prove that the ledger took all that it was sent, or that a"
+          + " block's time was true. Unless it starts from the genesis, its first state and"
+          + " queue rest on the signers' word. With no folder or invitation, only the file"
+          + " says who the replicas are. To check an old export after most of them have been"
+          + " replaced, keep an invitation with it."
+    })
 public final class VerifyCommand implements Runnable {
   @Parameters(paramLabel = "FILE", description = "What 'keelrow ledger export' wrote")
   private Path file;

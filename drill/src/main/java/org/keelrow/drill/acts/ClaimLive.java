@@ -51,7 +51,10 @@ final class ClaimLive implements Play {
     Run run = stage.run();
     Params params = run.network().params();
     List<Target> chosen = stage.share(act, targets, Target::address);
-    chosen.forEach(_ -> stage.misconduct().cheats(hub));
+    for (var target : chosen) {
+      stage.misconduct().cheats(hub);
+      stage.misconduct().disputes(target.terms.address());
+    }
     List<Target> left = new ArrayList<>(chosen);
     long started = System.nanoTime();
     while (!left.isEmpty() && System.nanoTime() - started < run.patience().toNanos()) {

@@ -83,6 +83,7 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
 
   /** An attempt about a lease, which is taken if the sender comes to have a window open on it. */
   Attempt onLease(int sender, Hash lease, Item item) {
+    misconduct.disputes(lease);
     return new Attempt(
         sender,
         item,
@@ -96,6 +97,7 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
   /** A fast hand-off, which is taken if the lease comes to have an unjudged pot of the sender's. */
   Attempt handOffFast(int sender, LeaseTerms terms, int hop) {
     Hash lease = terms.address();
+    misconduct.disputes(lease);
     return new Attempt(
         sender,
         new Item.FastHandOff(terms, hop),

@@ -24,6 +24,10 @@ record Evidence(
     return genesis.params().window();
   }
 
+  UnshownVersions unshownVersions() {
+    return new UnshownVersions(ledger, requests.outages, misconduct, genesis.params().window());
+  }
+
   /** Whether it is among strangers, of whom no node can be asked. */
   boolean isStrangers(Status.Lease lease) {
     return lease.accounts().getFirst() >= market.roster().parties();

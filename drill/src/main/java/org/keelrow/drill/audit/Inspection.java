@@ -113,6 +113,14 @@ final class Inspection {
     // Pots are judged all through the reading.
     book.all().parallelStream()
         .forEach(lease -> leases.checkVerdict(lease, contracts.isNamed(lease)));
+    UnshownVersions unshown = evidence.unshownVersions();
+    long excused =
+        book.all().stream()
+            .filter(lease -> unshown.explain(lease, contracts.isNamed(lease)))
+            .count();
+    if (excused > 0) {
+      run.log("audit: leases whose last version never left a first end that went down: " + excused);
+    }
     pots.check(occasion);
     checkConservation();
   }

@@ -45,7 +45,7 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     if (status != null
         && verdict != null
         && status.shownRank() < lease.heldRank()
-        && (named || !mayNeverHaveBeenShown(lease))) {
+        && !evidence.unshownVersions().explain(lease, named)) {
       found.accept(
           Finding.of(
               Finding.Kind.STALE_WON,
@@ -62,24 +62,6 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     if (ending != null && signed != null && !signed.equals(ending.interest())) {
       wrong(lease, "its hubs are given " + signed + " cents, and have earned " + ending.interest());
     }
-  }
-
-  /**
-   * A first end signs its first term last. If it is paused before its keepers have that, the lease
-   * is rightly voided, and no contract has relied on it.
-   */
-  private boolean mayNeverHaveBeenShown(LeasePapers lease) {
-    LeaseVersion.Active term = lease.term();
-    Long armBy = evidence.ledger().timeOf(lease.terms().armBy());
-    Long claimed = evidence.ledger().timeOfClaim(lease.address());
-    return term != null
-        && term.number() == 1
-        && lease.closed() == null
-        && requireNonNull(evidence.ledger().lease(lease.address())).shownRank() == 0
-        && armBy != null
-        && evidence.requests().wasDown(lease.firstEnd(), armBy)
-        && claimed != null
-        && evidence.requests().wasDown(lease.firstEnd(), claimed);
   }
 
   private void checkTerms(LeasePapers lease, Promise promise, boolean backing) {

@@ -32,7 +32,8 @@ public final class LedgerRecord implements Observer {
   private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
   private final Map<Hash, List<ContractVersion>> floors = new ConcurrentHashMap<>();
   private final Map<Long, Long> times = new ConcurrentHashMap<>();
-  private final Map<Hash, Long> claimTimes = new ConcurrentHashMap<>();
+  private final Map<Hash, Long> claimedAt = new ConcurrentHashMap<>();
+  private final Map<Hash, Long> decidedAt = new ConcurrentHashMap<>();
   final PotPayouts payouts = new PotPayouts();
   private final DisputeLog disputes;
   private volatile long height = -1;
@@ -52,9 +53,14 @@ public final class LedgerRecord implements Observer {
     return times.get(block);
   }
 
-  /** When the drill first saw this lease on the ledger, if it did. */
-  @Nullable Long timeOfClaim(Hash lease) {
-    return claimTimes.get(lease);
+  /** The block in which the drill first saw this lease, if it did. */
+  @Nullable Long claimedAt(Hash lease) {
+    return claimedAt.get(lease);
+  }
+
+  /** The same for its verdict. */
+  @Nullable Long decidedAt(Hash lease) {
+    return decidedAt.get(lease);
   }
 
   @Override
@@ -77,7 +83,10 @@ public final class LedgerRecord implements Observer {
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> {
           leases.put(lease.address(), lease);
-          claimTimes.putIfAbsent(lease.address(), nanos);
+          claimedAt.putIfAbsent(lease.address(), block.height());
+          if (lease.verdict() != null) {
+            decidedAt.putIfAbsent(lease.address(), block.height());
+          }
           payouts.onStatus(lease, block.height());
         }
         case Status.Contract contract -> {

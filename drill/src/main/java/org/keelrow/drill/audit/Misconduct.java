@@ -14,6 +14,7 @@ public final class Misconduct {
 
   private final Map<Integer, Integer> attempts = new ConcurrentHashMap<>();
   private final Set<Hash> frozen = ConcurrentHashMap.newKeySet();
+  private final Set<Hash> disputed = ConcurrentHashMap.newKeySet();
   private final Map<Hash, Long> invented = new ConcurrentHashMap<>();
 
   /** A party is about to hand off a lease that nobody has signed. */
@@ -33,6 +34,15 @@ public final class Misconduct {
   /** One end is about to claim the contract. */
   public void freezes(Hash contract) {
     frozen.add(contract);
+  }
+
+  /** A cheat is about to claim or hand off the lease. */
+  public void disputes(Hash lease) {
+    disputed.add(lease);
+  }
+
+  boolean disputed(Hash lease) {
+    return disputed.contains(lease);
   }
 
   boolean isCheat(int party) {

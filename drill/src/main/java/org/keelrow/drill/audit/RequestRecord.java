@@ -33,12 +33,12 @@ final class RequestRecord implements Observer {
     }
   }
 
-  /** How long after one end's reply the other may take to show a version to its keepers. */
-  private static final Duration TIME_TO_SHOW = Duration.ofSeconds(5);
+  /** How long a node may take to show its keepers a version that it has signed last. */
+  static final Duration TIME_TO_SHOW = Duration.ofSeconds(5);
 
   private final LedgerRecord ledger;
   private final Findings findings;
-  private final Outages outages;
+  final Outages outages;
   private final Map<Long, Sent> outstanding = new HashMap<>();
   private final Map<Integer, Promise> byDeal = new HashMap<>();
   private final Map<Hash, Promise> byId = new ConcurrentHashMap<>();
@@ -124,10 +124,6 @@ final class RequestRecord implements Observer {
     return last.request().getUpdate().getOperation().hasMark()
         ? outages.since(other, last.dueNanos())
         : outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
-  }
-
-  boolean wasDown(int party, long nanos) {
-    return outages.between(party, nanos, nanos);
   }
 
   long operations() {

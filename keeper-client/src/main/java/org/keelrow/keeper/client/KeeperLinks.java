@@ -116,6 +116,7 @@ final class KeeperLinks {
     final Endpoint keeper;
     final Link link;
     @Nullable Connection connection;
+    boolean answered;
     long overQuotaUntil = System.nanoTime();
     long room = Long.MAX_VALUE;
     StandbyState standby = StandbyState.ABSENT;
@@ -131,6 +132,7 @@ final class KeeperLinks {
       synchronized (lock) {
         if (isInUse()) {
           connection = opened;
+          answered = false;
           writer.onConnected(keeper);
         }
       }
@@ -140,6 +142,7 @@ final class KeeperLinks {
     public void onFrame(Connection from, byte[] frame) {
       Message message = Packet.decode(frame).message();
       synchronized (lock) {
+        answered = true;
         switch (message) {
           case State state when isInUse() && from.equals(connection) ->
               onState.accept(keeper, state);
@@ -161,7 +164,10 @@ final class KeeperLinks {
     public void onClose(Connection lost) {
       synchronized (lock) {
         if (isInUse() && lost.equals(connection)) {
-          LOG.warn("Lost the connection to keeper {}", keeper);
+          // A keeper closes every connection of a node that it has not admitted yet.
+          if (answered) {
+            LOG.warn("Lost the connection to keeper {}", keeper);
+          }
           connection = null;
           writer.onDisconnected(keeper);
         }

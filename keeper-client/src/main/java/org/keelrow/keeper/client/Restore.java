@@ -73,15 +73,14 @@ public final class Restore {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + cache.spareFile(), e);
     }
-    byte[] stored = cache.watermark();
-    at = Watermark.decode(key.id(), stored);
+    at = Watermark.decode(key.id(), cache.watermark());
     if (key.firstEpoch() < Position.FIRST_REKEYED_EPOCH
         && (at.position().isRekeyed() || cache.lastEpoch() >= Position.FIRST_REKEYED_EPOCH)) {
       throw new StartRefused(
           "this node has run under a later identity.pem and party.keys than it has now. Nothing was"
               + " changed. Restore those files");
     }
-    if (stored == null) {
+    if (reached().equals(Position.START)) {
       cache.clear(); // It may hold part of a copy that was never proven.
     } else if (at.position().isSealed() && !wasChecked) {
       checkCache();
@@ -261,7 +260,7 @@ public final class Restore {
                 seal,
                 key.proofs().readCopy(keeper, first, part -> cache.apply(open(under, part), null))),
             List.of());
-      } catch (IOException | Malformed e) {
+      } catch (IOException | InterruptedException | Malformed e) {
         cache.clear();
         throw e;
       }

@@ -111,6 +111,11 @@ public final class Acceptor {
     return status() == Status.CURRENT && fed;
   }
 
+  /** Whether its peers seem to be no quorum without it. That is a hint, and decides no vote. */
+  public boolean isNeededForQuorum() {
+    return !replica.members().isQuorum(among(false, Peer::seemsToVote));
+  }
+
   /**
    * The peers that keep it from becoming current. A log with no list waits for its node, but a
    * blank keeper must first know that no peer has one.

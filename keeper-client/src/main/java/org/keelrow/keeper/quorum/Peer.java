@@ -16,6 +16,9 @@ final class Peer {
 
   private static final int LONG_REST_TICKS = 100;
 
+  /** It is probed at least three times in so long. */
+  private static final int SILENT_TICKS = 30;
+
   Endpoint endpoint;
   boolean connected = true;
 
@@ -32,6 +35,7 @@ final class Peer {
   private int sessionRest;
   private int restOwed;
   private int ignoredTicks;
+  private int votingTicks = SILENT_TICKS;
 
   Peer(Endpoint endpoint) {
     this.endpoint = endpoint;
@@ -41,6 +45,12 @@ final class Peer {
     sessionRest = Math.max(0, sessionRest - 1);
     restOwed = Math.max(0, restOwed - 1);
     ignoredTicks = Math.max(0, ignoredTicks - 1);
+    votingTicks = Math.max(0, votingTicks - 1);
+  }
+
+  /** False once it has said that it is not current, or has been silent. */
+  boolean seemsToVote() {
+    return votingTicks > 0;
   }
 
   /** A new session voids the votes on their way, so without a limit a liar could stop all saves. */
@@ -62,6 +72,7 @@ final class Peer {
 
   void onSummary(Summary summary, boolean beganSession) {
     offered = summary.head();
+    votingTicks = summary.status() == Status.CURRENT ? SILENT_TICKS : 0;
     Position lowest = lowestHeads.get(summary.status());
     hasBetterAnswer = lowest == null || lowest.isAfter(summary.head());
     if (hasBetterAnswer && beganSession) {

@@ -109,6 +109,27 @@ class RestoreTest {
   }
 
   @Test
+  void aCrashInACopyThatFollowsAnEmptyOneLeavesNoRecord() {
+    Disk disk = new Disk();
+    Restore restore = start(disk);
+    Source empty = keeper(() -> new Copy(Position.START, 0, true, Writes.encode(List.of())));
+    assertThatThrownBy(() -> restore.from(empty, position(1))).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> restore.from(cutShort(false), position(1)))
+        .hasMessage("the power is cut");
+
+    assertThat(start(disk).reached()).isEqualTo(Position.START);
+    assertThat(disk.records).isEmpty();
+  }
+
+  @Test
+  void anInterruptedCopyLeavesNoRecord() {
+    Disk disk = new Disk();
+    assertThatThrownBy(() -> start(disk).from(cutShort(true), position(1)))
+        .isInstanceOf(InterruptedException.class);
+    assertThat(disk.records).isEmpty();
+  }
+
+  @Test
   void aPowerCutJustAfterACopyDoesNotLeaveTheDiskEmpty() throws Exception {
     Disk disk = diskAt(1);
     start(disk).from(keeper(2, copyOf(NODE, 2)), position(2));
@@ -215,6 +236,24 @@ class RestoreTest {
     };
   }
 
+  private static Source cutShort(boolean byAnInterrupt) {
+    return new Source() {
+      @Override
+      public Message fetch(List<Position> after) {
+        return part(1, copyOf(NODE, 1));
+      }
+
+      @Override
+      public void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException {
+        sink.accept(first.writes());
+        if (byAnInterrupt) {
+          throw new InterruptedException();
+        }
+        throw new IllegalStateException("the power is cut");
+      }
+    };
+  }
+
   private final class Disk implements Cache {
     final Map<Blob, Blob> records = new HashMap<>();
     boolean failing;
@@ -289,7 +328,7 @@ class RestoreTest {
         byte[] value = write.value();
         records.compute(new Blob(write.key()), (_, _) -> value == null ? null : new Blob(value));
       }
-      watermark = next;
+      watermark = next == null ? watermark : next;
     }
 
     @Override

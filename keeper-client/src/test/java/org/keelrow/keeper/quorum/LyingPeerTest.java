@@ -78,6 +78,21 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
   }
 
   @Test
+  void itIsNeededWhileAPeerIsSilentOrDoesNotVote() {
+    hear(FAR, FAR, FAR);
+    assertThat(acceptor.isNeededForQuorum()).isFalse();
+    for (int tick = 0; tick < 30; tick++) {
+      hear(FAR, FAR);
+      acceptor.tick();
+    }
+    assertThat(acceptor.isNeededForQuorum()).isTrue();
+    hearOne(2, Status.CURRENT, FAR);
+    assertThat(acceptor.isNeededForQuorum()).isFalse();
+    hearOne(2, Status.CATCHING_UP, FAR);
+    assertThat(acceptor.isNeededForQuorum()).isTrue();
+  }
+
+  @Test
   void aFalseHeadDelaysItsVoteByTwoSeconds() {
     hear(FAR, FIRST.position(), FIRST.position());
     for (int tick = 0; tick < 20; tick++) {

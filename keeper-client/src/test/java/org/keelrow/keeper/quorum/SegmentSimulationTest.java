@@ -6,12 +6,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SegmentSimulationTest {
+  private static final long FROM = Long.getLong("keeper.from", 0);
   private static final int SEEDS = Integer.getInteger("keeper.seeds", 200);
 
   @Test
   void noListedSegmentIsLostAndEveryDiskComesToHoldJustThose() {
     double listed =
-        LongStream.range(0, SEEDS)
+        LongStream.range(FROM, FROM + SEEDS)
             .parallel()
             .map(SegmentSimulationTest::run)
             .average()

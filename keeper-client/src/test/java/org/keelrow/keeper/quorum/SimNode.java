@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Appender;
 import org.keelrow.keeper.client.LastSave;
@@ -198,7 +199,11 @@ final class SimNode implements Start.Host {
     }
     writer.want(world.configFor(cache));
     writer.keepers().forEach(this::dial);
+    long epoch = writer.epoch();
     writer.tick();
+    if (writer.epoch() > epoch && world.hasLiar() && lacksAnEntryFromBefore(epoch)) {
+      world.epochsAfterLeaks++;
+    }
     if (!serves()) {
       goOnStarting();
     } else if (writer.isChangeDue() || clock.percent(30)) {
@@ -208,6 +213,14 @@ final class SimNode implements Start.Host {
       writer.callRoll();
     }
     return alive;
+  }
+
+  private boolean lacksAnEntryFromBefore(long epoch) {
+    return world.keepers.stream()
+        .filter(each -> each.liar == null)
+        .flatMap(each -> Stream.ofNullable(each.process))
+        .map(process -> process.replica.head())
+        .anyMatch(head -> head.epoch() < epoch && head.isAfter(cache.end()));
   }
 
   private void dial(Endpoint endpoint) {

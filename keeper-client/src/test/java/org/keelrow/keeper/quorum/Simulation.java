@@ -58,6 +58,9 @@ final class Simulation {
   boolean nodeIsAway;
   int epochsSigned;
 
+  /** Those that a start signed anew, since a liar had given a keeper entries that it lacked. */
+  int epochsAfterLeaks;
+
   private final List<Pipe> pipes;
   private final List<SimNode> nodes = new ArrayList<>();
 

@@ -9,13 +9,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
+  private static final long FROM = Long.getLong("keeper.from", 0);
   private static final int SEEDS = Integer.getInteger("keeper.seeds", 3000);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nothingSavedIsLostAndTheLogRecovers(boolean withALiar) {
     double saved =
-        LongStream.range(0, SEEDS)
+        LongStream.range(FROM, FROM + SEEDS)
             .parallel()
             .filter(seed -> new Simulation(seed).hasLiar() == withALiar)
             .map(SimulationTest::run)
@@ -27,13 +28,23 @@ class SimulationTest {
   @Test
   void aStandbyTakesOverInTimeAndOnlyWhenItMust() {
     double saved =
-        LongStream.range(0, SEEDS / 30)
+        LongStream.range(FROM, FROM + SEEDS / 30)
             .parallel()
             .map(seed -> run(seed, new StandbySimulation(seed)::run))
             .average()
             .orElseThrow();
 
     assertThat(saved).as("entries saved in a run").isGreaterThan(100);
+  }
+
+  @Test
+  void aStartThatALiarMakesBeginAgainIsOneTakeover() {
+    assertThat(new StandbySimulation(270003261).run()).isGreaterThan(100);
+  }
+
+  @Test
+  void aStandbyIgnoresOldNewsOverSlowLinks() {
+    assertThat(new StandbySimulation(270002842).run()).isGreaterThan(100);
   }
 
   @Test

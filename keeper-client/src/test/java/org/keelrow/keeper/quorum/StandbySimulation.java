@@ -1,5 +1,7 @@
 package org.keelrow.keeper.quorum;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,12 +57,12 @@ final class StandbySimulation {
   }
 
   private void expect(String what, int least, int most, Runnable fault) {
-    int before = world.epochsSigned;
+    int before = world.epochsSigned - world.epochsAfterLeaks;
     world.trace("now comes", what);
     fault.run();
     clock.runFor(TAKEOVER_MILLIS);
     settle(what);
-    int signed = world.epochsSigned - before;
+    int signed = world.epochsSigned - world.epochsAfterLeaks - before;
     SavedLog.check(signed <= most, "needless takeover: " + signed + " epochs after " + what);
     SavedLog.check(signed >= least, "no progress after " + what);
   }
@@ -103,7 +105,23 @@ final class StandbySimulation {
     clock.runFor(2000);
     world.keepers.forEach(each -> world.pipe(standby.machine, each.index).stall(1400));
     clock.runFor(200);
-    standby.pause(clock.between(1500, 4000));
+    int millis = clock.between(1500, 4000);
+    standby.pause(millis);
+    Position saved = world.log.saved();
+    clock.after(millis - 1, () -> pauseUntilASaveAfter(saved, standby));
+  }
+
+  /** Until half of the keepers have seen the node save again, its silence is no old news. */
+  private void pauseUntilASaveAfter(Position saved, SimCopy standby) {
+    long witnesses =
+        world.keepers.stream()
+            .filter(each -> each.liar == null && each.process != null)
+            .filter(each -> requireNonNull(each.process).replica.committed().isAfter(saved))
+            .count();
+    if (2 * witnesses < world.keepers.size()) {
+      standby.pause(10);
+      clock.after(9, () -> pauseUntilASaveAfter(saved, standby));
+    }
   }
 
   private void strikeTheNode() {

@@ -49,18 +49,24 @@ final class Database implements AutoCloseable {
   static final int CHECKPOINTS = 0;
   private static final byte[] EMPTY = new byte[0];
   private static final String NEW_FILE = ".new";
+  private static final int RECORDS_BETWEEN_YIELDS = 4096;
 
   /** A node's records, as of the checkpoint. After a crash they may be ahead until the next. */
   record Contents(Checkpoint checkpoint, byte @Nullable [] seal, Cursor records) {
     /** Reads and closes the records. Those from before sealing have nothing to differ from. */
-    boolean matchesSeal(IntConsumer eachAccount) throws InterruptedException {
+    boolean matchesSeal(IntConsumer eachAccount, Vault.YieldPoint yieldPoint)
+        throws InterruptedException {
       Position position = checkpoint.committed();
       StateDigest found = new StateDigest();
       try (records) {
         int account = -1;
+        long read = 0;
         for (Write next; position.isSealed() && (next = records.next()) != null; ) {
           if (Thread.interrupted()) {
             throw new InterruptedException();
+          }
+          if (++read % RECORDS_BETWEEN_YIELDS == 0) {
+            yieldPoint.reached();
           }
           if (Records.account(next.key()) != account) {
             account = Records.account(next.key());

@@ -45,6 +45,11 @@ public final class Vault implements AutoCloseable {
     void onCopy();
   }
 
+  /** Where a long read lets its thread do more urgent work. */
+  public interface YieldPoint {
+    void reached() throws InterruptedException;
+  }
+
   /** Readers can cause a checkpoint only this often. */
   private static final long FRESH_COPY_NANOS = 2_000_000_000L;
 
@@ -335,13 +340,19 @@ public final class Vault implements AutoCloseable {
    * @return what is to be run on the vault's thread, to tell the replica
    */
   public Runnable compareWithSeal(Fingerprint node) throws InterruptedException {
+    return compareWithSeal(node, () -> {});
+  }
+
+  /** The same, and it yields every few thousand records. */
+  public Runnable compareWithSeal(Fingerprint node, YieldPoint yieldPoint)
+      throws InterruptedException {
     Shelf shelf = Objects.requireNonNull(shelves.get(node));
     Database.Contents contents = database.read(node);
     if (contents == null) {
       return () -> {};
     }
     // The list of accounts has no seal, and may have lost a table too.
-    boolean sound = contents.matchesSeal(account -> accounts.note(shelf, account));
+    boolean sound = contents.matchesSeal(account -> accounts.note(shelf, account), yieldPoint);
     return () -> {
       if (shelf.space() == contents.checkpoint().space()) {
         shelf.replica.setCondition(sound ? Replica.Condition.SOUND : Replica.Condition.DAMAGED);

@@ -42,18 +42,22 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   /**
    * @param keep for how long, or null for good
    * @param segmentBytes the same at every replica and every start
+   * @param coldSegmentRows how many finished records leave the heap together, at every replica
    * @param spareBytes with less free on its disk, it copies no history from the others
    */
   public record Settings(
-      @Nullable Duration keep, int segmentBytes, long spareBytes, InstantSource clock) {
+      @Nullable Duration keep,
+      int segmentBytes,
+      int coldSegmentRows,
+      long spareBytes,
+      InstantSource clock) {
     public static Settings keeping(@Nullable Integer days) {
       return new Settings(
-          days == null ? null : Duration.ofDays(days), 16 << 20, 1 << 30, InstantSource.system());
-    }
-
-    /** How many finished leases and contracts leave the heap together. */
-    public int coldSegmentRows() {
-      return segmentBytes >> 10;
+          days == null ? null : Duration.ofDays(days),
+          16 << 20,
+          16_384,
+          1 << 30,
+          InstantSource.system());
     }
   }
 

@@ -25,7 +25,8 @@ final class Metrics {
     metrics.addHealth(host);
     metrics.addCounters(host.counters());
     metrics.gauge("parties", "Parties that the token covers", asked.size());
-    metrics.gauge("parties.silent", "Those missing from the sums", asked.size() - summaries.size());
+    metrics.gauge(
+        "parties.silent", "Parties missing from the sums", asked.size() - summaries.size());
     metrics.addParties(summaries, host.network().params());
     new VitalsReport(host, commands).addTo(metrics.scrape, summaries);
     return metrics.scrape.text();

@@ -64,7 +64,11 @@ record VitalsReport(Host host, Commands commands) {
     refused.forEach(
         (cause, count) -> {
           String[] labels = {"code", cause.code().name(), "reason", cause.reason()};
-          scrape.counter("opens.refused", "Turned away by its hubs", count, labels);
+          scrape.counter(
+              "opens.refused",
+              "Opens that its hubs turned away, by code and reason",
+              count,
+              labels);
         });
     parties.stream()
         .flatMap(
@@ -83,7 +87,15 @@ record VitalsReport(Host host, Commands commands) {
       "peer", names.nameOf(capital.peer()),
       "channel", Integer.toString(capital.channel())
     };
-    scrape.gauge("channel.capital.cents", "A hub's own money in it", capital.all(), labels);
-    scrape.gauge("channel.earning.ratio", "The part in leases", capital.earningShare(), labels);
+    scrape.gauge(
+        "channel.capital.cents",
+        "A hub's own money in the 200 largest channels, by hub, peer and channel",
+        capital.all(),
+        labels);
+    scrape.gauge(
+        "channel.earning.ratio",
+        "The part of that capital which is in armed leases",
+        capital.earningShare(),
+        labels);
   }
 }

@@ -20,6 +20,7 @@ import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.protocol.store.StoreClosed;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -436,7 +437,7 @@ public final class RocksCache implements Cache, AutoCloseable {
     lock.readLock().lock();
     try {
       if (db == null) {
-        throw new IllegalStateException("the node has stopped");
+        throw new StoreClosed();
       }
       return call.on(db);
     } catch (RocksDBException e) {

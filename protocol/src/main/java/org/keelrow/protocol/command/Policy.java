@@ -57,7 +57,7 @@ public record Policy(
    *
    * @param trustAnyone count every account as trusted
    * @param trusted counterparties whose opens, unwinds and settlements need no approval within the
-   *     band and the {@link TrustLimits}
+   *     band and the limits on trust
    * @param markBandPpm how far from the published price a price is accepted without approval
    * @param maxRatePpm the highest yearly rate to pay any one hub
    * @param reroute whether to look for another path when a renewal fails
@@ -122,6 +122,7 @@ public record Policy(
    * @param draining take no new lease, and ask every contract to find another path now
    * @param budget the most cents lent in all
    * @param neighbourCap the most cents lent across the channel with a neighbour not in {@code caps}
+   * @param caps the neighbours that have a cap of their own
    * @param unarmedCap the most leases from one neighbour that are not armed yet
    * @param silentHubBlocks how long a neighbouring hub may stay silent before its channel is
    *     claimed, or 0 for ever
@@ -169,8 +170,10 @@ public record Policy(
   /**
    * How a party funds its channels unprompted.
    *
-   * @param low with {@code high}, the {@link Marks} of each channel that the owner has opened or
-   *     funded, unless its neighbour has its own
+   * @param low the low mark of each channel that the owner has opened or funded, unless its
+   *     neighbour has its own
+   * @param high the high mark of those channels. With 0, the owner funds them.
+   * @param neighbours the neighbours that have marks of their own
    * @param matchLimit the most cents with which a hub matches a newcomer's deposit
    * @param matchSharePpm the part of a hub's spare funds that all such matches may take together
    * @param reopen whether to open and fund again a channel that a hub's absence has closed

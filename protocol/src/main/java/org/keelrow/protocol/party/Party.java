@@ -114,16 +114,7 @@ public final class Party {
     if (inStep) {
       machines.leases.bookPayouts();
     }
-    long before = c.height();
-    long asleepBy = height - c.margins.wakingWait();
-    if (time.onBlock(height)) {
-      sweep.start(c);
-    } else if (before < asleepBy || c.batches.hasUnsavedBefore(asleepBy)) {
-      time.woke();
-    }
-    if (c.batches.hasUnsavedBefore(height - c.params.window())) {
-      time.cannotSave();
-    }
+    moveTheClock(height);
     for (Status status : statuses) {
       switch (status) {
         case Status.Lease lease -> machines.leases.onStatus(lease);
@@ -158,8 +149,23 @@ public final class Party {
         machines.channels.needsBlocks()
             || machines.account.needsBlocks()
             || machines.contracts.hasRecordsInMemory()
-            || machines.leases.needsBlocks();
+            || machines.leases.needsBlocks()
+            || c.self.uptime.isNeeded(height);
     noteIfFundingIsIdle();
+  }
+
+  private void moveTheClock(long height) {
+    boolean skipped = height - c.height() > c.margins.shortestRun();
+    boolean first = time.onBlock(height);
+    if (first) {
+      sweep.start(c);
+    }
+    if (c.batches.hasUnsavedBefore(height - c.params.window())) {
+      time.cannotSave();
+      c.self.uptime.wasAbsent(height, c.params.window() + 1L, c.margins);
+    } else if (first || skipped) {
+      c.self.uptime.wasAbsent(height, 0, c.margins);
+    }
   }
 
   /** A message, which the host has made sure is from that account's node. */
@@ -341,13 +347,25 @@ public final class Party {
         || machines.contracts.hasDue(height);
   }
 
-  private void work(int mostInputs, int mostDue) {
-    if (hasWorkFrom(c.height() - c.params.window() / 3 - 1)) {
+  /** Being behind counts as being absent, but not for so long that an overload ends no wait. */
+  private void noteIfBehind() {
+    boolean behind = hasWorkFrom(c.height() - c.params.window() / 3 - 1);
+    if (behind) {
       time.fellBehind(2L * c.params.window());
-      if (hasWorkFrom(c.height() - c.margins.wakingWait())) {
-        time.woke();
-      }
     }
+    // A start finds visits that were made long ago, since a visit alone is not saved.
+    long asleepBy = c.height() - c.margins.wakingWait();
+    if (behind && asleepBy >= c.startedAt() && hasWorkFrom(asleepBy)) {
+      c.self.uptime.wasAbsent(c.height(), c.margins.wakingWait() + 1, c.margins);
+    } else if (behind && time.blocksBehind() <= c.margins.patience()) {
+      c.self.uptime.wasAbsent(c.height(), 0, c.margins);
+    } else {
+      c.self.uptime.ran(c.height(), c.margins);
+    }
+  }
+
+  private void work(int mostInputs, int mostDue) {
+    noteIfBehind();
     staleSince = Long.MAX_VALUE;
     if (!machines.fundingIsIdle) {
       machines.leases.limitReady();

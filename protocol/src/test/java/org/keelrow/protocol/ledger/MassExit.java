@@ -49,7 +49,7 @@ final class MassExit {
     m = new Market(params(300, 30, itemsPerTx), Collections.nCopies(ACCOUNTS, 1L << 30), channels);
   }
 
-  /** Prints the figures in docs/ledger-rules.md. */
+  /** Prints the figures in docs/reference/ledger-rules.md. */
   public static void main(String[] args) {
     measure(400_000, true);
     measure(400_000, false);

@@ -22,10 +22,10 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.store.Records;
 
-/** A statement's rows through the end of their retention and a restart. */
+/** A statement's rows through the packing of their events and a restart. */
 class BooksOnNetworkTest {
-  /** Events are retained for 1,080 blocks. */
-  private static final Params QUICK = new Params(10, 300, 6, 24, Params.AS_MANY_AS_FIT, 1, 500);
+  /** History is packed after 72 blocks. A view is stale after 500 ms, so blocks are no shorter. */
+  private static final Params QUICK = new Params(250, 300, 6, 24, Params.AS_MANY_AS_FIT, 1, 500);
 
   @TempDir Path folder;
 

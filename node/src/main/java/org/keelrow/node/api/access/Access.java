@@ -5,6 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
@@ -72,8 +73,23 @@ public record Access(Host host, Names names) {
 
   public void requireServing() {
     if (!isServing()) {
-      throw new ApiError(ErrorCode.NOT_READY, "the node " + host.problems().whyNotReady());
+      throw new ApiError(ErrorCode.NOT_READY, "the node " + whyNotServing());
     }
+  }
+
+  /** In two cases it would not help the caller to wait, so those are told apart. */
+  private String whyNotServing() {
+    for (Problem problem : host.problems().now()) {
+      if (problem.kind() == Problem.Kind.STANDBY) {
+        return problem.detail() + ". Send this to its other copy";
+      }
+    }
+    for (Problem problem : host.problems().now()) {
+      if (problem.cause().equals("not_admitted")) {
+        return problem.detail();
+      }
+    }
+    return host.problems().whyNotReady();
   }
 
   private @Nullable Integer anyParty(String named) {

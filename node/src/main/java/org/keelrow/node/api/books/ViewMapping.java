@@ -257,7 +257,13 @@ public record ViewMapping(Host host, Names names) {
     return status.isUsable() ? Channel.Stage.OPEN : Channel.Stage.CLOSING;
   }
 
+  /** A hand-off pays by the term that stood, though the party may hold one that came too late. */
   static LeaseVersion.@Nullable Active termOf(LeaseView view) {
+    if (view.status() != null
+        && view.status().verdict() instanceof Verdict.HandedOff
+        && view.status().shown() instanceof LeaseVersion.Active stood) {
+      return stood;
+    }
     return view.term() != null && view.term().version() instanceof LeaseVersion.Active term
         ? term
         : null;

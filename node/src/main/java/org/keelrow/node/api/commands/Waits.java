@@ -135,14 +135,26 @@ public final class Waits {
   }
 
   public void addTo(Scrape scrape) {
-    scrape.histogram("update.seconds", "From an update's arrival until it is done", updates);
-    scrape.histogram("open.seconds", "From an open's arrival until it is done", opens);
+    scrape.histogram(
+        "update.seconds",
+        "From an update's arrival until it is done, for each try that awaited no approval",
+        updates);
+    scrape.histogram(
+        "open.seconds",
+        "From an open's arrival until it is done, for each try that awaited no approval",
+        opens);
     failedOpens.forEach(
         (code, count) ->
-            scrape.counter("opens.failed", "Its own opens", count, "code", code.name()));
+            scrape.counter(
+                "opens.failed", "Its own opens that failed, by code", count, "code", code.name()));
     slowCounts.forEach(
         (kind, count) ->
-            scrape.counter("requests.slow", "Over a second", count, "waited_for", lower(kind)));
+            scrape.counter(
+                "requests.slow",
+                "Requests over a second, by waited_for: keepers, ledger, peer, approval or queue",
+                count,
+                "waited_for",
+                lower(kind)));
   }
 
   private void keep(Commands.Accepted request, long tookMs, Delay delay) {

@@ -11,6 +11,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.MissingEvents;
+import org.keelrow.protocol.store.StoreClosed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ public final class ApiError extends RuntimeException {
       case ApiError error -> error;
       case Refused refused -> new ApiError(codeOf(refused.code()), refused.detail());
       case MissingEvents lost -> new ApiError(ErrorCode.EXPIRED, String.valueOf(lost.getMessage()));
+      case StoreClosed _ -> new ApiError(ErrorCode.NOT_READY, "the node is stopping");
       case Malformed malformed -> invalid(String.valueOf(malformed.getMessage()));
       case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
       case TimeoutException _ -> new ApiError(ErrorCode.NOT_READY, "no answer came in time");

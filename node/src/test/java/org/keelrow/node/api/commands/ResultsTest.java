@@ -259,7 +259,7 @@ class ResultsTest extends ScriptedApiTestBase {
   @Test
   void theSchemasDocsAreServed() throws Exception {
     assertThat(http("/docs/specification.json", "", null).body())
-        .contains("ExecuteStream", "Where is my money?");
+        .contains("ExecuteStream", "Every locked cent");
   }
 
   @Test

@@ -87,6 +87,7 @@ final class ChannelFunds {
         c.requests.resolve(
             channel.withdrawals.request(),
             new Reply.Failed(Refusal.EXPIRED, "the withdrawal expired before it was in a block"));
+        c.rebalancer.onExpired(c, channel);
       }
       channel.withdrawals.ownEnded();
       c.rebalancer.review(c, channel);

@@ -29,6 +29,9 @@ final class ChannelInFlight {
 
   long pingedAt;
 
+  /** Until this height the policy begins no withdrawal, since its last one expired. */
+  long policyYieldsUntil;
+
   /** No claim or answer is repeated before this height. */
   long repeatAt;
 

@@ -320,6 +320,7 @@ public final class ChannelMachine {
               && channel.status().lone().window() == null
               && channel.isUsable()
               && !channel.versions.isAwaiting()
+              && c.height() >= channel.inFlight.policyYieldsUntil
               && channel.withdrawals.isEmpty();
       if (quiet || channel.status().closed()) {
         c.busy.remove(channel);

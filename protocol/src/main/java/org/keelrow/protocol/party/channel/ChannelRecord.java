@@ -26,7 +26,7 @@ import org.keelrow.protocol.store.Unshown;
 
 /**
  * A channel's stored form. Later releases added fields at the end, and only this class knows what a
- * record without them means; docs/formats.md has the list.
+ * record without them means; docs/reference/formats.md has the list.
  */
 public final class ChannelRecord {
   private static final int MAX_REASON = 400;

@@ -89,6 +89,16 @@ final class Rebalancer {
     }
   }
 
+  /**
+   * A channel has room for one withdrawal. So after one of its own that was never signed, the
+   * policy leaves as long for the owner's, or for a hub's lone withdrawal.
+   */
+  void onExpired(ChannelContext c, ChannelState channel) {
+    if (channel.withdrawals.request() == requestId(channel)) {
+      channel.inFlight.policyYieldsUntil = c.margins.expiry(c.height());
+    }
+  }
+
   void atBlock(ChannelContext c) {
     if (!funded.isEmpty() && c.height() >= nextSweep) {
       nextSweep = c.height() + c.margins.window();
@@ -253,7 +263,8 @@ final class Rebalancer {
   }
 
   private static void withdraw(ChannelContext c, ChannelState channel, long cents) {
-    if (ChannelFunds.canPay(c, c.params.fee())) {
+    if (c.height() >= channel.inFlight.policyYieldsUntil
+        && ChannelFunds.canPay(c, c.params.fee())) {
       ChannelFunds.withdraw(c, channel, requestId(channel), cents);
     }
   }

@@ -13,6 +13,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -114,7 +115,9 @@ final class ContractAsks {
 
   static void onGrant(ContractContext c, ContractState contract, long id) {
     Ask ask = contract.asks.get(new StepId(contract.side, id));
-    if (ask != null && ask.stage() != Ask.Stage.GRANTED && !endIfDearer(c, contract, ask)) {
+    if (ask == null) {
+      repeatEnding(c, contract, id);
+    } else if (ask.stage() != Ask.Stage.GRANTED && !endIfDearer(c, contract, ask)) {
       grant(c, contract, ask);
     }
   }
@@ -128,6 +131,9 @@ final class ContractAsks {
 
   static void onDeny(ContractContext c, ContractState contract, ContractMessage.Deny deny) {
     Ask ask = contract.asks.get(new StepId(deny.by(), deny.id()));
+    if (ask == null && deny.by() == contract.side && deny.code() == Refusal.NEEDS_APPROVAL) {
+      repeatEnding(c, contract, deny.id());
+    }
     if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
       return;
     }
@@ -141,9 +147,25 @@ final class ContractAsks {
     }
   }
 
+  /** The other end still holds an ask of this end's. If that has failed, it has missed the news. */
+  private static void repeatEnding(ContractContext c, ContractState contract, long id) {
+    Refusal code;
+    if (contract.phase() instanceof Phase.Failed(Refusal why, _)) {
+      code = why;
+    } else if (c.requests.table.get(id) instanceof RequestState request
+        && request.failed() instanceof Reply.Failed failed) {
+      code = failed.code();
+    } else {
+      return;
+    }
+    c.outbox.send(
+        contract.peer(), new ContractMessage.Deny(contract.address, contract.side, id, code));
+  }
+
   private static String whatBecameOf(ContractState contract, ContractMessage.Deny deny) {
     if (deny.code() == Refusal.STALE) {
-      return AskBases.STALE.detail();
+      return "the contract, or what this can cost the other end, has changed since it was asked;"
+          + " look at it and ask again";
     } else if (deny.by() != contract.side) {
       return "the other end gave it up";
     }
@@ -280,6 +302,11 @@ final class ContractAsks {
         continue;
       }
       if (!own && ask.stage() == Ask.Stage.WAITING) {
+        // Its withdrawal may have been lost, and the asker answers this by repeating that.
+        if (repeat) {
+          reply(c, contract, ask);
+        }
+        contract.wakeBy(c.margins.retry(contract.waits.since(), c.height() + c.margins.window()));
         if (contract.asks.consentTo(StepId.of(step)) == null) {
           Consents.note(c, contract, step, Consent.By.PERSON); // Releases up to 0.6.0 saved none.
         } else if (step.kind() == Step.Kind.MOVE) {

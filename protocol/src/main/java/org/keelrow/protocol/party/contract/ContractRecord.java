@@ -34,8 +34,8 @@ import org.keelrow.protocol.store.Unshown;
 
 /**
  * A contract's stored form, beside its {@link FixedFields}. In format 1 those are part of it, and
- * later fields may be missing from its end. Only this class knows that; docs/formats.md has the
- * list.
+ * later fields may be missing from its end. Only this class knows that; docs/reference/formats.md
+ * has the list.
  */
 public final class ContractRecord {
   private static final Resize.Need[] NEEDS = Resize.Need.values();

@@ -15,9 +15,6 @@ public final class LedgerTime {
   /** The last height at which its mail had long been waiting for a save. */
   private long unsavedAt;
 
-  /** When it last found that it had been held up for long, or 0 if it has not since it started. */
-  private long wokeAt;
-
   /** Says whether this is the first block since the party started. */
   public boolean onBlock(long block) {
     boolean first = !started;
@@ -38,13 +35,9 @@ public final class LedgerTime {
     unsavedAt = height;
   }
 
-  /** It has been held up for so long that nobody may have had the time to pay it. */
-  public void woke() {
-    wokeAt = height;
-  }
-
-  long wokeAt() {
-    return wokeAt;
+  /** For how long its present spell of being behind has lasted. */
+  public long blocksBehind() {
+    return lateAt - lateSince;
   }
 
   long height() {

@@ -89,14 +89,60 @@ public class MachineContext {
     return time.resumedAt();
   }
 
-  /** When its last long pause ended, or 0 if it has had none since it started. */
+  /** When its last sleep ended, or 0. */
   public final long wokeAt() {
-    return time.wokeAt();
+    return self.uptime.wokeAt();
   }
 
-  /** Since when it has run without being held up. */
-  public final long upToDateSince() {
-    return time.upToDateSince();
+  /** When it would have resumed, had all that it has run since a height been one run. */
+  public final long resumedAfter(long due) {
+    return resumedAfter(due, resumedAt());
+  }
+
+  private long resumedAfter(long due, long resumedAt) {
+    return resumedAt <= due ? resumedAt : Math.min(resumedAt, self.uptime.afterRunning(due, 0));
+  }
+
+  /** Has its uptime saved for the next window, in which the wait that needs it must call again. */
+  public final void countUptime() {
+    self.uptime.needUntil(height() + margins.window());
+  }
+
+  /**
+   * When to act on what is due at a height. After a restart or a pause, others first get so many
+   * blocks. The party's runs since it was due count towards those, so no series of restarts can put
+   * it off for ever. It always listens for a moment, and after a sleep for a window in all.
+   */
+  public final long afterGrace(long due, long blocks) {
+    return afterGrace(due, blocks, resumedAt());
+  }
+
+  private long afterGrace(long due, long blocks, long resumedAt) {
+    if (resumedAt + blocks <= due) {
+      return due;
+    }
+    long listened =
+        Math.max(
+            resumedAt + margins.shortestRun(),
+            resumedAfter(wokeAt(), resumedAt) + margins.window());
+    return putOff(due, Math.max(listened, resumedAfter(due, resumedAt) + blocks));
+  }
+
+  /**
+   * The same for the longer time that an end gives its hub after a sleep, in which nobody could
+   * reach it. Time in which it is behind with its work does not count.
+   */
+  public final long afterWaking(long due) {
+    return wokeAt() == 0
+        ? due
+        : putOff(due, self.uptime.afterRunning(Math.min(wokeAt(), due), margins.wakingWait()));
+  }
+
+  private long putOff(long due, long until) {
+    if (until > Math.max(due, height())) {
+      countUptime();
+    }
+    return Math.max(due, until);
   }
 
   public final Policy policy() {
@@ -125,11 +171,9 @@ public class MachineContext {
     return outOfTime(since, margins.patience());
   }
 
-  /**
-   * The same for a wait of so many blocks. It lasts at least a window beyond a restart or a pause.
-   */
+  /** The same for a wait of so many blocks, with a window of grace. */
   public final long outOfTime(long since, long wait) {
-    return Math.max(since + wait, resumedAt() + margins.window());
+    return afterGrace(since + wait, margins.window());
   }
 
   /**
@@ -138,7 +182,7 @@ public class MachineContext {
    * other a window more.
    */
   public final boolean waitUntil(Stored record, long until) {
-    long due = Math.max(until, time.upToDateSince() + margins.window());
+    long due = afterGrace(until, margins.window(), time.upToDateSince());
     if (height() < due) {
       record.wakeBy(height() < due - margins.window() ? due - margins.window() : due);
     }

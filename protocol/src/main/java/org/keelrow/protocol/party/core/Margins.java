@@ -105,6 +105,11 @@ public record Margins(Params params) {
     return deadline + window();
   }
 
+  /** How long a party must run on end to have asked a neighbour, and heard its answer. */
+  public long shortestRun() {
+    return Math.max(pingWait(), window() / 3);
+  }
+
   /** How long an end that has woken waits for a lease's term or payout, however overdue it is. */
   public long wakingWait() {
     return Math.max(4L * window(), params.lease() / 48);

@@ -33,6 +33,10 @@ public final class PartyState extends Stored {
   /** Stands where a balance's tag would, which is never 0. */
   private static final int WITH_PAYMENTS = 0;
 
+  /** Stands before that, and is no balance's tag either. */
+  private static final int WITH_UPTIME = 255;
+
+  public final Uptime uptime;
   private Status.Balance balance;
   private @Nullable Policy policy;
   private long eventsNoted;
@@ -43,11 +47,13 @@ public final class PartyState extends Stored {
   private Profile.@Nullable Offer withdrawnOffer;
 
   private PartyState(int account) {
+    uptime = own(new Uptime());
     balance = new Status.Balance(account, 0, 0, 0, 0, 0);
   }
 
   private PartyState(In in) {
     Records.answer(in);
+    uptime = own(in.skips(WITH_UPTIME) ? new Uptime(in) : new Uptime());
     paymentsThrough = in.skips(WITH_PAYMENTS) ? in.count() : 0;
     balance = Status.read(in, Status.Balance.class);
     policy = in.maybe(Policy::read);
@@ -144,6 +150,9 @@ public final class PartyState extends Stored {
   @Override
   public byte[] encode() {
     Out out = Records.begin(null);
+    if (!uptime.isEmpty()) {
+      out.u8(WITH_UPTIME).put(uptime);
+    }
     if (paymentsThrough > 0) {
       out.u8(WITH_PAYMENTS).count(paymentsThrough);
     }

@@ -133,7 +133,8 @@ final class Arrears {
     boolean trying =
         channel.isWithdrawingFor(requireNonNull(lease.proxies.on(hop)).slot())
             || !c.port.hasStayed(channel.peer(), c.margins.window());
-    return trying && c.height() < overdueFrom(c, lease, grounds) + c.margins.leastPatience();
+    long from = Math.max(overdueFrom(c, lease, grounds), c.resumedAt() + c.margins.window());
+    return trying && c.height() < from + c.margins.leastPatience();
   }
 
   private static boolean isAwakeOrGoneForGood(
@@ -189,14 +190,24 @@ final class Arrears {
     long from = overdueFrom(c, lease, grounds);
     if (c.height() < from) {
       lease.wakeBy(from);
+      countUptime(c, lease);
     }
     return c.height() >= from;
   }
 
+  /** An end that is kept waiting must be able to tell a brief restart from a sleep. */
+  static void countUptime(LeaseContext c, LeaseState lease) {
+    if (maySleep(c, lease) && c.height() >= lease.since() + c.margins.shortestRun()) {
+      c.countUptime();
+    }
+  }
+
   private static long overdueFrom(LeaseContext c, LeaseState lease, Verdict grounds) {
-    return lease.verdict() == null
-        ? c.outOfPatience(Math.max(lease.since(), owedSince(lease, grounds)))
-        : endOfWait(c, lease, grounds, c.margins.patience());
+    if (lease.verdict() != null) {
+      return endOfWait(c, lease, grounds, c.margins.patience());
+    }
+    long end = Math.max(lease.since(), owedSince(lease, grounds)) + c.margins.patience();
+    return mayAwaitTheRation(lease) ? c.outOfTime(end, 0) : caughtUpAt(c, lease, end);
   }
 
   /**
@@ -208,26 +219,22 @@ final class Arrears {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
     long least =
         Math.max(c.margins.leastPatience(), wokeToIt(c, lease) ? c.margins.patience() / 2 : 0);
-    long end = Math.max(from + wait, lease.since() + least);
-    return Math.max(c.outOfTime(end, 0), caughtUpAt(c, lease, end));
+    return caughtUpAt(c, lease, Math.max(from + wait, lease.since() + least));
   }
 
   /** Whether an end may have read the verdict only on waking. */
   private static boolean wokeToIt(LeaseContext c, LeaseState lease) {
     return maySleep(c, lease)
-        && lease.since() <= Math.max(c.startedAt(), c.wokeAt()) + c.margins.wakingWait();
+        && c.wokeAt() > 0
+        && lease.since() <= c.wokeAt() + c.margins.wakingWait();
   }
 
   /**
    * An end's wait may have run out while it slept, when nobody could pay it. So it closes no
    * channel until it has worked off its backlog, and its hub has had time to end a lone withdrawal.
-   * It cannot tell how long it was stopped, so a start is a waking only if it is well past the end.
    */
   private static long caughtUpAt(LeaseContext c, LeaseState lease, long end) {
-    long woke = Math.max(c.wokeAt(), c.startedAt() > end + c.margins.window() ? c.startedAt() : 0);
-    return maySleep(c, lease) && woke > 0
-        ? Math.clamp(c.upToDateSince(), woke, woke + c.margins.patience()) + c.margins.wakingWait()
-        : 0;
+    return Math.max(c.outOfTime(end, 0), maySleep(c, lease) ? c.afterWaking(end) : 0);
   }
 
   private static boolean maySleep(LeaseContext c, LeaseState lease) {

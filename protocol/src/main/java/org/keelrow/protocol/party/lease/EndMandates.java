@@ -16,7 +16,6 @@ final class EndMandates {
       return;
     }
     enquire(c, lease, term, repeat);
-    countWait(c, lease, term);
     if (lease.isLast() && term.mandated() && LeaseChecks.isOpenToSigning(c, lease)) {
       renewAsLastEnd(c, lease, repeat);
     }
@@ -91,42 +90,14 @@ final class EndMandates {
    * the hubs may have extended long ago. If so, the lease is woken when the wait is over.
    */
   static boolean isCatchingUp(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    long until = c.resumedAt() + 2L * c.margins.window();
-    boolean waits =
-        c.height() < until && c.height() > term.deadline() && mayHaveBeenExtended(lease, term);
-    if (waits) {
+    if (c.height() <= term.deadline() || !mayHaveBeenExtended(lease, term)) {
+      return false;
+    }
+    long until = c.afterGrace(term.deadline(), 2L * c.margins.window());
+    if (c.height() < until) {
       lease.wakeBy(until);
     }
-    return waits;
-  }
-
-  /**
-   * When an end has waited long enough for a later term. The time that it was awake past the
-   * deadline adds up, or a node that restarts or pauses every hour would wait for ever.
-   */
-  static long waitEndsAt(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    return c.margins.wakingWait()
-        + Math.min(c.resumedAt(), uncountedFrom(c, lease, term) - waited(lease, term));
-  }
-
-  private static void countWait(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    long more = c.height() - uncountedFrom(c, lease, term);
-    long waited = waited(lease, term);
-    if (more >= c.margins.window()
-        && waited < c.margins.wakingWait()
-        && lease.pot() == null
-        && mayHaveBeenExtended(lease, term)) {
-      lease.mandates.countWait(waited + more, c.height());
-    }
-  }
-
-  private static long uncountedFrom(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    return Math.max(Math.max(c.resumedAt(), term.deadline()), lease.mandates.countedAt());
-  }
-
-  /** What was counted under an earlier term does not reach back beyond this one's deadline. */
-  private static long waited(LeaseState lease, LeaseVersion.Active term) {
-    return Math.clamp(lease.mandates.countedAt() - term.deadline(), 0, lease.mandates.waited());
+    return c.height() < until;
   }
 
   /** Whether there can be a later deadline than this term's, of which an end knows nothing. */
@@ -154,16 +125,18 @@ final class EndMandates {
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, boolean repeat) {
     // All of a waking end's leases ask, and each answer takes every party's signature to check.
     int apart = c.margins.window() / 2;
+    long due = Extensions.dueAt(c, lease, term) + c.margins.pingWait();
     long from =
-        Math.max(
-            Extensions.dueAt(c, lease, term) + c.margins.pingWait(),
-            c.resumedAt() + lease.address.spread(apart));
+        Math.max(due, c.resumedAfter(Math.max(due, c.wokeAt())) + lease.address.spread(apart));
     if (c.height() < from) {
       lease.wakeBy(from);
       return;
     }
+    c.countUptime();
     // Its own hub may be down, and what the others know can spare their channel.
-    boolean asksAll = c.height() >= Math.max(term.deadline(), c.resumedAt() + c.margins.window());
+    boolean asksAll =
+        c.height()
+            >= Math.max(term.deadline(), c.resumedAfter(term.deadline()) + c.margins.window());
     for (int hub : lease.terms.parties().subList(1, lease.terms.hubs() + 1)) {
       if (repeat && (asksAll || hub == hubOf(lease))) {
         c.outbox.send(hub, new LeaseMessage.Enquiry(lease.address, lease.heldRank()));
@@ -174,12 +147,13 @@ final class EndMandates {
 
   /** It is due after a day, and is signed from half a day on if the lease is being saved anyway. */
   private static void renewAsLastEnd(LeaseContext c, LeaseState lease, boolean repeat) {
-    long due = Math.max(renewalDue(c, lease), c.resumedAt() + c.margins.window());
-    boolean renews =
-        c.height() >= (lease.isDirty() ? renewalDue(c, lease) - c.params.lease() / 4 : due)
+    boolean wanted =
+        c.height() >= renewalDue(c, lease) - (lease.isDirty() ? c.params.lease() / 4 : 0)
             && !lease.ending.isClosing()
             && fullUntil(c, lease, c.height()) > lease.mandates.signedUntil()
             && c.contractOf(lease).standsOn(lease.address);
+    long due = wanted ? c.outOfTime(renewalDue(c, lease), 0) : renewalDue(c, lease);
+    boolean renews = wanted && (lease.isDirty() || c.height() >= due);
     if (renews) {
       long until = fullUntil(c, lease, c.height());
       Mandate mandate = new Mandate(Math.min(earliest(c, lease), until), until);

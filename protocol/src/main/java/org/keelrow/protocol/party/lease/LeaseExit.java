@@ -87,7 +87,7 @@ final class LeaseExit {
       // The first hub goes first. After a restart or a pause the complete version may be one
       // message away.
       long unpaid = closed.asOf() + 5L * window - (lease.position == 1 ? window / 3 : 0);
-      last = Math.min(last, Math.max(unpaid, c.resumedAt() + window));
+      last = Math.min(last, c.outOfTime(unpaid, 0));
     }
     return last;
   }
@@ -103,10 +103,9 @@ final class LeaseExit {
     long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(c, lease, term), term.deadline());
     if (EndMandates.mayHaveBeenExtended(lease, term)) {
       // A waking end asks first. Past the deadline it could only close its channel, which can wait.
-      boolean overdue = c.resumedAt() + c.margins.window() >= term.deadline();
-      giveUp = Math.max(giveUp, c.resumedAt() + c.margins.window());
-      if (overdue) {
-        giveUp = Math.max(giveUp, EndMandates.waitEndsAt(c, lease, term));
+      giveUp = c.outOfTime(giveUp, 0);
+      if (giveUp >= term.deadline()) {
+        giveUp = Math.max(giveUp, c.afterWaking(term.deadline()));
       }
     }
     if (lease.ending.isClosing()) {
@@ -219,9 +218,10 @@ final class LeaseExit {
     int fromAnEnd = Math.min(lease.position, lease.terms.hubs() + 1 - lease.position);
     long windows = lease.isHub() ? 2L * fromAnEnd - 1 : 2;
     int hop = worse == 0 && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
+    long wait = windows * c.margins.window();
     long asksUntil =
-        EndMandates.mayHaveBeenExtended(lease, term) ? EndMandates.waitEndsAt(c, lease, term) : 0;
-    if (c.height() >= Math.max(term.deadline(), c.resumedAt()) + windows * c.margins.window()
+        EndMandates.mayHaveBeenExtended(lease, term) ? c.afterWaking(term.deadline()) : 0;
+    if (c.height() >= Math.max(term.deadline() + wait, c.afterGrace(term.deadline(), wait))
         && c.height() >= asksUntil) {
       c.claim(c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }

@@ -27,12 +27,11 @@ import org.keelrow.protocol.store.Unshown;
 
 /**
  * A lease's stored form. Later releases added fields at the end, and only this class knows what a
- * record without them means; docs/formats.md has the list.
+ * record without them means; docs/reference/formats.md has the list.
  */
 final class LeaseRecord {
   private static final int ABANDONED = 1;
   private static final int HAS_MANDATES = 2;
-  private static final int HAS_WAITED = 4;
 
   private LeaseRecord() {}
 
@@ -57,15 +56,12 @@ final class LeaseRecord {
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
     long signedRank = in.count();
     long greatestDeadline = in.count();
-    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED);
+    long bits = in.upTo(ABANDONED | HAS_MANDATES);
     boolean abandoned = (bits & ABANDONED) != 0;
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
             ? Mandates.none()
             : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
-    if ((bits & HAS_WAITED) != 0) {
-      mandates = new Mandates(mandates, in.count(), in.count());
-    }
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());
     int decliner = in.id();
@@ -138,15 +134,9 @@ final class LeaseRecord {
     out.maybe(round.draft()).maybe(round.offered()).maybe(round.signedTerm());
     out.maybe(agreement.signedClose()).count(round.signedRank()).count(round.greatestDeadline());
     Mandates mandates = lease.mandates;
-    out.count(
-        (lease.isAbandoned() ? ABANDONED : 0)
-            | (mandates.isEmpty() ? 0 : HAS_MANDATES)
-            | (mandates.waited() == 0 ? 0 : HAS_WAITED));
+    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES));
     if (!mandates.isEmpty()) {
       out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
-    }
-    if (mandates.waited() != 0) {
-      out.count(mandates.waited()).count(mandates.countedAt());
     }
     out.flag(ending.hasSeenAPot());
     out.flag(lease.isReleased()).flag(lease.isCollected()).flag(lease.isLeaving());

@@ -103,6 +103,7 @@ final class Leases {
       // Only an add that was refused or crossed can put it back.
       if (!lease.round.hasSigned() && c.channelOf(lease, hop).mayChange(lease.address)) {
         lease.wakeBy(c.margins.retry(lease.since(), c.height()));
+        Arrears.countUptime(c, lease);
         return false;
       }
     }

@@ -10,17 +10,6 @@ final class Mandates extends Stored.Part {
   private long plannedUntil;
   private Mandate.@Nullable Signed next;
 
-  /** The blocks that an end had been awake past its term's deadline, at {@link #countedAt}. */
-  private long waited;
-
-  private long countedAt;
-
-  Mandates(Mandates rest, long waited, long countedAt) {
-    this(rest.signedUntil, rest.plannedUntil, rest.next);
-    this.waited = waited;
-    this.countedAt = countedAt;
-  }
-
   Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next) {
     this.signedUntil = signedUntil;
     this.plannedUntil = plannedUntil;
@@ -51,20 +40,6 @@ final class Mandates extends Stored.Part {
    */
   Mandate.@Nullable Signed next() {
     return next;
-  }
-
-  long waited() {
-    return waited;
-  }
-
-  long countedAt() {
-    return countedAt;
-  }
-
-  void countWait(long blocks, long height) {
-    waited = blocks;
-    countedAt = height;
-    save();
   }
 
   void plan(long until) {

@@ -1,0 +1,74 @@
+package org.keelrow.drill.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.LeaseVersion;
+
+/**
+ * A first end signs each version of a lease last. If it goes down before that signature leaves,
+ * nobody can show the version, and the one before rightly stands. The end comes back holding a
+ * complete version that has never counted.
+ *
+ * <p>The audit cannot ask keepers what they could read. But an end sends a version to its hub
+ * before it shows it to them, so a hub that was there to get it would have answered.
+ */
+record UnshownVersions(
+    LedgerRecord ledger, RequestRecord.Outages outages, Misconduct misconduct, int window) {
+  /** No hub signs a close that is older. */
+  private static final long WINDOWS_FOR_A_ROUND = 3;
+
+  /**
+   * Whether that is why the lease's verdict is below what its first end holds.
+   *
+   * @param named whether either end's latest version of the contract names the lease
+   */
+  boolean explain(LeasePapers lease, boolean named) {
+    Long decided = ledger.decidedAt(lease.address());
+    LeaseVersion.Active term = lease.term();
+    if (decided == null
+        || term == null
+        || misconduct.disputed(lease.address())
+        || !lostOnlyItsLastVersion(lease, term, named)) {
+      return false;
+    }
+    long armBy = lease.terms().armBy();
+    long drafted = lease.closed() != null ? lease.closed().asOf() : term.from();
+    boolean isFirstTerm = lease.closed() == null && term.number() == 1;
+    long signedBy = isFirstTerm ? armBy : drafted + WINDOWS_FOR_A_ROUND * window;
+    long claimed = requireNonNull(ledger.claimedAt(lease.address()));
+    // An end that is back for the last third of the window must answer.
+    long downUntil = Math.max(Math.max(armBy, claimed), decided - window / 3);
+    long downFrom = downUntil + 1;
+    while (wasDown(lease.firstEnd(), downFrom - 1)) {
+      downFrom--;
+    }
+    return downFrom <= Math.min(signedBy, claimed) && !hubMayHaveMissedIt(lease, drafted, downFrom);
+  }
+
+  /** A contract names only a lease whose first term has counted. */
+  private boolean lostOnlyItsLastVersion(
+      LeasePapers lease, LeaseVersion.Active term, boolean named) {
+    Status.Lease status = requireNonNull(ledger.lease(lease.address()));
+    if (!(status.shown() instanceof LeaseVersion.Active stood)) {
+      return status.shown() == null && lease.closed() == null && term.number() == 1 && !named;
+    }
+    return lease.closed() != null
+        ? stood.rank() >= term.rank()
+        : stood.rank() < term.rank() && stood.number() == term.number() - 1;
+  }
+
+  /** Whether the hub was down while the end had time to show its keepers, who must then answer. */
+  private boolean hubMayHaveMissedIt(LeasePapers lease, long drafted, long endDownFrom) {
+    Long from = ledger.timeOf(drafted);
+    long until = requireNonNull(ledger.timeOf(endDownFrom)) - RequestRecord.TIME_TO_SHOW.toNanos();
+    return from != null
+        && until - from > 0
+        && outages.between(lease.terms().parties().get(1), from, until);
+  }
+
+  private boolean wasDown(int party, long height) {
+    Long nanos = ledger.timeOf(height);
+    return nanos != null && outages.between(party, nanos, nanos);
+  }
+}
