@@ -33,6 +33,9 @@ final class LeaseRecord {
   private static final int ABANDONED = 1;
   private static final int HAS_MANDATES = 2;
 
+  /** Release 0.7.0 counted an end's wait here, in two numbers. The party's uptime has it now. */
+  private static final int HAS_WAITED = 4;
+
   private LeaseRecord() {}
 
   static @Nullable LeaseState load(Store store, int account, Hash address, Params params) {
@@ -56,12 +59,16 @@ final class LeaseRecord {
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
     long signedRank = in.count();
     long greatestDeadline = in.count();
-    long bits = in.upTo(ABANDONED | HAS_MANDATES);
+    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED);
     boolean abandoned = (bits & ABANDONED) != 0;
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
             ? Mandates.none()
             : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
+    if ((bits & HAS_WAITED) != 0) {
+      in.count();
+      in.count();
+    }
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());
     int decliner = in.id();
