@@ -97,6 +97,29 @@ class StripsTest {
   }
 
   @Test
+  void aStripEndsOnceEveryMonthWithLotsHasMatured() {
+    Hash strip = keepOnlyJanuary();
+    runTo(MONTH - 1);
+    assertThat(scene.view(ALICE, strip).phase()).isEqualTo(ContractView.Phase.LIVE);
+    runTo(MONTH + 3 * WINDOW);
+
+    assertThat(scene.view(ALICE, strip).phase()).isEqualTo(ContractView.Phase.ENDED);
+    assertAliceGains(strip, 1_000_00);
+  }
+
+  @Test
+  void onlyTheOutcomeOfSuchAStripNeedsNoApproval() {
+    Hash strip = keepOnlyJanuary();
+    runTo(MONTH - 3);
+ Clients.Request early = scene.clients.ask(BOB, new Command.Settle(strip, 1_000_00L));
+    runTo(MONTH + 1);
+    Clients.Request wrong = scene.clients.ask(BOB, new Command.Settle(strip, 0L));
+    world.run(3);
+
+    assertThat(List.of(early, wrong)).noneMatch(Clients.Request::hasEnded);
+  }
+
+  @Test
   void withTheOtherEndGoneTheLedgerPaysEachMonthByItsOwnFixings() {
     Hash strip = scene.done(offerAndApprove()).contract();
     scene.done(scene.clients.ask(ALICE, new Command.Freeze(strip)));
@@ -238,6 +261,20 @@ class StripsTest {
         new StripTerms(first, LongStream.rangeClosed(2, 12).mapToObj(n -> n * MONTH).toList());
     return scene.clients.ask(
         ALICE, new Command.Open(BOB, StripRules.NAME, terms.toBlob(), "", Route.ANY));
+  }
+
+  private Hash keepOnlyJanuary() {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    for (int month = 1; month <= 2; month++) {
+      var all = new StripOperation(new ForwardOperation.Unwind(10, PRICE), JANUARY.plusMonths(month));
+      Clients.Request unwind = scene.clients.ask(ALICE, new Command.Update(strip, all.toBlob()));
+      world.run(1);
+      approve(strip);
+      scene.done(unwind);
+      world.run(2);
+    }
+    post(JANUARY, 2_100_00, 31);
+    return strip;
   }
 
   private Clients.Request unwindHalf(Hash strip) {

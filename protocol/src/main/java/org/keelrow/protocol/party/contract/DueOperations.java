@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.OptionalLong;
+import org.keelrow.protocol.codec.Blob;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
@@ -11,22 +13,25 @@ import org.keelrow.protocol.rules.ContractRules.Due;
 
 /**
  * Frees the collateral of a part of a contract that has matured before the rest, such as a strip's
- * month. The first end asks, so a second end that is away is left holding no signature.
+ * month, and settles a contract whose other parts are empty. The first end asks, so a second end that is away is left holding no signature.
  */
 final class DueOperations {
+  /** The next such step. Until it is ready, only the height at which to look again counts. */
+  private record Next(long height, boolean isReady, Step.Kind kind, Blob operation, long gain) {}
+
   private DueOperations() {}
 
   /** For a live contract. It waits a window, so that the other end has seen the same fixings. */
   static void advance(ContractContext c, ContractState contract) {
     long window = c.margins.window();
-    Due due = contract.side == Side.FIRST ? due(c, contract, c.height() - window) : null;
+    Next due = contract.side == Side.FIRST ? due(c, contract, c.height() - window) : null;
     if (due == null) {
       return;
     }
     // A whole month's strips are due together.
     long from = due.height() + window + contract.address.spread(c.params.lease() / 16 + 1);
     long at = Math.max(from, contract.inFlight.dueAskAt);
-    if (c.height() < at || due.operation().size() == 0) {
+    if (c.height() < at || !due.isReady()) {
       contract.wakeBy(Math.max(at, c.height() + 1));
       return;
     }
@@ -36,7 +41,7 @@ final class DueOperations {
     long id =
         Requests.idOf(
             "due", out -> out.put(contract.address).count(c.height()).put(due.operation()));
-    Step step = new Step(Side.FIRST, id, Step.Kind.APPLY, due.operation(), 0, Hash.ZERO);
+    Step step = new Step(Side.FIRST, id, due.kind(), due.operation(), due.gain(), Hash.ZERO);
     if (c.backing(contract) != null
         && !ContractSteps.isMature(c, contract)
         && ContractAsks.hasRoom(contract, Side.FIRST)
@@ -48,14 +53,27 @@ final class DueOperations {
 
   /** Such a step changes no payout, so it needs no approval. */
   static boolean isDue(ContractContext c, ContractState contract, Step step) {
-    Due due =
-        step.kind() == Step.Kind.APPLY && contract.isOpened() ? due(c, contract, c.height()) : null;
-    return due != null && due.operation().size() > 0 && due.operation().equals(step.operation());
+    Next due = contract.isOpened() ? due(c, contract, c.height()) : null;
+    return due != null
+        && due.isReady()
+        && due.kind() == step.kind()
+        && due.operation().equals(step.operation())
+        && due.gain() == step.gain();
   }
 
-  private static @Nullable Due due(ContractContext c, ContractState contract, long height) {
+  private static @Nullable Next due(ContractContext c, ContractState contract, long height) {
     ContractVersion held = contract.versions.held();
-    return c.rulesOf(contract)
-        .due(contract.terms.params(), held.state(), c.directory.fixings(), height);
+    Due due =
+        c.rulesOf(contract).due(contract.terms.params(), held.state(), c.directory.fixings(), height);
+    if (due != null) {
+      return new Next(due.height(), due.operation().size() > 0, Step.Kind.APPLY, due.operation(), 0);
+    }
+    OptionalLong decided = Maturities.ofThePartsLeft(c, contract, height);
+    if (decided.isEmpty()) {
+      return null;
+    }
+    boolean ready = height >= decided.getAsLong();
+    long gain = ready ? new ContractSteps(c, contract).outcome() : 0;
+    return new Next(decided.getAsLong(), ready, Step.Kind.SETTLE, Blob.EMPTY, gain);
   }
 }

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Event;
@@ -36,6 +39,23 @@ final class Maturities {
     return contract.standing().lease().isZero()
         ? rules.maturity(params)
         : rules.maturity(params, c.directory.fixings(), c.height());
+  }
+
+  /**
+   * For a contract of several parts, the maturity of those on which anything still depends, as of a
+   * height. The outcome is then known, though the ledger waits for the empty parts too.
+   */
+  static OptionalLong ofThePartsLeft(ContractContext c, ContractState contract, long height) {
+    ContractRules rules = c.rulesOf(contract);
+    Blob params = contract.terms.params();
+    int parts = rules.partMaturities(params).size();
+    return parts < 2
+        ? OptionalLong.empty()
+        : IntStream.range(0, parts)
+            .mapToObj(n -> rules.part(params, contract.versions.held().state(), n))
+            .filter(Objects::nonNull)
+            .mapToLong(part -> part.rules().maturity(part.params(), c.directory.fixings(), height))
+            .max();
   }
 
   /** Tells the owner, once for each part, that it has passed its earliest maturity and waits. */
