@@ -111,7 +111,7 @@ class StripsTest {
   void onlyTheOutcomeOfSuchAStripNeedsNoApproval() {
     Hash strip = keepOnlyJanuary();
     runTo(MONTH - 3);
- Clients.Request early = scene.clients.ask(BOB, new Command.Settle(strip, 1_000_00L));
+    Clients.Request early = scene.clients.ask(BOB, new Command.Settle(strip, 1_000_00L));
     runTo(MONTH + 1);
     Clients.Request wrong = scene.clients.ask(BOB, new Command.Settle(strip, 0L));
     world.run(3);
@@ -266,7 +266,8 @@ class StripsTest {
   private Hash keepOnlyJanuary() {
     Hash strip = scene.done(offerAndApprove()).contract();
     for (int month = 1; month <= 2; month++) {
-      var all = new StripOperation(new ForwardOperation.Unwind(10, PRICE), JANUARY.plusMonths(month));
+      var all =
+          new StripOperation(new ForwardOperation.Unwind(10, PRICE), JANUARY.plusMonths(month));
       Clients.Request unwind = scene.clients.ask(ALICE, new Command.Update(strip, all.toBlob()));
       world.run(1);
       approve(strip);

@@ -1,8 +1,8 @@
 package org.keelrow.protocol.party.contract;
 
 import java.util.OptionalLong;
-import org.keelrow.protocol.codec.Blob;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -13,7 +13,8 @@ import org.keelrow.protocol.rules.ContractRules.Due;
 
 /**
  * Frees the collateral of a part of a contract that has matured before the rest, such as a strip's
- * month, and settles a contract whose other parts are empty. The first end asks, so a second end that is away is left holding no signature.
+ * month, and settles a contract whose other parts are empty. The first end asks, so a second end
+ * that is away is left holding no signature.
  */
 final class DueOperations {
   /** The next such step. Until it is ready, only the height at which to look again counts. */
@@ -64,9 +65,11 @@ final class DueOperations {
   private static @Nullable Next due(ContractContext c, ContractState contract, long height) {
     ContractVersion held = contract.versions.held();
     Due due =
-        c.rulesOf(contract).due(contract.terms.params(), held.state(), c.directory.fixings(), height);
+        c.rulesOf(contract)
+            .due(contract.terms.params(), held.state(), c.directory.fixings(), height);
     if (due != null) {
-      return new Next(due.height(), due.operation().size() > 0, Step.Kind.APPLY, due.operation(), 0);
+      return new Next(
+          due.height(), due.operation().size() > 0, Step.Kind.APPLY, due.operation(), 0);
     }
     OptionalLong decided = Maturities.ofThePartsLeft(c, contract, height);
     if (decided.isEmpty()) {

@@ -1,9 +1,9 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.stream.IntStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Step;

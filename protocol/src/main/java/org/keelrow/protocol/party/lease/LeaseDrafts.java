@@ -109,7 +109,9 @@ final class LeaseDrafts {
         next = closing(c, lease, term, share);
       } else if (c.height() < draftAt(c, lease, term)) {
         lease.wakeBy(draftAt(c, lease, term));
-      } else if (!lease.round.isDeclined() && !(next instanceof LeaseVersion.Closed)) {
+      } else if (!lease.round.isDeclined()
+          && !(next instanceof LeaseVersion.Closed)
+          && !wouldBackdateARise(c, lease, term)) {
         boolean renews =
             RenewalPrices.clear(c, lease, term)
                 && (next != null || mayBeginRenewal(c, lease, term));
@@ -127,6 +129,17 @@ final class LeaseDrafts {
       }
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
+  }
+
+  /**
+   * A renewal starts no later than the held term's deadline. If this end was away then, the hubs
+   * may have lent the blocks since at the old rate, so a higher one waits for the present term.
+   */
+  private static boolean wouldBackdateARise(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return c.resumedAt() > term.deadline()
+        && EndMandates.mayHaveBeenExtended(lease, term)
+        && Extensions.raiser(c, lease, term) > 0;
   }
 
   private static boolean mayBeginRenewal(
@@ -170,8 +183,7 @@ final class LeaseDrafts {
       LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     LeaseVersion.Active draft = (LeaseVersion.Active) lease.round.draft();
     boolean current = draft != null && draft.deadline() > c.height() + c.params.lease() / 2;
-    int signed = LeaseVersion.Active.numberOf(lease.round.signedRank());
-    int number = (draft == null ? signed : draft.number()) + 1;
+    int number = lease.round.greatestNumber() + 1;
     long from = Math.min(c.height(), term.deadline());
     List<LeaseVersion.Loan> loans = new ArrayList<>();
     for (int hub = 0; hub < lease.terms.hubs(); hub++) {

@@ -260,6 +260,9 @@ final class LeaseRounds {
     }
     // Only now, since the event carries the term that this one replaces.
     lease.hold(signed);
+    if (lease.isFirst() && before != null && term.deadline() > before.deadline()) {
+      lease.round.extendedPast(before.deadline());
+    }
     if (lease.isHub() && !signed.mandates().isEmpty()) {
       lease.mandates.delivered(signed.mandates().getLast());
     }

@@ -109,6 +109,13 @@ final class Round extends Stored.Part {
     return signedRank;
   }
 
+  /** The highest number that it has signed or left unfinished. */
+  int greatestNumber() {
+    return unfinished.stream()
+        .mapToInt(LeaseVersion.Active::number)
+        .reduce(LeaseVersion.Active.numberOf(signedRank), Math::max);
+  }
+
   /** No version that this party has signed ends later. */
   long greatestDeadline() {
     return greatestDeadline;
@@ -181,6 +188,13 @@ final class Round extends Stored.Part {
     declinedFor = code;
     draft = draft instanceof LeaseVersion.Closed ? draft : null;
     changed();
+  }
+
+  /** The first end gives up a draft that it had dated back to a deadline which no longer holds. */
+  void extendedPast(long deadline) {
+    if (draft instanceof LeaseVersion.Active renewal && renewal.from() == deadline) {
+      abandon();
+    }
   }
 
   void abandon() {
