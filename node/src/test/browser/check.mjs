@@ -35,6 +35,12 @@ for (const url of consoles.map((each) => new URL(each))) {
   (await api(url, 'ListParties', { hosted_only: true })).parties.forEach(({ name }) => (nodeOf[name] = url));
 }
 
+/** Has a party make a request, which must succeed. */
+async function execute(party, id, command) {
+  const result = await api(nodeOf[party], 'Execute', { party, request_id: `${id}-${run}`, ...command });
+  assert.equal(result.outcome, 'DONE', JSON.stringify(result));
+}
+
 async function visit(url) {
   const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
   page.on('pageerror', (error) => faults.push(error.stack));
@@ -100,14 +106,25 @@ async function hold(page, name) {
   return release;
 }
 
-/** Waits for a party's first event of this kind after a cursor. */
+/** Waits for a party's first event after a cursor that is of this kind, or passes this test. */
 async function eventAfter(party, after, kind) {
   for (const end = Date.now() + 30_000; Date.now() < end; await new Promise((resolve) => setTimeout(resolve, 100))) {
     const { events = [] } = await api(nodeOf[party], 'ListEvents', { party, after, page_size: 1000 });
-    const found = events.find((event) => event.kind === kind);
+    const found = events.find(typeof kind === 'function' ? kind : (event) => event.kind === kind);
     if (found) return found;
   }
   return assert.fail(`${party} has no ${kind} after event ${after}`);
+}
+
+const lastEvent = async (party) => (await api(nodeOf[party], 'GetSummary', { party })).last_event;
+
+/** Renewals push an event out of the latest ten within seconds, so the panel is held at this one. */
+async function seeEvent(page, party, after, kind, text) {
+  const { number } = await eventAfter(party, after, kind);
+  const held = (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), after: number - 1 }) }).catch(() => {});
+  await page.route('**/keelrow.v1.Keelrow/ListEvents', held);
+  await see(card(page, 'Latest events'), text);
+  await page.unroute('**/keelrow.v1.Keelrow/ListEvents', held);
 }
 
 async function step(name, work) {
@@ -258,7 +275,7 @@ try {
 
   await step('a rejected settlement leaves a trace at both ends', async () => {
     const ends = await Promise.all([[desk, 'charterer'], [miller, 'miller']].map(async ([page, party]) =>
-      [page, party, (await api(nodeOf[party], 'GetSummary', { party })).last_event]));
+      [page, party, await lastEvent(party)]));
     await press(desk, 'Settle');
     await fill(desk, { price: '2.60' });
     await see(desk.locator('dialog'), '-$100,000.00');
@@ -276,14 +293,7 @@ try {
     await see(card(desk, 'Rejected and withdrawn'), `too high ${run}`);
     await look(desk, 'rejected');
     await follow(desk, 'Desk');
-    for (const [page, party, after] of ends) {
-      // Renewals push an event out of the latest ten within seconds, so the panel is held at this one.
-      const { number } = await eventAfter(party, after, 'ASK_REJECTED');
-      const held = (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), after: number - 1 }) }).catch(() => {});
-      await page.route('**/keelrow.v1.Keelrow/ListEvents', held);
-      await see(card(page, 'Latest events'), 'ask rejected');
-      await page.unroute('**/keelrow.v1.Keelrow/ListEvents', held);
-    }
+    for (const [page, party, after] of ends) await seeEvent(page, party, after, 'ASK_REJECTED', 'ask rejected');
   });
 
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
@@ -298,7 +308,7 @@ try {
     await see(desk.locator('h1'), /disputed|frozen/);
     const values = Array.from({ length: 31 }, (_, day) => new Date(Date.parse(`${month}-01`) + day * 86_400_000))
       .map((date) => ({ index, date: date.toISOString().slice(0, 10), value: 2_555_000, unit: 'TONNE' }));
-    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: index, post_fixings: { values, confirm: true } });
+    await execute('publisher', index, { post_fixings: { values, confirm: true } });
     await see(desk.locator('h1'), 'frozen');
     await see(desk, 'Your stake of $100,000.00');
     await look(desk, 'frozen');
@@ -513,7 +523,7 @@ try {
     await see(hub, 'Cap for miller');
     // A form that has stood open does not undo a limit that was set meanwhile.
     await press(hub, 'Limits');
-    await api(nodeOf.london, 'Execute', { party: 'london', request_id: `budget-${run}`, set_policy: { budget: 55_000_000_00, cap: { by_neighbour: { dubai: 40_000_000_00 } } } });
+    await execute('london', 'budget', { set_policy: { budget: 55_000_000_00, cap: { by_neighbour: { dubai: 40_000_000_00 } } } });
     await fill(hub, { silence: '4h', caps: 'miller=16,000,000' });
     await submit(hub, 'Save');
     await see(hub, 'after 4h');
@@ -528,7 +538,7 @@ try {
   });
 
   await step('a form that has stood open does not trust a party again', async () => {
-    const change = (id, edit) => api(nodeOf.miller, 'Execute', { party: 'miller', request_id: `${id}-${run}`, set_policy: edit });
+    const change = (id, edit) => execute('miller', id, { set_policy: edit });
     await change('trust', { trusted: { parties: ['athens', 'dubai'] } });
     const page = await signIn('miller');
     await press(page, 'Policy');
@@ -561,7 +571,8 @@ try {
 
   await step('the ledger shows a dispute counting down', async () => {
     await follow(hub, 'Ledger');
-    await see(hub, 'Time left to answer');
+    await openContract(desk, `${run}-a`);
+    await Promise.all([see(hub, 'Time left to answer'), act(desk, 'Settle alone')]);
     await look(hub, 'ledger');
   });
 
@@ -592,30 +603,31 @@ try {
   await step('a transfer with a reference, and a redemption that is returned', async () => {
     const page = await signIn('charterer');
     await follow(page, 'Money');
+    const before = await lastEvent('charterer');
     await act(page, 'Transfer', { to: 'miller', amount: '12.50', reference: `<b>${run}</b>` });
-    await see(page, `$12.50 from charterer to miller; <b>${run}</b>`);
+    await seeEvent(page, 'charterer', before, (event) => event.payment, `$12.50 from charterer to miller; <b>${run}</b>`);
     await act(page, 'Redeem', { amount: '7.25', reference: `home-${run}` });
     await see(card(page, 'Transfers and redemptions'), `home-${run}`);
     const { redemptions } = await api(nodeOf.publisher, 'GetIssuers', { party: 'publisher' });
     const order = { action: 'RETURN', issuer: 'publisher', member: 'charterer', redemption: redemptions.at(-1).number, reason: 'no such account' };
-    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: `return-${run}`, sign_order: order });
-    await see(page, `home-${run}; no such account`);
+    await execute('publisher', 'return', { sign_order: order });
+    await seeEvent(page, 'charterer', before, 'REDEMPTION_RETURNED', `home-${run}; no such account`);
     await see(page, 'No redemption is open.');
     await page.close();
   });
 
   await step('a fixing that uses most of a collateral warns the desk', async () => {
     const index = `LOW-${run}`;
-    const post = (value) => api(nodeOf.publisher, 'Execute', {
-      party: 'publisher', request_id: `${index}-${value}`,
+    const post = (value) => execute('publisher', `${index}-${value}`, {
       post_fixings: { confirm: true, values: [{ index, date: new Date().toISOString().slice(0, 10), value, unit: 'TONNE' }] },
     });
     await post(2_455_000);
     const page = await signIn('charterer');
     await act(page, 'New trade', { ...trade('shipowner', index), index, lots: '15', own: '50,000' }, 'Open');
     await see(card(page, 'Positions'), index);
+    const before = await lastEvent('charterer');
     await post(2_190_000);
-    await see(page, "over three quarters of this end's collateral");
+    await seeEvent(page, 'charterer', before, 'COLLATERAL_LOW', "over three quarters of this end's collateral");
     await see(page, 'The fixings use over three quarters of your collateral');
     await see(card(page, 'Positions'), 'up to 79% used');
   });
