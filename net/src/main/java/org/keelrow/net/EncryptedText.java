@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.text.Normalizer;
 import java.util.Base64;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKeyFactory;
@@ -23,7 +25,7 @@ public final class EncryptedText {
   private static final String HEADER = "keelrow-encrypted";
   private static final String FORMAT = "1";
   private static final int ITERATIONS = 600_000;
-  public static final int SHORTEST_PASSPHRASE = 12;
+  private static final int SHORTEST_PASSPHRASE = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private EncryptedText() {}
@@ -36,12 +38,7 @@ public final class EncryptedText {
 
   /** Replaces a file in one step, and leaves no earlier draft of it in clear. */
   public static void write(Path file, String text, Path passphraseFile) {
-    String passphrase = passphrase(passphraseFile);
-    if (passphrase.length() < SHORTEST_PASSPHRASE) {
-      throw new ConfigException(
-          passphraseFile, "needs a passphrase of " + SHORTEST_PASSPHRASE + " characters or more");
-    }
-    PrivateFiles.write(file, encrypt(text, passphrase));
+    PrivateFiles.write(file, encrypt(text, newPassphrase(passphraseFile)));
     PlainFiles.deleteDrafts(file);
   }
 
@@ -51,7 +48,8 @@ public final class EncryptedText {
     byte[] nonce = random(12);
     try {
       byte[] sealed =
-          cipher(Cipher.ENCRYPT_MODE, passphrase, salt, nonce).doFinal(text.getBytes(UTF_8));
+          cipher(Cipher.ENCRYPT_MODE, composed(passphrase), salt, nonce)
+              .doFinal(text.getBytes(UTF_8));
       return String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n";
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
@@ -98,24 +96,54 @@ public final class EncryptedText {
       throw new ConfigException(file, "must be all encrypted, in format 1: decrypt it to edit it");
     }
     Base64.Decoder base64 = Base64.getDecoder();
-    try {
-      Cipher cipher =
-          cipher(
-              Cipher.DECRYPT_MODE,
-              passphrase.get(),
-              base64.decode(words[2]),
-              base64.decode(words[3]));
-      return new String(cipher.doFinal(base64.decode(words[4])), UTF_8);
-    } catch (AEADBadTagException e) {
-      throw new ConfigException(file, "has another passphrase, or is damaged");
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new ConfigException(file, "is damaged");
+    String given = passphrase.get();
+    // Releases up to 0.7.0 encrypted under the passphrase as it was typed.
+    for (String form : Stream.of(composed(given), given).distinct().toList()) {
+      try {
+        Cipher cipher =
+            cipher(Cipher.DECRYPT_MODE, form, base64.decode(words[2]), base64.decode(words[3]));
+        return new String(cipher.doFinal(base64.decode(words[4])), UTF_8);
+      } catch (AEADBadTagException e) {
+        // It may be the other form.
+      } catch (GeneralSecurityException | IllegalArgumentException e) {
+        throw new ConfigException(file, "is damaged");
+      }
     }
+    throw new ConfigException(file, "has another passphrase, or is damaged");
   }
 
   /** Its mode is not checked, since a service manager's secrets are often readable by a group. */
   public static String passphrase(Path file) {
     return PlainFiles.read(file).strip();
+  }
+
+  /** The same, for something that is yet to be encrypted. */
+  public static String newPassphrase(Path file) {
+    String passphrase = passphrase(file);
+    if (flawOf(passphrase) instanceof String flaw) {
+      throw new ConfigException(file, "has a passphrase that " + flaw);
+    }
+    return passphrase;
+  }
+
+  /** Why nothing may be encrypted under a passphrase, if so. */
+  public static @Nullable String flawOf(String passphrase) {
+    if (lostLetters(passphrase)) {
+      return "is not UTF-8 text, so some of its letters were lost";
+    }
+    return passphrase.length() < SHORTEST_PASSPHRASE
+        ? "needs " + SHORTEST_PASSPHRASE + " characters or more"
+        : null;
+  }
+
+  /** Every byte that is not UTF-8 is read as the same character. */
+  public static boolean lostLetters(String passphrase) {
+    return passphrase.indexOf('\uFFFD') >= 0;
+  }
+
+  /** Keyboards differ in whether a letter with an accent is one character or two. */
+  private static String composed(String passphrase) {
+    return Normalizer.normalize(passphrase, Normalizer.Form.NFC);
   }
 
   private static Cipher cipher(int mode, String passphrase, byte[] salt, byte[] nonce)

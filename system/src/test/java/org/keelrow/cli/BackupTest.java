@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,8 +9,14 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Jvm;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.Site;
+import org.keelrow.net.EncryptedText;
 
 /** Backups of a node that never runs. {@link JoinTest} restores one that has traded. */
 class BackupTest {
@@ -72,6 +79,97 @@ class BackupTest {
         .content()
         .contains("192.0.2.2:7500", "192.0.2.2:7401", "192.0.2.2:7402")
         .doesNotContain("192.0.2.1", "old.invalid");
+  }
+
+  @Test
+  void absolutePathsLeadToTheRestoredFiles() throws IOException {
+    Home old = new Site(folder.resolve("old")).home("alice");
+    String keys = Files.readString(old.config().nodeSettings().keys());
+    Files.writeString(
+        old.configFile(),
+        Files.readString(old.configFile())
+            .replaceAll(
+                "= ['\"](identity.pem|party.keys|tokens)['\"]", "= '" + old.folder() + "/$1'"));
+    assertThat(old.configFile()).content().contains(old.folder() + "/party.keys");
+    run("backup @absolute --node alice --passphrase-file @words --dir @old").done();
+    Folders.delete(folder.resolve("old"));
+
+    run("restore @absolute --no-start --passphrase-file @words --dir @new").done();
+
+    Home restored = new Site(folder.resolve("new")).home("alice");
+    assertThat(restored.configFile()).content().doesNotContain("old/alice");
+    assertThat(restored.config().identity()).exists();
+    assertThat(restored.config().nodeSettings().keys()).hasContent(keys);
+  }
+
+  /** Its config has absolute paths, and its passphrase an accent that is a character of its own. */
+  @Test
+  void aBackupOfRelease07Opens() throws IOException {
+    try (var kept = BackupTest.class.getResourceAsStream("/absolute-0.7.0.backup")) {
+      Files.copy(kept, folder.resolve("kept"));
+    }
+    Files.writeString(folder.resolve("words"), "play money at the cafe\u0301");
+
+    run("restore @kept --no-start --passphrase-file @words --dir @new").done();
+
+    Home restored = new Site(folder.resolve("new")).home("hubs-0");
+    assertThat(restored.config().identity()).hasParent(restored.folder()).exists();
+    assertThat(restored.config().nodeSettings().keys()).hasParent(restored.folder()).exists();
+  }
+
+  @Test
+  void keysThatWereEncryptedAreNeverWrittenInClear() throws IOException {
+    String clear = Files.readString(folder.resolve("old/alice/party.keys"));
+    run("keys encrypt alice --passphrase-file @words --dir @old").done();
+    run("backup @secret --node alice --passphrase-file @words --dir @old").done();
+
+    run("restore @secret --no-start --passphrase-file @words --dir @new").done();
+
+    Path keys = folder.resolve("new/alice/party.keys");
+    assertThat(keys).content().doesNotContain(clear.substring(0, 16));
+    assertThat(EncryptedText.read(keys, folder.resolve("words"))).isEqualTo(clear);
+    assertThat(run("restore @secret --passphrase-file @words --dir @started").failed(1))
+        .contains(EncryptedText.PASSPHRASE_VARIABLE);
+    assertThat(folder.resolve("started")).doesNotExist();
+  }
+
+  @Test
+  void theMachinesOwnSecretLocksNoBackupUnasked() throws Exception {
+    Path file = folder.resolve("silent");
+    var backup =
+        new ProcessBuilder(
+            Jvm.command(
+                Resources.LIGHT,
+                Keelrow.class.getName(),
+                "backup",
+                "" + file,
+                "--node",
+                "alice",
+                "--dir",
+                folder + "/old"));
+    backup.environment().put(EncryptedText.PASSPHRASE_VARIABLE, folder + "/words");
+    Process process = backup.redirectErrorStream(true).start();
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("--passphrase-file");
+    assertThat(process.waitFor()).isEqualTo(2);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void aPassphraseThatHasLostLettersLocksNothing() throws IOException {
+    Files.writeString(folder.resolve("lost"), "\uFFFD".repeat(16));
+    assertThat(run("backup @weak --node alice --passphrase-file @lost --dir @old").failed(1))
+        .contains("not UTF-8");
+    assertThat(folder.resolve("weak")).doesNotExist();
+  }
+
+  @Test
+  void anAccentMayBeTypedEitherWay() throws IOException {
+    Files.writeString(folder.resolve("two"), "play money at the cafe\u0301");
+    Files.writeString(folder.resolve("one"), "play money at the caf\u00e9");
+    run("backup @accent --node alice --passphrase-file @two --dir @old").done();
+    assertThat(run("restore @accent --no-start --passphrase-file @one --dir @new").done())
+        .contains("Restored alice");
   }
 
   private Outcome run(String line) {

@@ -2,18 +2,21 @@ package org.keelrow.cli.network;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.deploy.Backup;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Restoration;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
@@ -24,37 +27,47 @@ import picocli.CommandLine.Parameters;
 
 /** Bringing a member back on another machine. */
 public final class BackupCommands {
-  /** A backup's passphrase, from a file or the terminal. */
+  /**
+   * A backup's passphrase, from a file or the terminal. The secret that encrypts a machine's keys
+   * locks no backup unless it is named for that, since it may be lost with the machine.
+   */
   static final class Passphrase {
     @Option(
         names = "--passphrase-file",
         paramLabel = "FILE",
-        description = "Default: $" + EncryptedText.PASSPHRASE_VARIABLE + ", or else it asks")
-    private @Nullable Path file = EncryptedText.passphraseFile();
+        description = "The backup's passphrase. Default: it asks")
+    private @Nullable Path file;
 
     String existing() {
-      return file != null ? EncryptedText.passphrase(file) : ask("The backup's passphrase: ");
+      Path from = file == null && terminal().isEmpty() ? EncryptedText.passphraseFile() : file;
+      return from != null ? EncryptedText.passphrase(from) : ask("The backup's passphrase: ");
     }
 
     String fresh() {
-      String passphrase = existing();
-      if (passphrase.length() < EncryptedText.SHORTEST_PASSPHRASE) {
-        throw Failure.refused(
-            "A passphrase needs " + EncryptedText.SHORTEST_PASSPHRASE + " characters or more.");
+      if (file != null) {
+        return EncryptedText.newPassphrase(file);
       }
-      if (file == null && !passphrase.equals(ask("The same again: "))) {
+      String typed = ask("The backup's passphrase: ");
+      if (EncryptedText.flawOf(typed) instanceof String flaw) {
+        throw Failure.refused(
+            "The passphrase from this terminal " + flaw + ". Nothing was written.");
+      }
+      if (!typed.equals(ask("The same again: "))) {
         throw Failure.refused("The two differ, so nothing was written.");
       }
-      return passphrase;
+      return typed;
     }
 
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
     private static String ask(String prompt) {
-      return Optional.ofNullable(System.console())
-          .filter(Console::isTerminal)
+      return terminal()
           .map(terminal -> terminal.readPassword("%s", prompt))
           .map(typed -> new String(typed).strip())
           .orElseThrow(() -> Failure.usage("Give --passphrase-file, or run this at a terminal."));
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
+    private static Optional<Console> terminal() {
+      return Optional.ofNullable(System.console()).filter(Console::isTerminal);
     }
   }
 
@@ -90,8 +103,9 @@ public final class BackupCommands {
       description = "Bring a node back from its backup, and start it. Any older copy stops",
       footer = {
         "%nIf the node had an address, give its new one with '--listen'.",
-        "%nThe restored keys are encrypted if 'KEELROW_PASSPHRASE_FILE' is set, and are"
-            + " otherwise in clear.",
+        "%nThe restored keys are encrypted under 'KEELROW_PASSPHRASE_FILE', if that is set. Keys that"
+            + " were encrypted need it, though with '--no-start' they can go under the backup's"
+            + " passphrase. With no terminal, that variable is also the default of '--passphrase-file'.",
         "%nA node that was lost before it had ever been ready has no log yet, and needs"
             + " 'keelrow recover'.",
         "%nThe notes in 'blocks-seen' are not in the backup."
@@ -112,16 +126,31 @@ public final class BackupCommands {
       @Mixin Screen screen)
       throws IOException {
     Site site = folder.any();
-    Home node =
-        Backup.read(file, passphrase::existing)
-            .restore(site, listen, EncryptedText.passphraseFile());
+    Supplier<String> ofBackup = Suppliers.memoize(passphrase::existing);
+    Backup backup = Backup.read(file, ofBackup);
+    String ofKeys = null;
+    String keys = "in clear";
+    if (EncryptedText.passphraseFile() instanceof Path secret) {
+      ofKeys = EncryptedText.newPassphrase(secret);
+      keys = "encrypted";
+    } else if (backup.keysWereEncrypted() && noStart) {
+      ofKeys = ofBackup.get();
+      keys =
+          "under the backup's passphrase. To start it, set "
+              + EncryptedText.PASSPHRASE_VARIABLE
+              + " to a file with that";
+    } else if (backup.keysWereEncrypted()) {
+      throw Failure.refused(
+          "The keys of %s were encrypted. Set %s to a file with a passphrase for them on this machine, and run this again."
+              .formatted(backup.node(), EncryptedText.PASSPHRASE_VARIABLE));
+    }
+    Home node = new Restoration(backup).into(site, listen, ofKeys);
     screen.effects().partlyDone("The node's files are restored. See 'keelrow status'.");
-    screen.say(
-        "Restored %s in %s, with its keys %s."
-            .formatted(
-                node.name(),
-                site.folder(),
-                EncryptedText.passphraseFile() == null ? "in clear" : "encrypted"));
+    screen.say("Restored %s in %s, with its keys %s.".formatted(node.name(), site.folder(), keys));
+    if (EncryptedText.lostLetters(ofBackup.get())) {
+      screen.say(
+          "This backup's passphrase was not typed in UTF-8, so many others open it too. Make a new backup, and destroy this one.");
+    }
     if (!noStart) {
       Background.startUntilItAnswers(site, node);
       Condition condition = Background.awaitSettled(site, node, () -> {});

@@ -1,0 +1,207 @@
+package org.keelrow.deploy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Address;
+import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.KeeperCount;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.ApiTls;
+import org.keelrow.net.ProcessConfig.NodeSettings;
+import org.keelrow.net.TomlFiles;
+
+/** Turns a backup into a node's folder, which names nothing of the machine that it came from. */
+public record Restoration(Backup backup) {
+  /**
+   * Makes the node's folder, whole or not at all. It has no data, so its first start takes all of
+   * its records from its keepers.
+   *
+   * @param listen null for the address that it had
+   * @param keysPassphrase what its keys are to be encrypted under, if anything
+   */
+  public Home into(Site site, @Nullable Address listen, @Nullable String keysPassphrase)
+      throws IOException {
+    Home home = new Home(within(site.folder(), backup.node()));
+    if (Files.exists(home.folder())) {
+      throw new DeployException(
+          site.folder() + " already has " + backup.node() + ", so nothing was changed.");
+    }
+    Site draft = new Site(site.folder().resolve(".restoring"));
+    try {
+      Folders.delete(draft.folder());
+      PlainFiles.write(draft.genesisFile(), backup.genesis().bytes());
+      new Invitation(draft.genesisFile(), List.of()).copyGenesisTo(site);
+      Home made = draft.home(backup.node());
+      writeConfig(made);
+      writeOtherFiles(made, keysPassphrase);
+      adapt(draft, made, listen);
+      followKeepers(made);
+      backup
+          .rules()
+          .forEach(
+              (name, bytes) -> {
+                if (Files.notExists(within(home.addedRules(), name))) {
+                  PlainFiles.write(home.addedRules().resolve(name), bytes.bytes());
+                }
+              });
+      Files.move(made.folder(), home.folder(), ATOMIC_MOVE);
+      PlainFiles.syncFolder(site.folder());
+      return home;
+    } finally {
+      Folders.delete(draft.folder());
+    }
+  }
+
+  /** Throws unless the config finds its files in a strange folder. It writes no secret. */
+  void rehearse(Path under) throws IOException {
+    Path scratch = Files.createTempDirectory(under, ".restoring");
+    try {
+      writeConfig(new Site(scratch).home(backup.node()));
+    } finally {
+      Folders.delete(scratch);
+    }
+  }
+
+  private void writeConfig(Home home) {
+    Path file = home.configFile();
+    PrivateFiles.write(
+        file, requireNonNull(backup.own().get(file.getFileName().toString())).bytes());
+    ProcessConfig old = home.config();
+    NodeSettings was = old.nodeSettings();
+    var settings =
+        new NodeSettings(
+            was.api(),
+            find(home, was.tokens()).orElse(home.folder().resolve(was.tokens().getFileName())),
+            restored(home, was.keys()),
+            was.policy(),
+            was.tls() instanceof ApiTls(Path certificate, Path key)
+                ? new ApiTls(restored(home, certificate), restored(home, key))
+                : null,
+            null,
+            was.lostSegments(),
+            was.address());
+    TomlFiles.change(
+        file,
+        Map.of("identity", old.identity(), "node", was),
+        Map.of("identity", restored(home, old.identity()), "node", settings));
+  }
+
+  private void writeOtherFiles(Home home, @Nullable String keysPassphrase) {
+    Path keys = home.config().nodeSettings().keys();
+    backup
+        .own()
+        .forEach(
+            (name, bytes) -> {
+              Path file = within(home.folder(), name);
+              if (file.equals(keys) && keysPassphrase != null) {
+                PrivateFiles.write(
+                    file, EncryptedText.encrypt(new String(bytes.bytes(), UTF_8), keysPassphrase));
+              } else if (!file.equals(home.configFile())) {
+                PrivateFiles.write(file, bytes.bytes());
+              }
+            });
+  }
+
+  private Path restored(Home home, Path old) {
+    return find(home, old)
+        .orElseThrow(
+            () -> new DeployException("The backup lacks " + old + ", which its config names."));
+  }
+
+  /** A config may name a file of the node's folder by any path that led there on its machine. */
+  private Optional<Path> find(Home home, Path old) {
+    return backup.own().keySet().stream()
+        .filter(name -> old.endsWith(Path.of(backup.node(), name)))
+        .max(Comparator.comparingInt(String::length))
+        .map(name -> within(home.folder(), name));
+  }
+
+  /** The old machine's disks are gone, and replicas may have been replaced since. */
+  private static void adapt(Site site, Home home, @Nullable Address listen) {
+    ProcessConfig old = home.config();
+    TomlFiles.change(
+        home.configFile(),
+        Map.of(
+            "listen",
+            old.listen(),
+            "genesis",
+            old.genesis(),
+            "data",
+            old.data(),
+            "ledger",
+            old.ledger()),
+        Map.of(
+            "listen",
+            requireNonNullElse(listen, old.listen()),
+            "genesis",
+            site.genesisFile(),
+            "data",
+            home.data(),
+            "ledger",
+            Invitation.of(site).upToDateFor(site).ledger()));
+    if (listen != null && !listen.equals(old.listen()) && Standbys.isDiallable(listen)) {
+      changeHost(home, old.listen().host(), listen.host());
+    }
+  }
+
+  /** Or the node would publish the old machine's address, and try to listen on it. */
+  private static void changeHost(Home home, String from, String to) {
+    UnaryOperator<Address> moved =
+        at ->
+            at.host().equals(from) && !at.equals(Address.loopback(at.port()))
+                ? new Address(to, at.port())
+                : at;
+    NodeSettings old = home.config().nodeSettings();
+    var next =
+        new NodeSettings(
+            moved.apply(old.api()),
+            old.tokens(),
+            old.keys(),
+            old.policy(),
+            old.tls(),
+            old.archive(),
+            old.lostSegments(),
+            null);
+    TomlFiles.change(home.configFile(), Map.of("node", old), Map.of("node", next));
+    if (home.config().monitor() instanceof Address monitor) {
+      TomlFiles.change(
+          home.configFile(), Map.of("monitor", monitor), Map.of("monitor", moved.apply(monitor)));
+    }
+  }
+
+  /** Or the node would move its log back to keepers that it has left since the backup. */
+  private static void followKeepers(Home home) {
+    List<Endpoint> then = home.config().keepers();
+    if (Files.exists(home.logIdFile())) {
+      List<Endpoint> now = new NodeRecovery(home, List.of()).survey().successorsOf(then);
+      boolean isSame =
+          now.size() == then.size() && now.stream().allMatch(one -> Rewiring.lists(then, one));
+      if (!isSame && KeeperCount.isAllowed(now)) {
+        TomlFiles.change(home.configFile(), Map.of("keepers", then), Map.of("keepers", now));
+      }
+    }
+  }
+
+  private static Path within(Path folder, String name) {
+    Path file = folder.resolve(name).normalize();
+    if (!file.startsWith(folder) || file.equals(folder)) {
+      throw new DeployException("The backup names a file outside its folder.");
+    }
+    return file;
+  }
+}
