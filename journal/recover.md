@@ -49,6 +49,8 @@ the nodes after it had spoiled all keepers, and start them again. It now also ru
 
 ## The details in 0.7.0
 
+[What a note proves](what-a-note-proves.md) has the rules since.
+
 Only `plan`, `up` and `join` begin a log, by a note in the new node's `data`. So a node and keepers whose disks all failed to mount wait for them, and
 a copy of `data` from before the first start cannot be told from a first start. The code of `--lose-after` holds only for the loss and the absent
 keepers that the earlier run showed.

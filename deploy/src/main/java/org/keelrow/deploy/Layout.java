@@ -188,7 +188,7 @@ public final class Layout {
             + PartyKeys.lineOf(logKey)
             + "\n");
     home.noteLogKeys(List.of(logKey));
-    new NodeData(home.data()).beginLog(logKey.fingerprint());
+    new NodeData(home.data()).beginLog(logKey.fingerprint(), keepers);
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");

@@ -3,6 +3,7 @@ package org.keelrow.deploy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.Fingerprint;
@@ -21,10 +22,11 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public Recovery survey() {
     ProcessConfig config = node.config();
     NodeData data = new NodeData(config.data());
+    LastSave note = LastSave.decode(node.logId(), data.lastSave());
+    byte[] believed = (config.standby() == null ? note : note.besideAnotherCopy()).encode();
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
       Recovery found =
-          Recovery.survey(
-              transport, node.logId(), config.keepers(), data.lastSave(), data.watermark());
+          Recovery.survey(transport, node.logId(), config.keepers(), believed, data.watermark());
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }

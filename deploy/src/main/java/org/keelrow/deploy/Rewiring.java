@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -25,6 +26,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.NodeData;
 
 /**
  * Edits who a machine's processes talk to. Each edit is safe to repeat, and to run beside others.
@@ -70,8 +72,23 @@ public record Rewiring(Site site) {
           List<Home> serving = addServed(node.asServed().withKeepers(keepers));
           ProcessConfig config = node.config();
           save(node, with(config, config.ledger(), keepers, config.serves()));
+          if (hasNeverSaved(node, config.keepers())) {
+            new NodeData(config.data()).beginLog(node.logId(), keepers);
+          }
           return serving;
         });
+  }
+
+  /** Its own disk may be a copy from before its first start, so its keepers must bear it out. */
+  private boolean hasNeverSaved(Home node, List<Endpoint> itsKeepers) {
+    List<Endpoint> unused =
+        keepers().stream()
+            .filter(home -> Files.notExists(home.config().data()))
+            .map(Home::endpoint)
+            .toList();
+    return itsKeepers.stream().allMatch(keeper -> lists(unused, keeper))
+        && LastSave.ofNewLog(node.logId(), itsKeepers)
+            .equals(LastSave.decode(node.logId(), new NodeData(node.config().data()).lastSave()));
   }
 
   /** Every node that a keeper here serves, once for each such keeper. */

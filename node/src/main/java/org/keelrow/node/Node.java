@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.client.Takeover;
 import org.keelrow.keeper.quorum.Standby;
@@ -236,6 +237,10 @@ public final class Node implements Host, AutoCloseable {
   /** Takes the other copy that its config names now. */
   public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
     otherCopy = other;
+    LastSave note = LastSave.decode(logKey.id(), cache.lastSave());
+    if (other != null && !note.equals(note.besideAnotherCopy())) {
+      cache.noteLastSave(note.besideAnotherCopy().encode());
+    }
     checkup.useStandby(other == null ? null : other.address());
     if (other != null && state.get() == State.SERVING) {
       peers.announce(saver.epoch());

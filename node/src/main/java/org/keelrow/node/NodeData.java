@@ -5,8 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.node.store.LastSaveFile;
@@ -14,9 +16,9 @@ import org.keelrow.node.store.RocksCache;
 
 /** A node's data folder, as an operator's commands use it. They may read while the node runs. */
 public record NodeData(Path folder) {
-  /** Lets the node's first start begin a log on empty keepers. No start does so unasked. */
-  public void beginLog(Fingerprint log) {
-    replaceLastSave(LastSave.ofNewLog(log).encode());
+  /** Lets the node's first start begin a log on these empty keepers. No start does so unasked. */
+  public void beginLog(Fingerprint log, List<Endpoint> keepers) {
+    replaceLastSave(LastSave.ofNewLog(log, keepers).encode());
   }
 
   public byte @Nullable [] lastSave() {

@@ -51,12 +51,12 @@ final class Quorum {
     this.world = world;
     this.host = host;
     dice = world.dice.fork();
-    firstDisk.noteLastSave(LastSave.ofNewLog(KEY.id()).encode());
     int liar = dice.below(2 * KEEPERS);
     keepers =
         IntStream.range(0, KEEPERS)
             .mapToObj(index -> new KeeperProcess(world, host, this, index, index == liar))
             .toList();
+    firstDisk.noteLastSave(LastSave.ofNewLog(KEY.id(), endpoints()).encode());
   }
 
   /**

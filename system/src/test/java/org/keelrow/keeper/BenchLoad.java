@@ -46,7 +46,7 @@ final class BenchLoad implements AutoCloseable {
         recordsPerNode * 2 / 7; // A contract has two ends, and its lease about five parties.
     ThreadLocalRandom.current().nextBytes(noise);
     for (Identity identity : identities) {
-      nodes.add(new Node(identity, MapCache.ofNewLog(identity)));
+      nodes.add(new Node(identity, MapCache.ofNewLog(identity, keepers)));
     }
   }
 

@@ -65,7 +65,7 @@ class ClaimFloodTest implements KeeperLog.Listener {
                 transport,
                 new LogKey(keepers.node),
                 keepers.endpoints(),
-                MapCache.ofNewLog(keepers.node),
+                MapCache.ofNewLog(keepers.node, keepers.endpoints()),
                 this);
         Watch watch =
             new Watch(

@@ -96,6 +96,29 @@ class HiddenSaveTest {
     assertIsRefused(crashed);
   }
 
+  @Test
+  void aDiskFromBeforeTheFirstStartBeginsNoSecondLogAtOtherKeepers() throws Exception {
+    MapCache planned = MapCache.ofNewLog(keepers.node, keepers.endpoints());
+    keepers.run(disk, 1);
+    for (int keeper : keepers.all()) {
+      keepers.replace(keeper);
+    }
+    assertIsRefused(planned);
+  }
+
+  @Test
+  void anOldNoteOfAStopInGoodOrderDoesNotProveThatNoSaveIsLost() throws Exception {
+    keepers.startNode(disk).stopInGoodOrder();
+    MapCache old = disk.copy();
+    keepers.run(disk, 1);
+    keepers.stop(2, 3);
+    keepers.stop(0, 1);
+    keepers.wipe(0);
+    keepers.wipe(1);
+    keepers.start(0, 1);
+    assertThat(keepers.survey(old).mayLoseSaves()).isTrue();
+  }
+
   /** The liar and keeper 3 then say that they are current, and the two honest holders are away. */
   private void hideTheLastSave() throws Exception {
     List<Path> holding = rollAllBackOverTheLastSave();

@@ -74,7 +74,7 @@ class KeeperMainTest {
     Hash digest = paid.digest(network);
     Answer answer =
         new Answer.OnChannel(new Cosigned<>(paid, CHEAT.sign(digest), VICTIM.sign(digest)));
-    try (TestNode victim = new TestNode(node, keepers, MapCache.ofNewLog(node))) {
+    try (TestNode victim = new TestNode(node, keepers, MapCache.ofNewLog(node, keepers))) {
       byte[] key = Records.key(1, Records.Kind.CHANNEL, 0);
       victim.append(List.of(new Write(key, Records.begin(answer).toBytes())));
       victim.awaitSaved();

@@ -251,7 +251,7 @@ public final class Keepers implements AutoCloseable {
   /** Only a log's first start finds the note that lets it begin. */
   TestNode startNode(Identity identity, MapCache disk) throws InterruptedException {
     if (begun.add(identity.fingerprint())) {
-      disk.noteLastSave(LastSave.ofNewLog(identity.fingerprint()).encode());
+      disk.noteLastSave(LastSave.ofNewLog(identity.fingerprint(), endpoints()).encode());
     }
     return new TestNode(identity, this::endpoints, disk);
   }

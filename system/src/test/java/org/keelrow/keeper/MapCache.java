@@ -18,6 +18,7 @@ import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
@@ -42,9 +43,9 @@ final class MapCache implements Cache {
   private volatile byte @Nullable [] watermark;
 
   /** The disk that a node has when it has just joined. */
-  static MapCache ofNewLog(Identity key) {
+  static MapCache ofNewLog(Identity key, List<Endpoint> keepers) {
     MapCache disk = new MapCache();
-    disk.lastSave = LastSave.ofNewLog(key.fingerprint()).encode();
+    disk.lastSave = LastSave.ofNewLog(key.fingerprint(), keepers).encode();
     return disk;
   }
 

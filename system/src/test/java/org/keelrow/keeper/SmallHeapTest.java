@@ -123,7 +123,9 @@ class SmallHeapTest {
     Filler(Identity node, List<Endpoint> keepers, int account) throws InterruptedException {
       this.account = account;
       transport = new Transport(node, null, 1);
-      log = KeeperLog.open(transport, new LogKey(node), keepers, MapCache.ofNewLog(node), this);
+      log =
+          KeeperLog.open(
+              transport, new LogKey(node), keepers, MapCache.ofNewLog(node, keepers), this);
     }
 
     void write(int records) throws InterruptedException {

@@ -96,7 +96,7 @@ class UnsealedLogTest {
         "an honest keeper has heard of it", () -> keepers.at(1, Replica::promise).epoch() == EPOCH);
     var _ = catchThrowable(() -> keepers.catchUp(1, 0));
     assertThat(keepers.head(1)).isEqualTo(Position.START);
-    try (TestNode joined = node(MapCache.ofNewLog(keepers.node))) {
+    try (TestNode joined = node(MapCache.ofNewLog(keepers.node, keepers.endpoints()))) {
       assertThat(joined.cache.records).isEmpty();
     }
   }

@@ -241,7 +241,8 @@ class UntrustedKeepersTest {
     }
     MapCache before = disk.copy();
     keepers.wipeAll();
-    try (TestNode unmounted = keepers.startNode(MapCache.ofNewLog(keepers.node))) {
+    try (TestNode unmounted =
+        keepers.startNode(MapCache.ofNewLog(keepers.node, keepers.endpoints()))) {
       unmounted.save(1);
     }
 
@@ -263,7 +264,8 @@ class UntrustedKeepersTest {
     Path backup = keepers.backUp(0);
     keepers.start(0);
     keepers.wipeAll();
-    try (TestNode unmounted = keepers.startNode(MapCache.ofNewLog(keepers.node))) {
+    try (TestNode unmounted =
+        keepers.startNode(MapCache.ofNewLog(keepers.node, keepers.endpoints()))) {
       unmounted.save(1);
     }
     keepers.startNode(new MapCache()).close();

@@ -7,6 +7,7 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.wire.Packet;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -15,11 +16,12 @@ import org.keelrow.protocol.codec.Out;
  * A node's note of how far its log was saved, which outlasts its records. No start goes on from
  * less. A running node writes it in the background, so after a crash it may lag.
  *
- * @param isFinal whether nothing later was confirmed: the log is new, or was closed in good order,
- *     or an operator has given up the rest. Only then may the node's disk refill blank keepers.
+ * @param isFinal whether nothing later had been confirmed when it was written: the log is new, or
+ *     was closed in good order, or an operator has given up the rest. Only then may the node's disk
+ *     refill blank keepers.
  * @param sawLoss whether the node or its operator had seen that the keepers lost the log
  * @param attempt the last start that tried to go on from a final position, if any
- * @param lost the keepers whose disks that operator declared lost
+ * @param keepers those whose disks that operator declared lost, or those that a new log is for
  */
 public record LastSave(
     Fingerprint log,
@@ -27,7 +29,7 @@ public record LastSave(
     boolean isFinal,
     boolean sawLoss,
     Junction attempt,
-    List<Fingerprint> lost) {
+    List<Fingerprint> keepers) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
@@ -38,9 +40,15 @@ public record LastSave(
 
   static final int MOST_LOST = 2 * Membership.MOST;
 
-  /** Lets a node begin its log on blank keepers. */
-  public static LastSave ofNewLog(Fingerprint log) {
-    return closed(log, Position.START);
+  /** Lets a node begin its log, if these keepers are blank. */
+  public static LastSave ofNewLog(Fingerprint log, List<Endpoint> keepers) {
+    return new LastSave(
+        log,
+        Position.START,
+        true,
+        false,
+        NO_ATTEMPT,
+        keepers.stream().map(Endpoint::fingerprint).toList());
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
@@ -81,9 +89,37 @@ public record LastSave(
     Out out = new Out().u8(FORMAT).raw(log.bytes()).i64(position.epoch()).i64(position.seq());
     Packet.put(out.flag(isFinal).flag(sawLoss), attempt.from())
         .count(attempt.epoch())
-        .count(lost.size());
-    lost.forEach(keeper -> out.raw(keeper.bytes()));
+        .count(keepers.size());
+    keepers.forEach(keeper -> out.raw(keeper.bytes()));
     return Arrays.copyOf(out.toBytes(), BYTES);
+  }
+
+  /**
+   * What it says to a node that is to have these keepers. That of a new log may be in an old copy
+   * of the disk, and only a quorum of the keepers that it was made for could show that.
+   */
+  LastSave beside(List<Endpoint> wanted) {
+    long asked = keepers.stream().filter(new Membership(wanted)::includes).count();
+    return isOfNewLog() && 2 * asked <= keepers.size() ? notTheLastWord() : this;
+  }
+
+  /** What it says to a node that has another copy, which may have gone on with a closed log. */
+  public LastSave besideAnotherCopy() {
+    return isOfNewLog() ? this : notTheLastWord();
+  }
+
+  public boolean isOfNewLog() {
+    return isFinal && !sawLoss && position.equals(Position.START);
+  }
+
+  /** A loss that was seen still counts. */
+  private LastSave notTheLastWord() {
+    return sawLoss ? this : running(log, position);
+  }
+
+  /** The keepers whose disks an operator has declared lost. */
+  List<Fingerprint> lost() {
+    return sawLoss ? keepers : List.of();
   }
 
   /** Whether a log that ends here has all that was confirmed, and shows no run on another disk. */
@@ -96,6 +132,6 @@ public record LastSave(
   }
 
   LastSave with(Junction nextAttempt) {
-    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, lost);
+    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers);
   }
 }

@@ -72,7 +72,7 @@ public record Recovery(
               .map(Summary::members)
               .orElse(members);
     }
-    LastSave noted = LastSave.decode(log, note);
+    LastSave noted = LastSave.decode(log, note).beside(wanted);
     return new Recovery(
         List.copyOf(disks),
         members.isNone() ? new Membership(wanted) : members,
@@ -126,13 +126,12 @@ public record Recovery(
         .orElseThrow();
   }
 
-  /** Whether a confirmed save may lie beyond {@link #reachable}, even if no keeper lies. */
+  /**
+   * Whether a confirmed save may lie beyond {@link #reachable}, even if no keeper lies. Only
+   * keepers can rule that out, since the node's own note may be as old as its disk.
+   */
   public boolean mayLoseSaves() {
-    boolean mayBeOld =
-        !note.sawLoss()
-            && summaries(keepers)
-                .anyMatch(each -> each.status() == Status.BLANK && each.filesAside());
-    return !isIntact() && (mayBeOld || !note.isFinalFor(reachable()));
+    return !isIntact();
   }
 
   /** Whether a start would wait or be refused for as long as the keepers stay as they are. */
@@ -150,7 +149,12 @@ public record Recovery(
     }
     boolean unproven =
         Unsealed.isLog(reachable()) && !Unsealed.isLog(onDisk) && !note.isFinalFor(reachable());
-    return unproven || mayLoseSaves() || !members.isAll(having(_ -> true));
+    boolean mayBeOld =
+        !note.sawLoss()
+            && summaries(keepers)
+                .anyMatch(each -> each.status() == Status.BLANK && each.filesAside());
+    boolean refillsUnasked = !mayBeOld && note.isFinalFor(reachable());
+    return unproven || (mayLoseSaves() && !refillsUnasked) || !members.isAll(having(_ -> true));
   }
 
   /**

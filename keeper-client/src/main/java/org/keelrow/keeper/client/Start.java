@@ -90,7 +90,7 @@ public final class Start {
             floor -> promiseAbove(Math.max(floor, from.latestEpoch())),
             key.proofs(),
             windowBytes,
-            restored(),
+            restored(wanted),
             wanted);
     if (from.yields()) {
       writer.yieldToLaterEpochs();
@@ -121,7 +121,7 @@ public final class Start {
         writer.toRefill().forEach(keeper -> host.inBackground(keeper, () -> refill(keeper, state)));
         return false;
       }
-      writer.onRestored(restored());
+      writer.onRestored(restored(writer.adoption().wanted()));
       if (!Unsealed.isLog(restore.reached()) && adoptIfDue()) {
         return true;
       }
@@ -176,8 +176,9 @@ public final class Start {
             + ". If a keeper is gone for good, run keelrow recover";
   }
 
-  private Restored restored() {
+  private Restored restored(List<Endpoint> wanted) {
     Watermark at = restore.watermark();
+    note = note.beside(wanted);
     boolean isFinal = note.isFinalFor(at.position());
     return new Restored(
         at.position(),

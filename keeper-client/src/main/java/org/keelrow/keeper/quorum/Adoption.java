@@ -89,7 +89,7 @@ public final class Adoption {
     return disk;
   }
 
-  List<Endpoint> wanted() {
+  public List<Endpoint> wanted() {
     return wanted;
   }
 

@@ -291,7 +291,8 @@ final class SimNode implements Start.Host {
     } catch (StartRefused e) {
       refused = true;
       SavedLog.check(
-          world.mayRefuse(), "no progress: a start was refused, since " + e.getMessage());
+          world.mayRefuse() || world.recoversAFirstStart(cache),
+          "no progress: a start was refused, since " + e.getMessage());
     } catch (SimSource.Killed | InterruptedException e) {
       world.trace(this, "died while it read");
     }

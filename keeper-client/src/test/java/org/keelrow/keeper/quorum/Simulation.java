@@ -100,7 +100,7 @@ final class Simulation {
       writeOldLog();
     }
     keepers.forEach(SimKeeper::start);
-    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id()).encode());
+    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id(), wanted).encode());
     startNode(MOST_KEEPERS, SimCache.Image.EMPTY.withNote(kind == Kind.UPGRADE ? null : note));
     clock.everyTick(this::supervise);
     Faults faults = new Faults(this, clock);
@@ -177,6 +177,23 @@ final class Simulation {
 
   boolean mayRefuse() {
     return kind == Kind.DISASTER && !closedInGoodOrder;
+  }
+
+  /**
+   * A first start needs its operator once half of the keepers that it was planned for are replaced.
+   * Returns whether this was one.
+   */
+  boolean recoversAFirstStart(SimCache disk) {
+    LastSave note = LastSave.decode(CheapSignatures.KEY.id(), disk.lastSave());
+    long left = wanted.stream().map(Endpoint::fingerprint).filter(note.keepers()::contains).count();
+    boolean isOne =
+        note.isOfNewLog()
+            && 2 * left <= note.keepers().size()
+            && log.saved().equals(Position.START);
+    if (isOne) {
+      disk.noteLastSave(survey(disk).decision());
+    }
+    return isOne;
   }
 
   void onSaved(Position position) {
@@ -275,13 +292,7 @@ final class Simulation {
     SavedLog.check(gone > 0 || node().refused, "no progress, and no refusal either");
     startNode(node().machine, node().stopInGoodOrder());
     SimCache disk = node().cache;
-    Recovery found =
-        Recovery.survey(
-            list -> list.stream().map(this::survey).toList(),
-            CheapSignatures.KEY.id(),
-            wanted,
-            disk.lastSave(),
-            disk.watermark());
+    Recovery found = survey(disk);
     trace("the operator recovers", found);
     SavedLog.check(found.isNeeded(), "no progress, and recover finds nothing to do");
     if (found.mayLoseSaves()) {
@@ -289,6 +300,15 @@ final class Simulation {
     }
     disk.noteLastSave(found.decision());
     closedInGoodOrder = true;
+  }
+
+  private Recovery survey(SimCache disk) {
+    return Recovery.survey(
+        list -> list.stream().map(this::survey).toList(),
+        CheapSignatures.KEY.id(),
+        wanted,
+        disk.lastSave(),
+        disk.watermark());
   }
 
   private Recovery.Disk survey(Endpoint keeper) {

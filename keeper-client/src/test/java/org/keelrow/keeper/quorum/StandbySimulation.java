@@ -38,7 +38,7 @@ final class StandbySimulation {
   /** Returns how many entries were saved. */
   long run() {
     world.keepers.forEach(SimKeeper::start);
-    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id()).encode());
+    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id(), world.wanted).encode());
     copies.add(new SimCopy(world, Simulation.MOST_KEEPERS + 1, SimCache.Image.EMPTY));
     clock.runFor(clock.between(0, 5000));
     SavedLog.check(world.epochsSigned == 0, "needless takeover: a standby tried to begin the log");

@@ -27,6 +27,7 @@ import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Problem;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.Node;
 import org.keelrow.node.PartyKeys;
@@ -70,6 +71,29 @@ class WaitingNodeOnNetworkTest {
           start.join();
         }
       }
+    }
+  }
+
+  @Test
+  void aNodeThatGotAStandbyWhileItWasDownRefillsNoKeepersUnasked(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      network.stop("alice");
+      network.stop("bob");
+      network.stopKeepers();
+      for (int keeper = 0; keeper < 4; keeper++) {
+        Folders.delete(network.home("keeper-" + keeper).data());
+      }
+      network.startKeepers();
+      var other = new ProcessConfig.OtherCopy(network.home("alice").config().listen(), null);
+      network.home("bob").config().withStandby(other).write(network.home("bob").configFile());
+
+      whileBobIsRefused(
+          network,
+          (_, _) ->
+              assertThat(new NodeRecovery(network.home("bob"), List.of()).survey().isNeeded())
+                  .isTrue());
     }
   }
 
