@@ -90,7 +90,8 @@ final class Agent implements AutoCloseable {
     if (call.newKeeper() != null && rewiring.keepers().isEmpty()) {
       Home keeper =
           new Upgrade(site, LOG::info)
-              .addKeeper(site.homes().getFirst(), settingsOf(site).listen, call.newKeeper());
+              .addKeeper(
+                  site.homes().getFirst(), settingsOf(site).listen, call.newKeeper().toResources());
       LOG.info("The operator has added {}", keeper.name());
     }
     call.serve().forEach(rewiring::serve);

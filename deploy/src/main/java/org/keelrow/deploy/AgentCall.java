@@ -18,7 +18,18 @@ import org.keelrow.net.ProcessConfig.Served;
  * @param forget nodes for its keepers to serve no more
  */
 record AgentCall(
-    @Nullable Resources newKeeper, List<Served> serve, List<Served> use, List<Fingerprint> forget) {
+    @Nullable Size newKeeper, List<Served> serve, List<Served> use, List<Fingerprint> forget) {
+  /** Only numbers, since a JVM's flags can run any command on the host. */
+  record Size(int threads, int heapMb) {
+    static Size of(Resources resources) {
+      return new Size(resources.threads(), resources.heapMb());
+    }
+
+    Resources toResources() {
+      return Resources.of(threads, heapMb);
+    }
+  }
+
   static final AgentCall REPORT = new AgentCall(null, List.of(), List.of(), List.of());
 
   private static final JsonMapper JSON =

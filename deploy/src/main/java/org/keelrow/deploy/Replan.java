@@ -138,7 +138,11 @@ public final class Replan {
       call(
           machine ->
               added.contains(machine)
-                  ? new AgentCall(Placement.laterKeeperOn(machine), List.of(), List.of(), List.of())
+                  ? new AgentCall(
+                      AgentCall.Size.of(Placement.laterKeeperOn(machine)),
+                      List.of(),
+                      List.of(),
+                      List.of())
                   : AgentCall.REPORT);
     }
   }

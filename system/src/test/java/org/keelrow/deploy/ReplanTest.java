@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -103,6 +104,18 @@ class ReplanTest {
     Identity.generate().write(inventory().folder().resolve("operator.pem"));
 
     assertThatThrownBy(() -> replan(_ -> true)).isInstanceOf(Replan.Unanswered.class);
+  }
+
+  @Test
+  void aCallToAnAgentCannotCarryJvmFlags() {
+    String call =
+        "{\"newKeeper\":{\"threads\":1,\"heapMb\":256%s},\"serve\":[],\"use\":[],\"forget\":[]}";
+    byte[] flagged = call.formatted(",\"flags\":[\"-Xlog:gc\"]").getBytes(UTF_8);
+
+    assertThat(AgentCall.decode(call.formatted("").getBytes(UTF_8), AgentCall.class).newKeeper())
+        .isNotNull();
+    assertThatThrownBy(() -> AgentCall.decode(flagged, AgentCall.class))
+        .hasMessageContaining("flags");
   }
 
   /** Each letter is a host in that site. */
