@@ -17,6 +17,10 @@
       <artifactId>keelrow-ledger-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-rules</artifactId>
     </dependency>

@@ -82,7 +82,9 @@ final class BlockProducer {
     }
     failedRounds = 0;
     Thread.sleep(ticker.untilDue(System.nanoTime()));
-    if (log.leads()) {
+    if (desk.hold.isOn()) {
+      Thread.sleep(GLANCE);
+    } else if (log.leads()) {
       int ration = Capacity.rationedClaimsPerBlock(params);
       log.append(new Entry.Tick(height + 1, ration, true, timeOf(height + 1, clocks)).encode());
     }

@@ -45,6 +45,7 @@ import org.keelrow.protocol.rules.Refusal;
 /** Works out the reply to each kind of request. */
 final class Desk implements AutoCloseable {
   final KeeperRoll keepers;
+  final UpgradeHold hold;
 
   private final ReplicatedLog<?> log;
   private final Batcher batcher;
@@ -77,6 +78,7 @@ final class Desk implements AutoCloseable {
     this.seats = seats;
     this.keepers = new KeeperRoll(seats.links(), chain);
     this.upgrades = upgrades;
+    this.hold = upgrades.hold();
     this.log = log;
     this.batcher = batcher;
     this.intake = in;
@@ -115,6 +117,18 @@ final class Desk implements AutoCloseable {
       case Request.Probe _ -> probe();
       case Request.AskKeepers _ -> CompletableFuture.supplyAsync(keepers::report, reader);
       case Request.RequireKeepers _ -> keepers.requireAll().<Writable>thenApply(_ -> _ -> {});
+      case Request.AskApproval(var change) ->
+          CompletableFuture.<Writable>completedFuture(
+              out -> out.flag(seats.approvals().has(change)));
+      case Request.AskAttendance _ ->
+          CompletableFuture.supplyAsync(
+              () -> {
+                Attendance.Report report = hold.report();
+                return (Writable) out -> out.maybe(report);
+              },
+              reader);
+      case Request.LiftHold(var forsaken) ->
+          sync().thenApplyAsync(_ -> hold.liftWithout(forsaken), Thread::startVirtualThread);
       case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);

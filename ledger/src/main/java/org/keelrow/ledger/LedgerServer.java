@@ -55,6 +55,7 @@ public final class LedgerServer implements AutoCloseable {
   private final DiskColdStore cold;
   private final Chain chain;
   private final ReplicatedLog<Chain.Applied> log;
+  private final UpgradeHold hold;
   private final Desk desk;
   private final Problems problems = new Problems();
   private final Monitor monitor;
@@ -115,6 +116,8 @@ public final class LedgerServer implements AutoCloseable {
     var signer = new BlockSigner(attestor, links, archive);
     var batcher = new Batcher(log, signer, chain.applying::nanos);
     var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
+    var approvals = new Approvals(links);
+    this.hold = new UpgradeHold(config.data(), links, chain, log::caughtUp);
     this.desk =
         new Desk(
             genesis.params(),
@@ -125,8 +128,8 @@ public final class LedgerServer implements AutoCloseable {
             archive,
             cold,
             feed,
-            new Upgrades(links, log, chain),
-            new SeatChanges(membership, links, log, archive::isWhole));
+            new Upgrades(links, log, chain, approvals, hold),
+            new SeatChanges(membership, links, log, approvals, archive::isWhole));
     var admission = new Admission(transport.capacity(), chain.listedNodes::contains);
     var figures = new Figures(chain, intake, archive);
     problems
@@ -143,6 +146,7 @@ public final class LedgerServer implements AutoCloseable {
         new Port(
             links,
             admission,
+            hold.attendance,
             config.threads(),
             from -> new Session(from, network, links, desk, allowances, admission));
     transport.listen(config.listen(), _ -> true, port);
@@ -154,6 +158,7 @@ public final class LedgerServer implements AutoCloseable {
     var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
     loops.repeat("blocks", producer::makeNext);
     loops.repeat("relays", () -> links.collectFromAll(desk::serveReplica));
+    loops.repeat("upgrade-hold", hold::review);
     loops.repeat("health", this::checkHealth);
     loops.repeat("cold-scrub", cold::scrubNext);
     archive.start();
@@ -166,6 +171,7 @@ public final class LedgerServer implements AutoCloseable {
       return new Problem(
           known.kind(), known.cause(), known.detail() + ", and cannot reach " + away);
     }
+    known = known == null ? hold.problem() : known;
     return known != null || feed.sinceLastBlock().compareTo(longestGap) < 0
         ? known
         : Problem.waitingFor("blocks", "a block that a majority confirms, which is overdue");

@@ -15,13 +15,20 @@ final class Port implements FrameHandler {
 
   private final ReplicaLinks links;
   private final Admission admission;
+  private final Attendance attendance;
   private final int threads;
   private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
 
-  Port(ReplicaLinks links, Admission admission, int threads, Function<Connection, Session> opener) {
+  Port(
+      ReplicaLinks links,
+      Admission admission,
+      Attendance attendance,
+      int threads,
+      Function<Connection, Session> opener) {
     this.links = links;
     this.admission = admission;
+    this.attendance = attendance;
     this.threads = threads;
     this.opener = opener;
   }
@@ -64,6 +71,11 @@ final class Port implements FrameHandler {
     if (session != null) {
       session.close();
     }
+  }
+
+  @Override
+  public void onOtherRelease(String host) {
+    attendance.onOtherRelease(host);
   }
 
   @Override

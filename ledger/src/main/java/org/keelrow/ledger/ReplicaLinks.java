@@ -14,6 +14,7 @@ import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.Peers;
+import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
@@ -23,6 +24,7 @@ import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +51,7 @@ final class ReplicaLinks implements Peers {
   }
 
   private synchronized void reconnect() {
-    Map<Integer, Endpoint> wanted = membership.contacts();
+    Map<Integer, Endpoint> wanted = membership.dialled();
     others.forEach(
         (seat, holder) -> {
           if (!holder.endpoint().equals(wanted.get(seat))) {
@@ -64,7 +66,27 @@ final class ReplicaLinks implements Peers {
   }
 
   boolean isReplica(Fingerprint peer) {
-    return others.values().stream().anyMatch(seat -> seat.endpoint().fingerprint().equals(peer));
+    return membership.allows(peer, Call.VOTE);
+  }
+
+  /** Refuses a request that is beyond this peer's rights, however it came. */
+  void require(Fingerprint peer, Request.AmongReplicas request) {
+    Refusal.DECLINED.unless(
+        request instanceof Request.FromReplica(byte[] call)
+            ? membership.allows(peer, Call.TERM) && membership.allows(peer, Call.of(call))
+            : isReplica(peer),
+        "only replicas may send this");
+  }
+
+  /** The seat that a card's holder takes for its own. Asking gives it no rights. */
+  CompletableFuture<Integer> seatClaimedBy(Endpoint card) {
+    var stranger = new Caller(transport, card, network, false);
+    return stranger
+        .call(
+            new Request.Greet(),
+            in -> ReplicatedLog.seatClaimedIn(in.bytes(Frames.MAX_BYTES)),
+            CALL_LIMIT)
+        .whenComplete((_, _) -> stranger.close());
   }
 
   /** Whoever holds this replica's own key runs it. */
@@ -151,7 +173,9 @@ final class ReplicaLinks implements Peers {
   void collectFromAll(Function<byte[], CompletableFuture<byte[]>> server)
       throws InterruptedException {
     for (Caller holder : others.values()) {
-      if (holder.isConnected() && collecting.add(holder)) {
+      if (holder.isConnected()
+          && isReplica(holder.endpoint().fingerprint())
+          && collecting.add(holder)) {
         collectFrom(holder, server);
       }
     }
@@ -175,10 +199,14 @@ final class ReplicaLinks implements Peers {
             });
   }
 
-  private static void serve(
+  private void serve(
       Relay.Parcel parcel, Caller from, Function<byte[], CompletableFuture<byte[]>> server) {
     CompletableFuture.completedFuture(parcel.call())
-        .thenCompose(server)
+        .thenCompose(
+            call -> {
+              require(from.endpoint().fingerprint(), new Request.FromReplica(call));
+              return server.apply(call);
+            })
         .handle(
             (reply, _) ->
                 new Request.Return(parcel.number(), reply == null ? null : new Blob(reply)))

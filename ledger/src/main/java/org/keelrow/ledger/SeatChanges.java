@@ -13,20 +13,25 @@ import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Checks that the ledger can do without those that an operator removes, and with those admitted.
  */
 record SeatChanges(
-    Membership membership, ReplicaLinks links, ReplicatedLog<?> log, BooleanSupplier isWhole) {
+    Membership membership,
+    ReplicaLinks links,
+    ReplicatedLog<?> log,
+    Approvals approvals,
+    BooleanSupplier isWhole) {
   /**
    * Completes once the leader has been asked. It refuses with {@code NOT_READY} until it can be.
    */
   CompletableFuture<byte[]> begin(Seats next) {
     Seats now = membership.settled();
     Refusal.NOT_READY.unless(next.version() == now.version() + 1, "the replicas have just changed");
-    membership.invite(next);
+
     List<CompletableFuture<?>> checks = new ArrayList<>();
     List<Seats.Seat> staying = new ArrayList<>();
     for (Seats.Seat seat : next.seats()) {
@@ -40,11 +45,26 @@ record SeatChanges(
       checks.add(requireMajorityWhole(staying, next.seats().size()));
     }
     return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> approvals.approve(change(now, next)))
         .thenCompose(_ -> log.propose(next));
   }
 
+  /**
+   * It leaves out what differs between operators: their clocks, and how they dial the present
+   * replicas.
+   */
+  private static Out change(Seats now, Seats next) {
+    Out out = new Out().text("seats").count(next.version());
+    for (Seats.Seat seat : next.seats()) {
+      out.count(seat.number()).bytes(seat.fingerprint().bytes());
+      out.text(now.numbers().contains(seat.number()) ? "" : seat.holder().address().toString());
+    }
+    return out;
+  }
+
   private CompletableFuture<Integer> requireWaiting(Seats.Seat newcomer) {
-    return log.seatClaimedBy(newcomer.number())
+    return links
+        .seatClaimedBy(newcomer.holder())
         .handle(
             (claimed, _) -> {
               Refusal.NOT_READY.unless(

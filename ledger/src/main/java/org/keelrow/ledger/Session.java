@@ -70,8 +70,9 @@ final class Session {
       Refusal.INVALID.unless(
           replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
       Request request = Frames.readRequest(in, network);
-      Refusal.DECLINED.unless(
-          replica || !(request instanceof Request.AmongReplicas), "only replicas may send this");
+      if (request instanceof Request.AmongReplicas restricted) {
+        links.require(connection.peer(), restricted);
+      }
       Refusal.DECLINED.unless(
           !(request instanceof Request.FromOperator) || links.isOperator(connection.peer()),
           "only the operator may do that, with this replica's own identity");
@@ -168,6 +169,7 @@ final class Session {
               if (connection.isOpen()) {
                 subscription = desk.subscribe(connection, id, request);
                 desk.keepers.add(connection, List.of());
+                desk.hold.attendance.onFollow(connection, request.accounts());
                 if (admission.hasRoomToSpare(desk.listedNodes())) {
                   send(Frames.reply(Frames.ROOM_TO_SPARE, _ -> {}));
                 }
@@ -212,6 +214,7 @@ final class Session {
   void close() {
     relay.close();
     desk.keepers.remove(connection);
+    desk.hold.attendance.onClose(connection);
     if (subscription != null) {
       subscription.close();
     }

@@ -9,13 +9,16 @@ import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Issuer;
 import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Puts the edition of this replica's program in force, once every replica has it. */
-record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
+record Upgrades(
+    ReplicaLinks links, ReplicatedLog<?> log, Chain chain, Approvals approvals, UpgradeHold hold) {
   /** Gives the rules in force afterwards. A repeat changes nothing. */
   CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
-    List<Issuer> before = chain.rules().edition().issuers();
+    Status.Rules now = chain.rules();
+    List<Issuer> before = now.edition().issuers();
     Edition supported = chain.editions().supported();
     Edition next =
         NamedIssuer.addTo(
@@ -27,7 +30,8 @@ record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
         supported.naming(
             next.issuers().stream().filter(issuer -> !before.contains(issuer)).toList());
     // Any program that follows the rules in force can follow other issuers.
-    boolean newRules = !chain.rules().edition().includes(supported);
+    boolean newRules = !now.edition().includes(supported);
+    Refusal.NOT_READY.unless(!hold.isOn(), "some members' keepers do not follow the ledger yet");
     return CompletableFuture.allOf(
             links.others().stream()
                 .filter(_ -> newRules)
@@ -35,6 +39,11 @@ record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
                     seat ->
                         links.editionsAt(seat).handle((theirs, _) -> require(seat, theirs, wanted)))
                 .toArray(CompletableFuture[]::new))
+        .thenCompose(
+            _ ->
+                wanted.issuers().isEmpty()
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : approvals.approve(new Out().text("issuers").put(now).put(wanted)))
         .thenApplyAsync(_ -> adopt(wanted), Thread::startVirtualThread);
   }
 

@@ -57,6 +57,10 @@ public final class Connection {
 
   /** The other end's IP address. A connection that has closed may have none. */
   public String host() {
+    return hostOf(channel);
+  }
+
+  static String hostOf(Channel channel) {
     return channel.remoteAddress() instanceof InetSocketAddress remote
         ? remote.getHostString()
         : "";

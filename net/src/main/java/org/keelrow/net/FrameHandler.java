@@ -21,6 +21,9 @@ public interface FrameHandler {
   /** Comes once after each {@link #onOpen}. Frames not yet received by the peer are lost. */
   default void onClose(Connection connection) {}
 
+  /** A process at this host has been refused for its greeting, which is that of another release. */
+  default void onOtherRelease(String host) {}
+
   /** A link's dial has failed. Returns whether to report that, should it last. */
   default boolean onDialFailed() {
     return true;

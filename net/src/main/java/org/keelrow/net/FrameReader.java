@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class FrameReader extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
   private static final AttributeKey<Throwable> FAILURE = AttributeKey.valueOf("keelrow.failure");
@@ -109,6 +109,7 @@ final class FrameReader extends ByteToMessageDecoder {
   private void readGreeting(ChannelHandlerContext context, ByteBuf in, Fingerprint peer)
       throws ProtocolException {
     if (in.readInt() != GREETING) {
+      handler.onOtherRelease(Connection.hostOf(context.channel()));
       throw new ProtocolException("the peer does not speak format " + FORMAT);
     }
     if (handler.mayRest(peer)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -27,8 +28,6 @@ import org.keelrow.ledger.proof.Verification;
 import org.keelrow.ledger.proof.WrongExport;
 import org.keelrow.ledger.raft.Loops;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Identity;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.rules.StandardRules;
@@ -149,9 +148,13 @@ class ChangingSeatsTest {
 
   /** Stops those replicas as soon as the change has been asked for. */
   private Seats change(TestNetwork net, int at, SeatChange change, int... killed) throws Exception {
-    try (var operator = new Transport(Identity.read(net.config(at).identity()), null, 1);
-        var client = new LedgerClient(operator, List.of(net.seats.get(at)), net.network)) {
-      return change.carryOut(client, _ -> stop(killed));
+    List<Endpoint> seated = KnownSeats.of(net.config(at)).seats().replicas();
+    IntStream others =
+        servers.keySet().stream()
+            .filter(seat -> seat != at && seated.contains(net.seats.get(seat)))
+            .mapToInt(Integer::intValue);
+    try (var operator = net.operatorOf(IntStream.concat(IntStream.of(at), others).toArray())) {
+      return change.carryOut(operator, _ -> stop(killed));
     }
   }
 

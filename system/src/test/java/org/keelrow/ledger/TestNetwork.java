@@ -21,6 +21,7 @@ import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Operator;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
@@ -234,5 +235,15 @@ final class TestNetwork implements AutoCloseable {
     client.close();
     transport.close();
     guards.forEach(guard -> IOUtils.cleanup(null, guard));
+  }
+
+  /** Has the identities of these replicas. */
+  Operator operatorOf(int... replicas) {
+    return new Operator(
+        IntStream.of(replicas)
+            .mapToObj(
+                seat -> new Operator.Key(seats.get(seat), Identity.read(config(seat).identity())))
+            .toList(),
+        network);
   }
 }

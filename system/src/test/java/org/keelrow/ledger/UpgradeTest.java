@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.ratis.util.MD5FileUtil;
@@ -71,6 +73,7 @@ class UpgradeTest {
       start(net, 1, FULL);
       start(net, 2, LACKING);
       net.settle();
+      goOnWithoutKeepers(net);
       assertThat(TestNetwork.balance(net.client, 0))
           .isEqualTo(new Status.Balance(0, TestNetwork.BALANCE - 110, 0, 10, 0, 10));
       assertThat(net.client.editions(0).get()).contains(new Editions(Edition.FIRST, FULL.latest()));
@@ -137,6 +140,7 @@ class UpgradeTest {
         start(net, seat, FULL);
       }
       net.settle();
+      goOnWithoutKeepers(net);
 
       try (var node = new Transport(Identity.generate(), null, 1);
           var keeper = new Transport(Identity.generate(), null, 1);
@@ -170,6 +174,63 @@ class UpgradeTest {
   }
 
   @Test
+  void noBlockIsMadeUntilEachMembersKeepersFollowOrItIsNamed() throws Exception {
+    List<AutoCloseable> keepers = new ArrayList<>();
+    try (TestNetwork net = stored();
+        var operator = net.operatorOf(0)) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      List<String> all = operator.ledger().liftHold(List.of()).get().parties();
+      assertThat(all).contains("party-0", "party-1");
+
+      for (int seat = 0; seat < 3; seat++) {
+        var transport = new Transport(Identity.generate(), null, 1);
+        var keeper = new LedgerClient(transport, List.of(net.seats.get(seat)), net.network);
+        keepers.addAll(List.of(keeper, transport));
+        keeper.follow(
+            IntStream.range(seat == 0 ? 1 : 0, all.size()).boxed().toList(), new Recorder());
+      }
+      Await.until(
+          "only one to lack a keeper",
+          () ->
+              operator
+                  .ledger()
+                  .liftHold(List.of("party-1"))
+                  .get()
+                  .parties()
+                  .equals(List.of("party-0")));
+      Await.until(
+          "its name in the status",
+          () -> problems(net, 1).toString().contains("keepers of party-0 to"));
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keepers do not follow");
+      assertThat(net.client.height().get()).isEqualTo(34);
+
+      assertThat(operator.ledger().liftHold(List.of("party-0")).get().parties()).isEmpty();
+      Await.until("blocks", () -> net.client.height().get() > 34);
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      long height = net.client.height().get();
+      Await.until("blocks after a restart", () -> net.client.height().get() > height);
+    } finally {
+      for (AutoCloseable keeper : keepers) {
+        keeper.close();
+      }
+    }
+  }
+
+  /** The kept ledger's parties have no keepers. */
+  private static void goOnWithoutKeepers(TestNetwork net) throws Exception {
+    net.settle(0);
+    try (var operator = net.operatorOf(0)) {
+      operator.ledger().liftHold(operator.ledger().liftHold(List.of()).get().parties()).get();
+    }
+  }
+
+  @Test
   void aStoredReplicaThatHadForkedHaltsBeforeItAnswers() throws Exception {
     try (TestNetwork net = stored()) {
       // One of its balances changes, and the checksum with it.
@@ -186,6 +247,7 @@ class UpgradeTest {
 
         Await.until("it halts", () -> problems(net, 2).toString().contains("differs from"));
 
+        goOnWithoutKeepers(net);
         Await.until(
             "the others go on", () -> net.client.height().exceptionally(_ -> 0L).get() > 40);
         assertThat(TestNetwork.balance(net.client, 3).free()).isEqualTo(TestNetwork.BALANCE);
@@ -200,10 +262,10 @@ class UpgradeTest {
 
   private static Status.Rules upgrade(TestNetwork net, NamedIssuer... issuers) throws Exception {
 
-    try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
-        var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
-      client.requireKeepers().get();
-      return client.upgrade(List.of(issuers)).get();
+    try (var operator = net.operatorOf(0, 1)) {
+
+      operator.ledger().requireKeepers().get();
+      return operator.upgrade(List.of(issuers));
     }
   }
 

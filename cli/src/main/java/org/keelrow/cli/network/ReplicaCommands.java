@@ -13,6 +13,7 @@ import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine.Command;
@@ -60,27 +61,38 @@ public final class ReplicaCommands {
   @Command(
       description =
           "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
-              + " once every replica has this release")
+              + " once every replica has this release. With --issuer, run it on those of a majority")
   void upgrade(
       @Option(
               names = "--without-absent",
-              description = "Do not wait for keepers that are down or on an earlier release")
+              description = "Do not wait for every keeper of the nodes that run")
           boolean withoutAbsent,
+      @Option(
+              names = "--undefended",
+              paramLabel = "PARTY",
+              split = ",",
+              description =
+                  "Let blocks be made though these parties' keepers do not follow, so that a stale claim can take their money")
+          @Nullable List<String> undefended,
       @Mixin IssuerOption issuers,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws InterruptedException {
     try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
+      List<NamedIssuer> named = issuers.named();
+      operator.liftHold(undefended == null ? List.of() : undefended);
       if (!withoutAbsent) {
         operator.awaitKeepers();
       }
-      Status.Rules rules = operator.ledger.upgrade(issuers.named()).join();
+      Status.Rules rules = operator.replicas.upgrade(named);
       screen.say(
           "The ledger follows %s from block %s on."
               .formatted(rules.edition(), Words.number(rules.from())));
       if (!rules.edition().issuers().isEmpty()) {
         screen.say("'keelrow issuer list' shows its issuers.");
       }
+    } catch (Refused why) {
+      throw ReplicaOperator.failure(why);
     } catch (CompletionException e) {
       if (e.getCause() instanceof Refused why) {
         throw ReplicaOperator.failure(why);

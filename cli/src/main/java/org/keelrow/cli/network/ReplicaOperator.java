@@ -9,56 +9,77 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LedgerSeats;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
-import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Operator;
 import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.client.Undefended;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
-/** A client of one replica on this machine, with that replica's own identity. */
+/** Speaks for the replicas on this machine, with their own identities. */
 final class ReplicaOperator implements AutoCloseable {
   private static final int KEEPERS_WAIT_S = 15;
 
-  final LedgerClient ledger;
-  private final Transport transport;
+  final Operator replicas;
 
-  /** Picks a replica that has a seat and is not leaving, and prefers one that runs. */
+  /** Takes all that have a seat and run, or one if none runs. One that stays does the work. */
   ReplicaOperator(Site site, List<Endpoint> leaving) {
     Seats seats = new LedgerSeats(site).known().seats();
-    Home replica =
+    List<Home> seated =
         site.homes().stream()
             .filter(home -> home.config().role() == ProcessConfig.Role.LEDGER)
-            .filter(
-                home ->
-                    Rewiring.lists(seats.replicas(), home.endpoint())
-                        && !Rewiring.lists(leaving, home.endpoint()))
-            .max(Comparator.comparing(home -> Monitor.ask(home.config()).isPresent()))
-            .orElseThrow(
-                () ->
-                    Failure.refused(
-                        site.folder()
-                            + " has no replica that has a seat and keeps it. Run it where one is."));
-    this.transport = new Transport(Identity.read(replica.config().identity()), null, 1);
-    this.ledger =
-        new LedgerClient(transport, List.of(replica.endpoint()), site.genesis().network());
+            .filter(home -> Rewiring.lists(seats.replicas(), home.endpoint()))
+            .sorted(Comparator.comparing(home -> Rewiring.lists(leaving, home.endpoint())))
+            .toList();
+    if (seated.isEmpty()) {
+      throw Failure.refused(
+          site.folder() + " has no replica that has a seat. Run it where one is.");
+    }
+    List<Home> running =
+        seated.stream().filter(home -> Monitor.ask(home.config()).isPresent()).toList();
+    this.replicas =
+        new Operator(
+            (running.isEmpty() ? seated.subList(0, 1) : running)
+                .stream()
+                    .map(
+                        home ->
+                            new Operator.Key(
+                                home.endpoint(), Identity.read(home.config().identity())))
+                    .toList(),
+            site.genesis().network());
+  }
+
+  /** Lets the ledger make blocks again, once all members but these have their keepers back. */
+  void liftHold(List<String> forsaken) throws InterruptedException {
+    for (int second = 0; ; second++) {
+      Undefended others = replicas.ledger().liftHold(forsaken).join();
+      if (others.parties().isEmpty()) {
+        return;
+      } else if (second == KEEPERS_WAIT_S) {
+        throw Failure.refused(
+            "Nothing was changed. The ledger makes no block, and waits for "
+                + others.inWords(Integer.MAX_VALUE)
+                + ". Upgrade and start them. To go on without them, name those parties with --undefended. A stale claim can then take their money.");
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   /** Gives keepers that are starting a while to follow the ledger. */
   void awaitKeepers() throws InterruptedException {
     for (int second = 0; ; second++) {
       try {
-        ledger.requireKeepers().join();
+        replicas.ledger().requireKeepers().join();
         return;
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof Refused why) || why.code() != Refusal.NOT_READY) {
           throw e;
         } else if (second == KEEPERS_WAIT_S) {
           throw Failure.refused(
-              "Nothing was changed, since "
+              "The rules were not changed, since "
                   + why.detail()
                   + ". Upgrade and start them or, if they are gone, give --without-absent.");
         }
@@ -68,6 +89,13 @@ final class ReplicaOperator implements AutoCloseable {
   }
 
   static Failure failure(Refused why) {
+    if (why.code() == Refusal.NEEDS_APPROVAL) {
+      return new Failure(
+          Failure.Exit.PENDING,
+          "It is not done yet, since "
+              + why.detail()
+              + ". Run the same command on other replicas' machines within a day. A replica that restarts forgets its approval.");
+    }
     return why.code().isTransient()
         ? new Failure(
             Failure.Exit.UNAVAILABLE,
@@ -77,7 +105,6 @@ final class ReplicaOperator implements AutoCloseable {
 
   @Override
   public void close() {
-    ledger.close();
-    transport.close();
+    replicas.close();
   }
 }

@@ -27,7 +27,7 @@ abstract class SeatCommands implements Callable<Integer> {
   @Command(
       name = "admit",
       description =
-          "Give seats to new replicas that run. Run it on the machine of one that has a seat")
+          "Give seats to new replicas that run. Run it on the machines of a majority of the present ones")
   static final class Admit extends SeatCommands {
     @Parameters(
         paramLabel = "CARD",
@@ -43,7 +43,8 @@ abstract class SeatCommands implements Callable<Integer> {
 
   @Command(
       name = "remove",
-      description = "Take replicas' seats away. Run it on the machine of one that stays")
+      description =
+          "Take replicas' seats away. Run it on the machines of a majority of the present ones")
   static final class Remove extends SeatCommands {
     @Parameters(paramLabel = "CARD", arity = "1..*", description = "From 'keelrow cards'")
     private List<Endpoint> cards;
@@ -75,7 +76,7 @@ abstract class SeatCommands implements Callable<Integer> {
     try (var operator = new ReplicaOperator(site, change.leaving())) {
       Seats seats =
           change.carryOut(
-              operator.ledger,
+              operator.replicas,
               why -> {
                 if (said.add(why)) {
                   screen.note("Waiting, since " + why + ".");

@@ -164,6 +164,14 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.RequireKeepers(), In::isDone);
   }
 
+  /**
+   * Lets an upgraded ledger go on, unless others than these would be undefended. Only an operator
+   * may ask.
+   */
+  public CompletableFuture<Undefended> liftHold(List<String> forsaken) {
+    return replicas.call(new Request.LiftHold(forsaken), Undefended::read);
+  }
+
   /** Takes the replicas of a config that has been edited. */
   public synchronized void configure(List<Endpoint> listed) {
     requireNonNull(known).configure(listed);
@@ -263,7 +271,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** The same, and names, changes or retires these issuers. */
-  public CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
+  CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
     return replicas.call(new Request.Upgrade(issuers), in -> (Status.Rules) Status.read(in));
   }
 

@@ -35,22 +35,21 @@ public record SeatChange(List<Endpoint> joining, List<Endpoint> leaving, boolean
   /**
    * Asks until the ledger has made the change, and gives its seats then.
    *
-   * @param ledger must know only one replica, and have its identity
    * @param waiting is told each time why the change is not made yet
    * @throws Refused with a transient code if it meets obstacles for 30 s in a row, and the change
-   *     may still be made
+   *     may still be made; with {@code NEEDS_APPROVAL} if other operators have yet to ask for it
    */
-  public Seats carryOut(LedgerClient ledger, Consumer<String> waiting) throws InterruptedException {
+  public Seats carryOut(Operator operator, Consumer<String> waiting) throws InterruptedException {
     long started = System.nanoTime();
     while (true) {
       Refused why;
       try {
-        Seats now = ledger.seats().join();
+        Seats now = operator.ledger().seats().join();
         Seats next = applyTo(now, Instant.now());
         if (next.equals(now)) {
           return now;
         }
-        ledger.changeSeats(next).join();
+        operator.approve(ledger -> ledger.changeSeats(next));
         started = System.nanoTime();
         why =
             Refusal.NOT_READY.because(
@@ -59,6 +58,8 @@ public record SeatChange(List<Endpoint> joining, List<Endpoint> leaving, boolean
                     : "the newcomers are copying the ledger");
       } catch (CompletionException e) {
         why = (Refused) Replicas.cause(e);
+      } catch (Refused refused) {
+        why = refused;
       }
       if (!why.code().isTransient() || System.nanoTime() - started > PATIENCE.toNanos()) {
         throw why;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
+import org.keelrow.ledger.client.Undefended;
 import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.chain.Issuer;
 import org.keelrow.protocol.chain.Item;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
 
 /** What a replica can be asked. Each kind names what its reply holds. */
 public sealed interface Request extends Writable {
@@ -51,6 +53,9 @@ public sealed interface Request extends Writable {
       case 23 -> new AskKeepers();
       case 24 -> new RequireKeepers();
       case 25 -> new Greet();
+      case 26 -> new AskApproval(Hash.read(in));
+      case 27 -> new LiftHold(Undefended.readNames(in));
+      case 28 -> new AskAttendance();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -247,6 +252,33 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(24);
+    }
+  }
+
+  /** Whether the replica's operator has asked for this change of issuers or seats. */
+  record AskApproval(Hash change) implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(26).put(change);
+    }
+  }
+
+  /**
+   * The {@link Undefended} parties besides these, for whose sake the ledger makes no block after an
+   * upgrade. If there are none, it goes on.
+   */
+  record LiftHold(List<String> forsaken) implements FromOperator {
+    @Override
+    public void write(Out out) {
+      Undefended.writeNames(out.u8(27), forsaken);
+    }
+  }
+
+  /** Who follows each member's account at the replica, unless it has lifted an upgrade's hold. */
+  record AskAttendance() implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(28);
     }
   }
 

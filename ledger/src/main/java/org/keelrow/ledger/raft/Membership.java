@@ -114,16 +114,34 @@ public final class Membership {
         .toList();
   }
 
-  /** Every other replica with which it must be able to talk, by seat. */
+  /** Every other replica that has a seat, or has one in a change that a log holds, by seat. */
   public Map<Integer, Endpoint> contacts() {
+    return cardsIn(groups().stream());
+  }
+
+  /** The same, and the newcomers to which this replica is copying the log as their leader. */
+  public Map<Integer, Endpoint> dialled() {
+    return cardsIn(Stream.concat(groups().stream(), Stream.ofNullable(invited)));
+  }
+
+  private Map<Integer, Endpoint> cardsIn(Stream<Seats> groups) {
     Map<Integer, Endpoint> cards = new HashMap<>();
-    Stream.concat(
-            groups().stream(),
-            Stream.ofNullable(invited).filter(seats -> seats.version() > settled().version()))
+    groups
         .flatMap(seats -> seats.seats().stream())
         .forEach(seat -> cards.putIfAbsent(seat.number(), seat.holder()));
     cards.remove(self);
     return cards;
+  }
+
+  /** Whether the holder of this identity may make such a call here. */
+  public boolean allows(Fingerprint peer, Call call) {
+    Map<Integer, Endpoint> entitled =
+        switch (call) {
+          case TERM, DIGEST, ARCHIVE, FINISHED -> dialled();
+          case VOTE, APPEND, SNAPSHOT -> contacts();
+          case PROPOSE, CHANGE -> cardsIn(Stream.of(settled()));
+        };
+    return entitled.values().stream().anyMatch(card -> card.fingerprint().equals(peer));
   }
 
   /** Runs this whenever the seats or the contacts may have changed. */
@@ -144,8 +162,8 @@ public final class Membership {
     changed();
   }
 
-  /** Lets newcomers talk to this replica before any log names them. */
-  public void invite(Seats next) {
+  /** Lets newcomers be sent the log, and read, before any log names them. Null ends that. */
+  void invite(@Nullable Seats next) {
     invited = next;
     changed();
   }

@@ -100,6 +100,7 @@ final class Regrouping {
       membership.invite(next);
       return ask(settled, next);
     } finally {
+      membership.invite(null);
       changing.set(false);
     }
   }

@@ -212,11 +212,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
             });
   }
 
-  /** The seat that a replica takes for its own. */
-  public CompletableFuture<Integer> seatClaimedBy(int peer) {
-    return peers
-        .call(peer, Call.TERM.with(new byte[0]))
-        .thenApply(reply -> In.decode(reply, Greeting::read).seat());
+  /** The seat that a replica takes for its own, by its reply to {@link Call#TERM}. */
+  public static int seatClaimedIn(byte[] greeting) {
+    return In.decode(greeting, Greeting::read).seat();
   }
 
   /** Asks the leader to move to these seats, and does not wait for that. A repeat does no harm. */

@@ -247,7 +247,7 @@ final class LogGroup implements AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> call(int seat, byte[] request) {
-      Endpoint card = membership.contacts().get(seat);
+      Endpoint card = membership.dialled().get(seat);
       int peer = card == null ? -1 : card.address().port() - 1;
       return carry(self, peer, request)
           .thenCompose(
