@@ -62,7 +62,7 @@ class OneKeyTest {
       assertNeedsApproval(() -> first.upgrade(named));
       assertNeedsApproval(() -> first.upgrade(named));
       assertNeedsApproval(() -> second.upgrade(List.of(NamedIssuer.parse("party-0=1:party-0"))));
-      assertThat(first.upgrade(List.of()).edition().issuers()).isEmpty();
+      assertThat(servers.getFirst().chain().rules().edition().issuers()).isEmpty();
 
       assertThat(second.upgrade(named).edition().issuer(0).signers()).containsExactly(1);
 

@@ -34,6 +34,7 @@ class PostingsAtReplicasTest {
             var _ = new LedgerServer(net.config(1), 5);
             var _ = new LedgerServer(net.config(2), 5)) {
           net.settle();
+          net.goOnWithoutKeepers();
           long height = net.client.height().get();
           Await.until("later snapshots", () -> net.client.height().get() > height + 2);
           long upgraded = net.prove(null, null).first();

@@ -237,6 +237,14 @@ final class TestNetwork implements AutoCloseable {
     guards.forEach(guard -> IOUtils.cleanup(null, guard));
   }
 
+  /** Lifts the hold on a ledger that an earlier release stored. */
+  void goOnWithoutKeepers() throws Exception {
+    settle(0);
+    try (var operator = operatorOf(0)) {
+      operator.ledger().liftHold(operator.ledger().liftHold(List.of()).get().parties()).get();
+    }
+  }
+
   /** Has the identities of these replicas. */
   Operator operatorOf(int... replicas) {
     return new Operator(

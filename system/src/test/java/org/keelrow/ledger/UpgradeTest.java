@@ -73,7 +73,7 @@ class UpgradeTest {
       start(net, 1, FULL);
       start(net, 2, LACKING);
       net.settle();
-      goOnWithoutKeepers(net);
+      net.goOnWithoutKeepers();
       assertThat(TestNetwork.balance(net.client, 0))
           .isEqualTo(new Status.Balance(0, TestNetwork.BALANCE - 110, 0, 10, 0, 10));
       assertThat(net.client.editions(0).get()).contains(new Editions(Edition.FIRST, FULL.latest()));
@@ -101,7 +101,9 @@ class UpgradeTest {
       start(net, 2, LACKING);
       Await.until("it halts", () -> problems(net, 2).toString().contains("cause=halted"));
       assertThat(problems(net, 2).getFirst().detail())
-          .contains("the ledger follows " + FULL.latest(), "this program has only edition 3;");
+          .contains(
+              "the ledger follows " + FULL.latest(),
+              "this program has only edition " + Edition.LATEST + ";");
       net.client.submit(net.tx(0, new Item.Transfer(10, 1, 10))).get();
       start(net, 2, FULL);
       try (LedgerClient mended = net.clientOf(2)) {
@@ -140,7 +142,7 @@ class UpgradeTest {
         start(net, seat, FULL);
       }
       net.settle();
-      goOnWithoutKeepers(net);
+      net.goOnWithoutKeepers();
 
       try (var node = new Transport(Identity.generate(), null, 1);
           var keeper = new Transport(Identity.generate(), null, 1);
@@ -182,6 +184,7 @@ class UpgradeTest {
         start(net, seat, FULL);
       }
       net.settle();
+      long stopped = net.client.height().get();
       List<String> all = operator.ledger().liftHold(List.of()).get().parties();
       assertThat(all).contains("party-0", "party-1");
 
@@ -205,7 +208,7 @@ class UpgradeTest {
           "its name in the status",
           () -> problems(net, 1).toString().contains("keepers of party-0 to"));
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keepers do not follow");
-      assertThat(net.client.height().get()).isEqualTo(34);
+      assertThat(net.client.height().get()).isEqualTo(stopped);
 
       assertThat(operator.ledger().liftHold(List.of("party-0")).get().parties()).isEmpty();
       Await.until("blocks", () -> net.client.height().get() > 34);
@@ -219,14 +222,6 @@ class UpgradeTest {
       for (AutoCloseable keeper : keepers) {
         keeper.close();
       }
-    }
-  }
-
-  /** The kept ledger's parties have no keepers. */
-  private static void goOnWithoutKeepers(TestNetwork net) throws Exception {
-    net.settle(0);
-    try (var operator = net.operatorOf(0)) {
-      operator.ledger().liftHold(operator.ledger().liftHold(List.of()).get().parties()).get();
     }
   }
 
@@ -247,7 +242,7 @@ class UpgradeTest {
 
         Await.until("it halts", () -> problems(net, 2).toString().contains("differs from"));
 
-        goOnWithoutKeepers(net);
+        net.goOnWithoutKeepers();
         Await.until(
             "the others go on", () -> net.client.height().exceptionally(_ -> 0L).get() > 40);
         assertThat(TestNetwork.balance(net.client, 3).free()).isEqualTo(TestNetwork.BALANCE);
