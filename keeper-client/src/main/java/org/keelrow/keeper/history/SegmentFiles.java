@@ -1,5 +1,8 @@
 package org.keelrow.keeper.history;
 
+import java.io.InputStream;
+import java.nio.channels.ClosedByInterruptException;
+import org.keelrow.net.DirectReads;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -84,7 +87,32 @@ public final class SegmentFiles implements Holder.Local {
   @Override
   public void noteDamaged(SegmentName name) {
     if (Files.exists(pathOf(name)) && damaged.add(name)) {
-      LOG.warn("{} is damaged, so it will be copied from a keeper", pathOf(name));
+      LOG.warn("{} is damaged, so it will be replaced", pathOf(name));
+    }
+  }
+
+  /**
+   * Says whether the disk itself had the right bytes. If only the page cache has, they are written
+   * again at once, since they may be the last.
+   */
+  boolean scrub(SegmentName name) throws IOException {
+    if (!isBadOnDisk(name)) {
+      return true;
+    }
+    noteDamaged(name);
+    if (readChecked(name) instanceof byte[] cached) {
+      put(name.number(), cached);
+    }
+    return false;
+  }
+
+  private boolean isBadOnDisk(SegmentName name) {
+    try (InputStream in = DirectReads.open(pathOf(name))) {
+      return !name.names(in.readNBytes(name.size()));
+    } catch (ClosedByInterruptException closing) {
+      return false;
+    } catch (IOException missingOrUnreadable) {
+      return true;
     }
   }
 

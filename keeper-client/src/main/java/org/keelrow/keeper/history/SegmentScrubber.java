@@ -13,11 +13,11 @@ public final class SegmentScrubber {
   /** After a pass it rests a second for each 250 kB, which is about an hour for a gigabyte. */
   private static final long REST_NANOS_PER_BYTE = 4000;
 
-  private final Holder.Local own;
+  private final SegmentFiles own;
   private final Deque<SegmentName> unread = new ArrayDeque<>();
   private long nextPass = System.nanoTime();
 
-  public SegmentScrubber(Holder.Local own) {
+  public SegmentScrubber(SegmentFiles own) {
     this.own = own;
   }
 
@@ -31,7 +31,7 @@ public final class SegmentScrubber {
     boolean sound = true;
     for (long read = 0; read < BYTES_A_STEP && !unread.isEmpty(); ) {
       read += unread.element().size();
-      sound &= Copies.check(own, unread.remove()) != null;
+      sound &= own.scrub(unread.remove());
     }
     return sound;
   }
