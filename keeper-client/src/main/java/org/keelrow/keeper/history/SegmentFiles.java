@@ -1,11 +1,10 @@
 package org.keelrow.keeper.history;
 
-import java.io.InputStream;
-import java.nio.channels.ClosedByInterruptException;
-import org.keelrow.net.DirectReads;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.DirectReads;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.protocol.crypto.Hash;
 import org.slf4j.Logger;

@@ -1,17 +1,12 @@
 package org.keelrow.node.history;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -38,8 +33,6 @@ final class OldFiles {
   private static final Logger LOG = LoggerFactory.getLogger(OldFiles.class);
   private static final Pattern EVENTS = Pattern.compile("\\d{1,9}/\\d{1,18}\\.events\\.gz");
   private static final Pattern AUDIT = Pattern.compile("\\d{1,13}\\.log");
-  private static final byte[] AUDIT_HEADER =
-      "keelrow-audit 1\n".getBytes(StandardCharsets.US_ASCII);
 
   /** An audit file is named for its first millisecond, and has room for this many batches. */
   private static final long BATCHES_A_FILE = 90_000;
@@ -135,19 +128,23 @@ final class OldFiles {
     }
   }
 
-  /** A day's file can be larger than the heap. */
+  /**
+   * Adds nothing of a damaged file. A day's file can be larger than the heap, so it reads twice.
+   */
   private boolean addEntries(SegmentDraft draft, Path file)
       throws IOException, InterruptedException {
+    try {
+      OldAuditFile.check(file);
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}: {}", file, e.toString());
+      return false;
+    }
     long number =
         BATCHES_A_FILE * Long.parseLong(file.getFileName().toString().replace(".log", ""));
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      byte[] header = in.readNBytes(AUDIT_HEADER.length);
-      if (!Arrays.equals(header, AUDIT_HEADER)) {
-        return header.length == 0;
-      }
-      for (AuditEntry next = readWhole(in); next != null; number++) {
+    try (var in = new OldAuditFile(file)) {
+      for (AuditEntry next = in.next(); next != null; number++) {
         List<AuditEntry> entries = new ArrayList<>();
-        for (long bytes = 0; next != null && bytes < SavedTrail.BATCH_BYTES; next = readWhole(in)) {
+        for (long bytes = 0; next != null && bytes < SavedTrail.BATCH_BYTES; next = in.next()) {
           entries.add(next);
           bytes += next.getSerializedSize();
         }
@@ -157,21 +154,6 @@ final class OldFiles {
         SavedTrail.addRun(draft, List.of(new AuditTrail.Batch(number, entries)));
       }
       return true;
-    }
-  }
-
-  /**
-   * Null at the end, also if a crash left zeros or part of an entry there. Protobuf's own reader
-   * takes zeros for empty entries, and one that is cut between two fields for whole.
-   */
-  private static @Nullable AuditEntry readWhole(InputStream in) throws IOException {
-    try {
-      int first = in.read();
-      int length = first < 0 ? 0 : CodedInputStream.readRawVarint32(first, in);
-      byte[] bytes = in.readNBytes(Math.max(0, length));
-      return length > 0 && bytes.length == length ? AuditEntry.parseFrom(bytes) : null;
-    } catch (InvalidProtocolBufferException torn) {
-      return null;
     }
   }
 }

@@ -265,12 +265,19 @@ final class Segments implements Archive, AutoCloseable {
     }
   }
 
-  /** Runs overlap if a conversion was repeated, or an old archive had events twice. */
+  /**
+   * Runs overlap if a conversion was repeated, or an old archive had events twice. Of two with the
+   * same numbers, one that ends earlier is from a part of an audit file.
+   */
   private void note(Located added) {
     Run run = added.run();
     var ofAccount = runs.computeIfAbsent(run.account(), _ -> new ConcurrentSkipListMap<>());
     Located around = runAfter(run.account(), run.last() - 1);
-    if (around == null || BY_FIRST.compare(around, added) > 0) {
+    if (around == null
+        || BY_FIRST.compare(around, added) > 0
+        || (around.run().first() == run.first()
+            && around.run().last() == run.last()
+            && around.run().latest() < run.latest())) {
       ofAccount.put(run.last(), added);
       ofAccount
           .subMap(run.first(), run.last())

@@ -338,6 +338,60 @@ class SegmentsTest {
     assertThat(eventsAfter(0)).isEqualTo(events(1, 8));
   }
 
+  @Test
+  void anAuditFileThatIsDamagedAnywhereBeforeItsEndWaitsUntilItIsPutBack() throws Exception {
+    AuditEntry[] all = timedEntries();
+    byte[] whole = auditFile(all);
+    for (int fill : List.of(0, 0x7f, 0x85, 0xff)) {
+      for (int at = 0; at < whole.length - 100; at++) {
+        byte[] damaged = whole.clone();
+        Arrays.fill(damaged, at, at + 64, (byte) fill);
+        write("audit/1.log", damaged);
+        assertThat(String.valueOf(convert().problem())).as("%d at %d", fill, at).contains("1.log");
+      }
+    }
+    assertThat(entriesSince(0)).isEmpty();
+    assertThat(folder.resolve("audit/1.log")).exists();
+
+    write("audit/1.log", whole);
+    assertThat(convert().problem()).isNull();
+    assertThat(entriesSince(0)).containsExactly(all);
+  }
+
+  @Test
+  void aDamagedLengthThatSwallowsLaterEntriesIsNoTornEnd() throws Exception {
+    byte[] damaged = auditFile(timedEntries());
+    damaged[auditFile().length] |= (byte) 0x80;
+    write("audit/1.log", damaged);
+    assertThat(String.valueOf(convert().problem())).contains("1.log");
+  }
+
+  @Test
+  void anAuditFileThatCannotBeReadHoldsUpNoOther() throws Exception {
+    Files.createDirectories(folder.resolve("audit/1.log"));
+    write("audit/2.log", auditFile(LAST));
+    assertThat(String.valueOf(convert().problem())).contains("1.log");
+    assertThat(entriesSince(0)).containsExactly(LAST);
+  }
+
+  @Test
+  void aWholeAuditFileMendsOneThatWasConvertedInPart() throws Exception {
+    AuditEntry[] all = timedEntries();
+    write("audit/1.log", auditFile(Arrays.copyOf(all, 3)));
+    convert();
+    write("audit/1.log", auditFile(all));
+    convert();
+    assertThat(entriesSince(0)).containsExactly(all);
+    restartOn("empty");
+    assertThat(entriesSince(0)).containsExactly(all);
+  }
+
+  private static AuditEntry[] timedEntries() {
+    return IntStream.rangeClosed(1, 10)
+        .mapToObj(ms -> FIRST.toBuilder().setTimeMs(ms).build())
+        .toArray(AuditEntry[]::new);
+  }
+
   private void startKeeper(int number) {
     var files = new SegmentFiles(folder.resolve("keeper-" + number));
     transports.add(new Transport(Identity.generate(), null, 1));
