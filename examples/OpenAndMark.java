@@ -7,16 +7,15 @@ import org.keelrow.api.v1.*;
 /** Buys a forward and marks it. Arguments: the node's URL, the buyer, the seller, the publisher. */
 void main(String[] args) {
   var node = new KeelrowClient(URI.create(args[0]), System.getenv("KEELROW_TOKEN"));
-  LedgerStatus ledger = node.calls().getLedger(LedgerQuery.getDefaultInstance());
-  // The cut-off must come after the month, or the later dates would be left out.
-  long cutOff = ledger.getHeight() + Duration.ofDays(35).toMillis() / ledger.getParams().getBlockMs();
+  String month = YearMonth.now().toString();
+  long cutOff = node.calls().getCutOff(CutOffQuery.newBuilder().setMonth(month).build()).getHeight();
 
   var forward =
       Forward.newBuilder()
           .setBuyer(End.FIRST)
           .setIndex("CAPE-DEMO")
           .setPublisher(args[3])
-          .setMonth(YearMonth.now().toString())
+          .setMonth(month)
           .setCutOff(cutOff)
           .setLots(100)
           .setPrice(200_000) // Money is in cents.

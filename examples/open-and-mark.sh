@@ -19,14 +19,13 @@ run() {
   [ "$(echo "$result" | field outcome)" = DONE ] || { echo "$result" >&2; exit 1; }
 }
 
-# The cut-off must come after the month, or the later dates would be left out.
-height=$(call GetNode '{}' | field height)
-block_ms=$(call GetLedger '{}' | sed 's/.*"block_ms":\([0-9]*\).*/\1/')
-cut_off=$((height + 35 * 86400000 / block_ms))
+month=$(date -u +%Y-%m)
+answer=$(call GetCutOff '{"month": "'"$month"'"}')
+cut_off=$(echo "$answer" | field height)
 run '{"party": "'"$buyer"'", "request_id": "'"$trade"'", "open": {
   "peer": "'"$seller"'",
   "terms": {"forward": {
-    "buyer": "FIRST", "index": "CAPE-DEMO", "publisher": "'"$publisher"'", "month": "'"$(date +%Y-%m)"'",
+    "buyer": "FIRST", "index": "CAPE-DEMO", "publisher": "'"$publisher"'", "month": "'"$month"'",
     "cut_off": '$cut_off', "lots": 100, "price": 200000,
     "buyer_collateral": 6000000, "seller_collateral": 6000000}}}}'
 contract=$(echo "$result" | field id)

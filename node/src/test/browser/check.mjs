@@ -86,6 +86,17 @@ async function act(within, name, fields = {}, verb = name) {
   await submit(page, verb);
 }
 
+/** A form that the node doubts stays open, however often it is sent, until its box is ticked. */
+async function insist(page, verb, doubt) {
+  const box = page.locator('dialog');
+  for (const _ of [1, 2]) {
+    await Promise.all([page.waitForResponse('**/GetDoubts'), press(box, verb)]);
+    await see(box, new RegExp(`Nothing was sent, since .*${doubt}`));
+  }
+  await fill(page, { meant: true });
+  await submit(page, verb);
+}
+
 const closeNotices = (page) => page.locator('.notice button').evaluateAll((all) => all.forEach((each) => each.click()));
 
 async function look(page, name, fullPage = true) {
@@ -133,7 +144,7 @@ async function step(name, work) {
 }
 
 const trade = (peer, reference) => ({
-  side: 'buy', peer, index: 'IRON-ORE-DEMO', publisher: 'publisher', month, life: '1h',
+  side: 'buy', peer, index: 'IRON-ORE-DEMO', publisher: 'publisher', month,
   lots: '30', unit: 'tonne', price: '24.55', own: '100,000', reference,
 });
 
@@ -279,9 +290,9 @@ try {
     await press(desk, 'Settle');
     await fill(desk, { price: '2.60' });
     await see(desk.locator('dialog'), '-$100,000.00');
+    await press(desk.locator('dialog'), 'Settle');
     await see(desk.locator('dialog'), 'far from the market');
     await look(desk, 'settle', false);
-    await press(desk.locator('dialog'), 'Settle');
     assert.equal(await desk.locator('.notice.warn').count(), 0, 'a far price is not sent until its box is ticked');
     await fill(desk, { price: '26' });
     await see(desk.locator('dialog'), '+$43,500.00');
@@ -296,12 +307,26 @@ try {
     for (const [page, party, after] of ends) await seeEvent(page, party, after, 'ASK_REJECTED', 'ask rejected');
   });
 
+  await step('a settlement that takes a whole collateral needs a tick at both ends', async () => {
+    await openContract(desk, `<b>${run}</b>`);
+    await press(desk, 'Settle');
+    await fill(desk, { price: '260' });
+    await insist(desk, 'Settle', 'far from the market');
+    await see(miller.getByRole('row', { name: '-$100,000.00 for you' }), 'far from the market');
+    await press(miller, 'Approve');
+    await insist(miller, 'Approve', 'far from the market');
+    await see(desk, 'as settled');
+  });
+
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
     const index = `ALONE-${run}`;
     await follow(desk, 'Desk');
-    await act(desk, 'New trade', { ...trade('miller', index), index, life: '25s', confirm: true }, 'Open');
+    await press(desk, 'New trade');
+    await fill(desk, { ...trade('miller', index), index, life: '25s' });
+    await insist(desk, 'Open', 'does not post');
     await press(desk.locator('.notice.warn'), 'Close');
-    await act(miller, 'Approve');
+    await press(miller, 'Approve');
+    await insist(miller, 'Approve', 'does not post');
     await openContract(desk, index);
     await act(desk, 'Mark', { price: '24' });
     await act(desk, 'Settle alone');
@@ -630,6 +655,24 @@ try {
     await seeEvent(page, 'charterer', before, 'COLLATERAL_LOW', "over three quarters of this end's collateral");
     await see(page, 'The fixings use over three quarters of your collateral');
     await see(card(page, 'Positions'), 'up to 79% used');
+  });
+
+  await step("a new trade shows its price and the index, needs a tick for a slip, and ignores the browser's clock", async () => {
+    const [index, reference] = [`LOW-${run}`, `slip-${run}`];
+    const page = await signIn('charterer');
+    await page.clock.setSystemTime(Date.now() - 30 * 86_400_000);
+    await press(page, 'New trade');
+    await fill(page, { ...trade('miller', reference), index, price: '0' });
+    await press(page, 'Open');
+    await see(page.locator('dialog'), 'its price is 0');
+    await fill(page, { meant: true, price: '2.19' });
+    await press(page, 'Quote');
+    for (const shown of ['at $2.19 a tonne', '$21.90 a tonne']) await see(page.locator('dialog'), shown);
+    await insist(page, 'Open', 'far from the market');
+    await see(miller.getByRole('row', { name: reference }), 'far from the market');
+    const { terms } = await api(nodeOf.miller, 'GetContract', { party: 'miller', id: reference });
+    const { height } = await api(nodeOf.miller, 'GetCutOff', { month });
+    assert.ok(Math.abs(terms.forward.cut_off - height) < 1000, `${terms.forward.cut_off} is not near ${height}`);
   });
 
   assert.deepEqual(faults, []);

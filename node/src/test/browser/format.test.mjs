@@ -5,7 +5,7 @@ import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
 
 const source = await readFile(new URL('../../main/resources/console/format.js', import.meta.url));
-const { readCapEdits, readCount, readDollars, readPercent, readPeriod, readRate, readTrustEdits } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
+const { readCapEdits, readCount, readDollars, readPercent, readRate, readTrustEdits } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
 
 test('a percentage needs its sign, and is at most 100%', () => {
   assert.equal(readPercent('8.25%'), 82_500n);
@@ -28,10 +28,4 @@ test('an edited list of the trusted or of caps names only what was edited', () =
   assert.deepEqual(readTrustEdits(['kept', 'gone'])('kept, new'), { trust: { parties: ['new'] }, distrust: { parties: ['gone'] } });
   assert.deepEqual(readCapEdits({ kept: '100', raised: '100', gone: '100' })('kept=$1.00; raised=2; new=0'),
     { cap: { by_neighbour: { raised: 200n, new: 0n } }, uncap: { parties: ['gone'] } });
-});
-
-test('a quarter or a year may be written as desks write it', () => {
-  for (const text of ['Q2-30', '2030-Q2', 'q2 2030', '2030-04']) assert.deepEqual(readPeriod(text), { year: 2030, month: 4 }, text);
-  for (const text of ['Cal-30', 'Cal-2030']) assert.deepEqual(readPeriod(text), { year: 2030, month: 1 }, text);
-  assert.throws(() => readPeriod('Q5-30'));
 });

@@ -135,6 +135,7 @@ export function asksTable(party, asks) {
       verb,
       about: [
         `${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`,
+        row.doubt && warning(`Take care: ${row.doubt}.`),
         row.contract.warning && warning(row.contract.warning),
         facts(...effectOf(row.contract, row)),
         terms(party, row.contract),
@@ -154,7 +155,7 @@ export function asksTable(party, asks) {
   return html('div', { class: 'asks' }, table(asks, {
     Contract: ({ contract }) => link(nameOf(contract), 'contract', party, { id: contract.id }),
     From: (row) => (row.by === row.contract.end ? 'you' : peerOf(row.contract)),
-    Ask: (row) => html('span', { class: 'wrap' }, describeAsk(row.contract, row)),
+    Ask: (row) => html('span', { class: 'wrap' }, describeAsk(row.contract, row), row.doubt && `; ${row.doubt}`),
     Expires: (row) => row.stage !== 'REJECTED' && clock.relative(row.expiry),
     '>': (row) => (row.needs_decision ? [decide(row, 'Reject', false), decide(row, 'Approve', true)] : [badge(row.stage), withdraw(row)]),
   }, 'Nothing waits.'));

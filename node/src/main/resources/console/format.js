@@ -93,16 +93,6 @@ export const readCapEdits = (shown) => (text) => {
   };
 };
 
-/** The first month of a month, a quarter or a year. */
-export function readPeriod(text) {
-  const forms = [/^(?<year>\d{4})-(?<month>0[1-9]|1[0-2])$/, /^(?<year>\d{4})[- ]?Q(?<quarter>[1-4])$/i,
-    /^Q(?<quarter>[1-4])[- ]?(?<year>\d\d|\d{4})$/i, /^Cal[- ]?(?<year>\d\d|\d{4})$/i];
-  const match = forms.map((form) => form.exec(text)).find(Boolean);
-  if (!match) throw new Error('is not a month such as 2030-03, a quarter such as Q1-30 or a year such as Cal-30');
-  const { year, month, quarter = 1 } = match.groups;
-  return { year: Number(year.padStart(4, '20')), month: Number(month ?? 3 * quarter - 2) };
-}
-
 const MS = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 
 export function readSpan(text) {
@@ -143,8 +133,5 @@ export const clock = {
   },
   when(block) {
     return `${this.relative(block)} (block ${count(block)})`;
-  },
-  heightIn(ms) {
-    return this.height + Math.ceil(ms / this.blockMs);
   },
 };

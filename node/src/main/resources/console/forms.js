@@ -1,6 +1,7 @@
 // Dialogs that ask before a command is sent.
 
 import { html, show } from './dom.js';
+import { doubtsOf } from './doubts.js';
 import { notice } from './notices.js';
 import { execute } from './orders.js';
 import { button, warning } from './widgets.js';
@@ -77,7 +78,8 @@ export function dialog(party, { title, about, fields = [], steps, preview }) {
     return (type === 'checkbox' ? checked : value) === shown ? undefined : read(name, parse);
   };
 
-  function oninput() {
+  function oninput({ target }) {
+    if (output.contains(target)) return;
     show(output);
     try {
       show(previewed, preview?.(read));
@@ -105,5 +107,9 @@ export function dialog(party, { title, about, fields = [], steps, preview }) {
 
 /** A dialog for the command, or the list of commands, that `command(read)` builds. `done` words its success. */
 export function ask(party, { title, verb, about, fields, preview, command, done }) {
-  dialog(party, { title, about, fields, preview, steps: { [verb]: (read) => execute(party, title, [command(read)].flat(), done) } });
+  const send = async (read, output) => {
+    const commands = [command(read)].flat();
+    return (await doubtsOf(party, commands, output)) === 'shown' || execute(party, title, commands, done);
+  };
+  dialog(party, { title, about, fields, preview, steps: { [verb]: send } });
 }

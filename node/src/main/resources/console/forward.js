@@ -47,10 +47,6 @@ export function unwindGainAt(contract, lots, at) {
   return isBuyer(contract) ? buyers : -buyers;
 }
 
-export const isFar = ({ market }, at) => Boolean(market) && (BigInt(at) < BigInt(market.low) || BigInt(at) > BigInt(market.high));
-
-const priceAsked = (contract, at) => price(at, contract.terms.forward.unit) + (isFar(contract, at) ? ' (far from the market)' : '');
-
 /** How much of the losing side's collateral the mark has used, from 0 to 1. */
 export function capUsed(contract) {
   const now = positionOf(contract);
@@ -84,7 +80,7 @@ function describeStep(contract, ask) {
   const terms = contract.terms.forward;
   const operation = ask.operation ?? {};
   if (ask.kind === 'SETTLE') {
-    const at = ask.price ? `, which is a price of ${priceAsked(contract, ask.price)}`
+    const at = ask.price ? `, which is a price of ${price(ask.price, terms.unit)}`
       : contract.market ? ", which takes all of one side's collateral or fits no single price" : '';
     return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you${at}`;
   }
@@ -93,7 +89,7 @@ function describeStep(contract, ask) {
   if (operation.pay) return `Pay ${dollars(operation.pay)}`;
   if (operation.unwind) {
     const lots = size(operation.unwind.lots, terms.unit);
-    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${priceAsked(contract, operation.unwind.price)}${months}`;
+    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${price(operation.unwind.price, terms.unit)}${months}`;
   }
   if (operation.collateral) {
     const { buyer, seller } = operation.collateral;

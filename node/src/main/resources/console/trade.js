@@ -2,7 +2,8 @@
 
 import { call, list } from './api.js';
 import { show } from './dom.js';
-import { clock, count, dollars, percent, readDollars, readLots, readNames, readPeriod, readPrice, readSpan, spanText } from './format.js';
+import { doubtsOf } from './doubts.js';
+import { clock, count, dollars, percent, price, readDollars, readLots, readNames, readPrice, readSpan, size, spanText, unitOf } from './format.js';
 import { caller, dialog } from './forms.js';
 import { runsOut } from './forward.js';
 import { execute } from './orders.js';
@@ -10,9 +11,6 @@ import { facts, note, table, warning } from './widgets.js';
 
 const SUGGESTED = 200;
 const USUAL_ASK_MS = 600_000;
-
-/** The days that a publisher has, after the month, to post and revise its last values. */
-const GRACE_DAYS = 3;
 
 export const VIA = { name: 'via', label: 'Through these hubs', hint: 'the cheapest path', optional: true };
 
@@ -54,53 +52,56 @@ export async function newTrade(party) {
     { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
     VIA,
     lifetimeField(),
-    { name: 'confirm', label: 'Open even if the publisher does not post this index in this unit', type: 'checkbox' },
   ];
   let quoted = {};
   const quote = async (read, output) => {
-    const trade = readTrade(read);
+    const trade = await readTrade(read);
     const answer = await call('GetQuote', { party, ...trade });
     quoted = { path: pathOf(read), accept_rate_ppm: answer.path.reduce((sum, hub) => sum + Number(hub.rate_ppm), 0) };
     show(output, drawQuote(party, trade, answer));
     return true;
   };
-  const open = (read) =>
-    execute(party, `The trade with ${read('peer')}`, [{
-      open: { ...readTrade(read), reference: read('reference'), confirm: read('confirm'), ...(quoted.path === pathOf(read) && { accept_rate_ppm: quoted.accept_rate_ppm }) },
+  const open = async (read, output) => {
+    const trade = { ...(await readTrade(read)), reference: read('reference') };
+    const doubts = await doubtsOf(party, [{ open: trade }], output);
+    return doubts === 'shown' || execute(party, `The trade with ${trade.peer}`, [{
+      open: { ...trade, confirm: doubts === 'ticked', ...(quoted.path === pathOf(read) && { accept_rate_ppm: quoted.accept_rate_ppm }) },
       ...lifetimeIn(read),
     }]);
-  dialog(party, { title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
+  };
+  dialog(party, { title: 'New trade', fields, preview, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
 }
 
 /** A quote's price binds the open for as long as these fields stay as they were. */
 const pathOf = (read) => JSON.stringify([read('peer'), read('via')]);
 
-/** For a strip, until its first month's. */
-function untilUsualMaturity(text) {
-  const { year, month } = readPeriod(text);
-  const ms = Date.UTC(year, month, 1 + GRACE_DAYS) - Date.now();
-  if (ms <= 0) throw new Error('is over');
-  return ms;
+function preview(read) {
+  const { lots, unit, price: at } = readForward(read);
+  return facts([`You ${read('side')}`, `${size(lots, unit)} lots a month at ${price(at, unit)} a ${unitOf(unit)}`]);
 }
 
-function readTrade(read) {
+async function readTrade(read) {
+  const forward = readForward(read);
+  const { height } = await call('GetCutOff', read('life') ? { in_ms: read('life', readSpan) } : { month: forward.month });
+  return { peer: read('peer'), terms: { forward: { ...forward, cut_off: height } }, route: { via: read('via', readNames) } };
+}
+
+function readForward(read) {
   const buying = read('side') === 'buy';
   const unit = read('unit') === 'day' && /\.50*$/.test(read('lots')) ? 'HALF_DAY' : read('unit').toUpperCase();
   const own = read('own', readDollars);
   const theirs = read('theirs') ? read('theirs', readDollars) : own;
-  const forward = {
+  return {
     buyer: buying ? 'FIRST' : 'SECOND',
     index: read('index'),
     publisher: read('publisher'),
     month: read('month'),
-    cut_off: clock.heightIn(read('life') ? read('life', readSpan) : read('month', untilUsualMaturity)),
     lots: read('lots', readLots(unit)),
     unit,
     price: read('price', readPrice(unit)),
     buyer_collateral: buying ? own : theirs,
     seller_collateral: buying ? theirs : own,
   };
-  return { peer: read('peer'), terms: { forward }, route: { via: read('via', readNames) } };
 }
 
 function drawQuote(party, { peer, terms: { forward } }, quote) {
@@ -109,6 +110,7 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
   return [
     quote.warning && warning(quote.warning),
     facts(
+      ['Index', quote.index ? `${price(quote.index, forward.unit)} a ${unitOf(forward.unit)}` : 'no value yet'],
       ['Path', [party, ...quote.path.map((each) => each.hub.name), peer].join(' → ')],
       ['Interest you pay', `${dollars(quote.interest_per_term)} a term of ${clock.length(quote.term_blocks)}`],
       ['For its whole life', `${dollars(quote.interest_for_life)} over ${count(quote.terms)} terms`],

@@ -37,7 +37,7 @@ record Band(long middle, long reach) {
    * from the index, and some dates may never get a value. The last mark is not among them, since it
    * could be walked anywhere.
    */
-  private static final List<Middle> MIDDLES =
+  static final List<Middle> MIDDLES =
       List.of(
           NEWEST,
           new Middle((pricing, _) -> pricing.expected()),
@@ -61,7 +61,25 @@ record Band(long middle, long reach) {
   /** Whether the gain lies between those with every month at one edge of its band or the other. */
   static boolean isFairGain(
       StripTerms terms, StripState state, long gain, Fixings fixings, long ppm) {
-    return MIDDLES.stream().allMatch(by -> isWithin(terms, state, gain, by, fixings, ppm));
+    return MIDDLES.stream()
+        .allMatch(
+            by ->
+                isWithin(terms, state, gain, by, fixings, ppm)
+                    && (ppm == ContractRules.ANY_PRICE
+                        || !takesAll(terms, state, gain, by, fixings)));
+  }
+
+  /**
+   * Whether the gain takes all of a collateral, and the market does not. That may run out within
+   * the band, and then a price a thousand times as far gives the same gain.
+   */
+  private static boolean takesAll(
+      StripTerms terms, StripState state, long gain, Middle by, Fixings fixings) {
+    long any = ContractRules.ANY_PRICE;
+    return (gain == state.gainAt(terms, month -> by.band(month, fixings, any).low())
+            || gain == state.gainAt(terms, month -> by.band(month, fixings, any).high()))
+        && gain != state.gainAt(terms, month -> month.terms().price())
+        && gain != state.gainAt(terms, month -> by.of(month, fixings));
   }
 
   /** Whether what the next state is worth is such a gain, by each way to tell. */
@@ -86,11 +104,11 @@ record Band(long middle, long reach) {
     return Math.abs(price - middle) <= reach;
   }
 
-  private long low() {
+  long low() {
     return Math.max(0, middle - reach);
   }
 
-  private long high() {
+  long high() {
     return middle + reach;
   }
 }

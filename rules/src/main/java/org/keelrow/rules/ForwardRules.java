@@ -152,21 +152,8 @@ public final class ForwardRules implements ContractRules {
     return Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())
         && terms.step() == 1
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
-        && !new Pricing(terms, fixings).isOver()
-        && !maturesEarly(alone(params), fixings)
+        && new Timing(alone(params), fixings).doubt().isEmpty()
         && doubt(params, fixings).isEmpty();
-  }
-
-  /**
-   * Whether it can mature on only some of its dates. One that ends before the first of them moves
-   * no money, and {@link Band} keeps its later deals near its own price.
-   */
-  static boolean maturesEarly(StripTerms terms, Fixings fixings) {
-    List<ForwardTerms> months = terms.months();
-    return months.stream()
-            .anyMatch(month -> month.longStop() >= fixings.startOf(month.dates().first()))
-        && months.stream()
-            .anyMatch(month -> month.cutOff() < fixings.startOf(month.dates().all().getLast()));
   }
 
   @Override
@@ -196,14 +183,14 @@ public final class ForwardRules implements ContractRules {
   @Override
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    return isAcceptable(terms(params), ForwardOperation.of(operation), fixings, bandPpm);
+    return isAcceptable(alone(params), ForwardOperation.of(operation), fixings, bandPpm);
   }
 
   static boolean isAcceptable(
-      ForwardTerms terms, ForwardOperation operation, Fixings fixings, long bandPpm) {
+      StripTerms terms, ForwardOperation operation, Fixings fixings, long bandPpm) {
     return operation instanceof ForwardOperation.Mark(long price)
-        && !marksCouldPay(terms, fixings)
-        && Band.around(terms.newestFixing(fixings).orElse(terms.price()), bandPpm).has(price);
+        && !marksCouldPay(terms.first(), fixings)
+        && new Market(terms, fixings, bandPpm).hasMark(price);
   }
 
   @Override
@@ -214,23 +201,20 @@ public final class ForwardRules implements ContractRules {
 
   static boolean isFair(
       StripTerms terms, StripState now, StripOperation asked, Fixings fixings, long bandPpm) {
+    Market market = new Market(terms, fixings, bandPpm);
     return switch (asked.operation()) {
-      case ForwardOperation.Mark mark -> isAcceptable(terms.first(), mark, fixings, bandPpm);
-      case ForwardOperation.Unwind unwind ->
-          now.named(terms, asked).stream()
-              .map(now.holdings(terms)::get)
-              .allMatch(month -> Band.isFairPrice(month, unwind.price(), fixings, bandPpm));
-      // Collateral caps a loss, so a change of it can move as much money as a price does.
+      case ForwardOperation.Mark mark -> isAcceptable(terms, mark, fixings, bandPpm);
+      case ForwardOperation.Unwind _ -> market.has(now, asked);
       case ForwardOperation.Collateral(long buyer, long seller) ->
           buyer >= now.buyerCollateral()
               && seller >= now.sellerCollateral()
-              && Band.isFairChange(terms, now, now.after(terms, asked), fixings, bandPpm);
+              && market.has(now, asked);
     };
   }
 
   @Override
   public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
-    return Band.isFairGain(alone(params), StripState.of(state), gain, fixings, bandPpm);
+    return new Market(alone(params), fixings, bandPpm).hasGain(StripState.of(state), gain);
   }
 
   @Override

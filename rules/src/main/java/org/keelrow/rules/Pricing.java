@@ -23,11 +23,19 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     return waits == null ? atCutOff() : afterWaiting(waits);
   }
 
-  /** Whether the publisher has posted some of the dates, and has reached the last of them. */
+  /** Whether some of the dates are posted, and each is passed or is a holiday. */
   boolean isOver() {
     List<Integer> dates = terms.dates().all();
-    return dates.stream().anyMatch(date -> hasValue(postings(date)))
-        && datesWithValues().findFirst().orElseThrow() >= dates.getLast();
+    int reached = reached();
+    return dates.stream().anyMatch(date -> !postings(date).isEmpty())
+        && dates.stream().allMatch(date -> date <= reached || !postings(date).isEmpty());
+  }
+
+  /** Whether the index has a value for a date in the last so many days of the ledger's calendar. */
+  boolean hasAValueWithin(int days) {
+    return datesWithValues()
+        .takeWhile(date -> fixings.startOf(date + days) > fixings.height())
+        .anyMatch(date -> fixings.startOf(date - 1) <= fixings.height());
   }
 
   /** The same values, with their average rounded only to a cent. */

@@ -150,7 +150,7 @@ public final class StripRules implements ContractRules {
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty()
-        && !ForwardRules.maturesEarly(terms(params), fixings)
+        && new Timing(terms(params), fixings).doubt().isEmpty()
         && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
   }
 
@@ -201,7 +201,7 @@ public final class StripRules implements ContractRules {
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
     ForwardOperation asked = StripOperation.of(operation).operation();
-    return ForwardRules.isAcceptable(terms(params).first(), asked, fixings, bandPpm);
+    return ForwardRules.isAcceptable(terms(params), asked, fixings, bandPpm);
   }
 
   @Override
@@ -212,7 +212,7 @@ public final class StripRules implements ContractRules {
 
   @Override
   public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
-    return Band.isFairGain(terms(params), StripState.of(state), gain, fixings, bandPpm);
+    return new Market(terms(params), fixings, bandPpm).hasGain(StripState.of(state), gain);
   }
 
   @Override

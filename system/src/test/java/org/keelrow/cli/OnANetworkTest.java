@@ -280,13 +280,13 @@ class OnANetworkTest {
             "contract settle F2 --price 1,590",
             "contract unwind F2 --lots 1 --price 1,590")) {
       assertThat(as("dubai", far).failed(1))
-          .containsPattern("\\$15,900.00 +\\$1,590.00 +\\+\\$100?,000.00 +far from the market")
-          .contains("Nothing was sent", "--confirm");
+          .containsPattern("\\$15,900.00 +\\$1,590.00 +\\+\\$100?,000.00")
+          .contains("far from the market", "Nothing was sent", "--confirm");
     }
     assertThat(as("dubai", "bulk settle --dry-run " + slip).done()).contains("+$100,000.00");
     assertThat(as("dubai", "contract show F2").done()).doesNotContain("You asked");
     as("dubai", "contract settle F2 --price 10,000 --confirm --wait 1ms").failed(3);
-    await("contract list --waiting --as athens", "a price of $10,000.00, far from the market");
+    await("contract list --waiting --as athens", "far from the market");
     await("contract list --waiting --as athens", "-$60,000.00");
     Path far = folder.resolve("far.csv");
     as("athens", "bulk waiting " + far).done();
@@ -298,6 +298,33 @@ class OnANetworkTest {
     assertThat(as("dubai", settle).out()).contains("F1: settled", "F2: failed");
     as("dubai", "contract withdraw F2").done();
     assertThat(as("athens", "contract show F2").done()).containsPattern("Phase +live");
+  }
+
+  @Test
+  void aFarOpenOrMarkNeedsAYesAtBothEndsAndMovesNoGuard() throws IOException {
+    Path values =
+        Files.writeString(
+            folder.resolve("slips.csv"), "index,date,value,unit\nSLIPS,2020-01-06,15000,day\n");
+    as("london", "fixings post " + values).done();
+    await("fixings list --as dubai", "SLIPS");
+    String open =
+        "contract open buy --with singapore --index SLIPS --month 2099-03 --publisher london --lots 1"
+            + " --unit day --price 1,500 --collateral 50,000 --ref SLIP";
+    Path asks = folder.resolve("slip-asks.csv");
+    for (String slip : List.of(open, "contract mark SLIP 1,400")) {
+      assertThat(as("dubai", slip).failed(1)).contains("the index is at $15,000.00", "--confirm");
+      as("dubai", slip + " --confirm --wait 1ms").failed(3);
+      await("bulk waiting " + asks + " --as singapore", "far from the market");
+      assertThat(Files.readString(asks)).contains("far from the market");
+      String approval = approvalIn(as("singapore", "contract list --waiting").done());
+      for (String approve : List.of("bulk approve " + asks, approval)) {
+        assertThat(as("singapore", approve).failed(1)).contains("Nothing was sent", "--confirm");
+      }
+      as("singapore", "bulk approve --confirm " + asks).done();
+      await("contract list --phase live --as dubai", slip.equals(open) ? "SLIP" : "$1,400.00");
+    }
+    assertThat(as("dubai", "contract settle SLIP --price 1,400").failed(1))
+        .contains("far from the market");
   }
 
   private static String awaitApproval(String shown) {

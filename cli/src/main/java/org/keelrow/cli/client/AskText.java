@@ -21,6 +21,7 @@ final class AskText {
         ask.getBy() == contract.getEnd() ? "You asked" : "They ask",
         "%s; %s, expires %s (--ask=%d)"
             .formatted(what(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
+    facts.any("  Take care", ask.getDoubt());
     if (ask.hasEffect() && ask.getStage() != ContractAsk.Stage.REJECTED) {
       addEffect(facts, contract, ask);
     }
@@ -30,14 +31,12 @@ final class AskText {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
           + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain())
-          + settlementPrice(contract, ask)
-          + ifFar(contract, ask);
+          + settlementPrice(contract, ask);
     } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + ContractText.trade(contract);
     }
     String via = ask.getViaList().stream().map(PartyRef::getName).collect(joining(", "));
     return ContractText.operation(contract, ask.getOperation())
-        + ifFar(contract, ask)
         + (via.isEmpty() ? "" : ", through " + via);
   }
 
@@ -49,10 +48,6 @@ final class AskText {
     }
     return ", which is a price of "
         + Dollars.price(ask.getPrice(), contract.getTerms().getForward().getUnit());
-  }
-
-  private static String ifFar(Contract contract, ContractAsk ask) {
-    return Settling.isFar(contract, ask) ? ", far from the market" : "";
   }
 
   private static String mostLost(ContractAsk.Effect effect, boolean first, String earlier) {

@@ -57,6 +57,7 @@ public final class BulkCommands {
           Path file,
       @Option(names = "--dry-run", description = DRY_RUN) boolean dryRun,
       @Mixin NotationOptions written,
+      @Mixin Confirmation confirmation,
       @Mixin Order order) {
     order.resumeInParts();
     List<Priced> rows = prices(new PricesFile(file, written.notation(), true), order);
@@ -72,6 +73,7 @@ public final class BulkCommands {
       show(parts, marks(rows), order.session());
       return;
     }
+    confirmation.require(parts, order);
     order.sendAll(parts, result -> "marked in version " + result.getNumber());
   }
 
@@ -80,7 +82,7 @@ public final class BulkCommands {
       @Parameters(paramLabel = "FILE", description = PRICES) Path file,
       @Option(names = "--dry-run", description = DRY_RUN) boolean dryRun,
       @Mixin NotationOptions written,
-      @Mixin Settling settling,
+      @Mixin Confirmation confirmation,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     order.resumeInParts();
@@ -107,7 +109,8 @@ public final class BulkCommands {
       show(parts, Settling.table(lines), session);
       return;
     }
-    settling.review(lines, order);
+    Settling.show(lines, session);
+    confirmation.require(parts, order);
     order.sendAll(parts, _ -> "settled");
   }
 
@@ -121,7 +124,9 @@ public final class BulkCommands {
       for (Contract contract : page.getContractsList()) {
         for (ContractAsk ask : contract.getAsksList()) {
           if (ask.getNeedsDecision()) {
-            csv.writeRecord(contract.getId(), ASK_MARK + ask.getId(), inWords(contract, ask));
+            String doubt = ask.getDoubt().isEmpty() ? "" : "; " + Words.plain(ask.getDoubt());
+            csv.writeRecord(
+                contract.getId(), ASK_MARK + ask.getId(), inWords(contract, ask) + doubt);
           }
         }
       }
@@ -137,7 +142,7 @@ public final class BulkCommands {
               paramLabel = "FILE",
               description = "From 'bulk waiting', without the rows that you do not approve")
           Path file,
-      @Mixin Settling settling,
+      @Mixin Confirmation confirmation,
       @Mixin Order order) {
     order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
@@ -154,18 +159,16 @@ public final class BulkCommands {
                   id,
                   new Order.Part(Words.id(contract), id, Request.newBuilder().setDecide(decide)));
             });
-    List<String> far = new ArrayList<>();
+    List<Order.Part> waiting = new ArrayList<>();
     for (Contract contract : undecided(order.session()).getContractsList()) {
       for (ContractAsk ask : contract.getAsksList()) {
-        if (ask.getNeedsDecision()
-            && parts.containsKey(partId(contract.getId(), ask.getId()))
-            && Settling.isFar(contract, ask)) {
-          far.add(inWords(contract, ask));
+        Order.Part part = parts.get(partId(contract.getId(), ask.getId()));
+        if (ask.getNeedsDecision() && part != null) {
+          waiting.add(new Order.Part(inWords(contract, ask), part.id(), part.request()));
         }
       }
     }
-    far.forEach(order.session().screen()::note);
-    settling.confirm(far.size(), order);
+    confirmation.require(waiting, order);
     order.sendAll(List.copyOf(parts.values()), _ -> "approved");
   }
 
@@ -194,6 +197,7 @@ public final class BulkCommands {
     var requests = RequestBatch.newBuilder();
     parts.forEach(part -> requests.addRequests(part.request()));
     session.print(requests, screen -> screen.show(table, "There is nothing to send."));
+    Confirmation.noteDoubts(parts, session);
   }
 
   private static Table marks(List<Priced> rows) {

@@ -45,10 +45,7 @@ public final class ContractCommands {
               defaultValue = "",
               description = "A label that both ends see, such as a trade id")
           String reference,
-      @Option(
-              names = "--confirm",
-              description = "Even if the publisher does not post this index in this unit")
-          boolean confirm,
+      @Mixin Confirmation confirmation,
       @Option(
               names = "--accept-rate",
               paramLabel = "PERCENT",
@@ -69,13 +66,14 @@ public final class ContractCommands {
             .setPeer(forward.peer())
             .setTerms(terms)
             .setReference(reference)
-            .setConfirm(confirm)
             .setRoute(route.choice());
     if (most != UNQUOTED) {
       open.setAcceptRatePpm(most);
     }
+    confirmation.require(
+        "The trade with " + forward.peer(), Request.newBuilder().setOpen(open), order);
     order.send(
-        ask.request().setOpen(open),
+        ask.request().setOpen(open.setConfirm(confirmation.isGiven())),
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
   }
 
@@ -161,10 +159,12 @@ public final class ContractCommands {
       @Parameters(paramLabel = "PRICE", description = "Dollars a day, tonne or container")
           Dollars price,
       @Mixin MonthOption month,
+      @Mixin Confirmation confirmation,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     update(
         order,
+        confirmation,
         Request.newBuilder(),
         contract,
         month.operationOn(contract).setMark(price.perLot(unit(contract))));
@@ -186,7 +186,7 @@ public final class ContractCommands {
               description = "For one day, tonne or container")
           Dollars price,
       @Mixin MonthOption month,
-      @Mixin Settling settling,
+      @Mixin Confirmation confirmation,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
@@ -195,8 +195,8 @@ public final class ContractCommands {
             .setLots(size.in(unit(contract)))
             .setPrice(price.perLot(unit(contract)));
     Operation.Builder operation = month.operationOn(contract).setUnwind(unwind);
-    settling.review(List.of(Settling.Line.unwind(contract, operation)), order);
-    update(order, ask.request(contract, order), contract, operation);
+    Settling.show(List.of(Settling.Line.unwind(contract, operation)), order.session());
+    update(order, confirmation, ask.request(contract, order), contract, operation);
   }
 
   @Command(name = "top-up", description = "Change the collateral behind a forward")
@@ -213,6 +213,7 @@ public final class ContractCommands {
               paramLabel = "DOLLARS",
               description = "Theirs afterwards. Default: as it is")
           Optional<Dollars> theirs,
+      @Mixin Confirmation confirmation,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
@@ -231,7 +232,8 @@ public final class ContractCommands {
         Operation.Collateral.newBuilder()
             .setBuyer(buying ? own.cents() : others)
             .setSeller(buying ? others : own.cents());
-    update(order, request, contract, Operation.newBuilder().setCollateral(collateral));
+    update(
+        order, confirmation, request, contract, Operation.newBuilder().setCollateral(collateral));
   }
 
   @Command(description = "Approve what the other end has asked for")
@@ -243,8 +245,9 @@ public final class ContractCommands {
               description =
                   "The ask that you have read, from 'list --waiting' or 'show'. Without it, the terms are shown, and at a terminal you are asked")
           Optional<Long> ask,
+      @Mixin Confirmation confirmation,
       @Mixin Order order) {
-    Decisions.approve(order, name, ask);
+    Decisions.approve(order, name, ask, confirmation);
   }
 
   @Command(description = "Reject what the other end has asked for")
@@ -281,7 +284,7 @@ public final class ContractCommands {
           Optional<Dollars> price,
       @Option(names = "--first-gain", paramLabel = "CENTS", hidden = true)
           Optional<Long> pinnedGain,
-      @Mixin Settling settling,
+      @Mixin Confirmation confirmation,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = price.isPresent() ? forward(order, name) : Lookup.contract(order, name);
@@ -297,7 +300,9 @@ public final class ContractCommands {
               "--first-gain",
               perLot + " " + basis(contract, request),
               () -> ContractText.firstsGainAt(contract, perLot)));
-      settling.review(List.of(Settling.Line.whole(contract, perLot, settle.getGain())), order);
+      Settling.show(
+          List.of(Settling.Line.whole(contract, perLot, settle.getGain())), order.session());
+      confirmation.require(ContractText.label(contract), request.setSettle(settle), order);
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
           "Give the --price to settle at. The last mark is not used, since the other end can move it.");
@@ -360,10 +365,15 @@ public final class ContractCommands {
   }
 
   private static void update(
-      Order order, Request.Builder request, Contract contract, Operation.Builder operation) {
+      Order order,
+      Confirmation confirmation,
+      Request.Builder request,
+      Contract contract,
+      Operation.Builder operation) {
     var update = UpdateContract.newBuilder().setContract(contract.getId()).setOperation(operation);
+    confirmation.require(ContractText.label(contract), request.setUpdate(update), order);
     order.send(
-        request.setUpdate(update),
+        request,
         result ->
             "Both ends signed version %d: %s."
                 .formatted(

@@ -35,12 +35,14 @@ final class Decisions {
     }
   }
 
-  static void approve(Order order, String name, Optional<Long> id) {
+  static void approve(Order order, String name, Optional<Long> id, Confirmation confirmation) {
     Session session = order.session();
     String meant = order.chooseId("approve " + name, () -> meant(session, name, id.isPresent()));
     Contract contract = Lookup.contract(session, meant);
     long ask = chosen(order, "approve", contract, id, () -> confirmed(session, contract));
-    decide(order, contract, ask, DecideAsk.newBuilder().setApprove(true));
+    Request.Builder request = request(contract, ask, DecideAsk.newBuilder().setApprove(true));
+    confirmation.require(ContractText.label(contract), request, order);
+    decide(order, contract, request);
   }
 
   private static String meant(Session session, String name, boolean askIsGiven) {
@@ -68,7 +70,7 @@ final class Decisions {
             contract,
             id,
             () -> only(contract, ContractAsk::getNeedsDecision, NONE_WAITS));
-    decide(order, contract, ask, DecideAsk.newBuilder().setReason(reason));
+    decide(order, contract, request(contract, ask, DecideAsk.newBuilder().setReason(reason)));
   }
 
   static void withdraw(Order order, String name, Optional<Long> id) {
@@ -97,15 +99,20 @@ final class Decisions {
     return ask;
   }
 
-  private static void decide(Order order, Contract contract, long ask, DecideAsk.Builder decide) {
+  private static Request.Builder request(Contract contract, long ask, DecideAsk.Builder decide) {
+    return Request.newBuilder().setDecide(decide.setContract(contract.getId()).setAsk(ask));
+  }
+
+  private static void decide(Order order, Contract contract, Request.Builder request) {
     Session session = order.session();
+    DecideAsk decide = request.getDecide();
     order.send(
-        Request.newBuilder().setDecide(decide.setContract(contract.getId()).setAsk(ask)),
+        request,
         _ -> {
           if (decide.getApprove()) {
             session.screen().show(ContractText.facts(contract, session.times()));
           }
-          return said(decide.getApprove() ? "Approved" : "Rejected", contract, ask);
+          return said(decide.getApprove() ? "Approved" : "Rejected", contract, decide.getAsk());
         });
   }
 

@@ -24,9 +24,8 @@ public final class DeskCommands {
   @Command(description = "Say what a forward would cost, before anything is signed")
   static void quote(
       @Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
-    Times times = session.times();
-    Terms terms = forward.terms(times);
-    show(fetch(session, forward.peer(), terms, route, false), terms, times, session);
+    Terms terms = forward.terms(session);
+    show(fetch(session, forward.peer(), terms, route, false), terms, session.times(), session);
   }
 
   /**
@@ -92,6 +91,8 @@ public final class DeskCommands {
     Table facts =
         Table.facts()
             .any("Warning", quote.getWarning())
+            .row("Price", Dollars.price(asked.getPrice(), asked.getUnit()))
+            .any("Index", quote.hasIndex() ? Dollars.price(quote.getIndex(), asked.getUnit()) : "")
             .row("Maturity", times.when(quote.getMaturity()))
             .row("At the latest", times.when(quote.getLatestMaturity()))
             .row(

@@ -1,16 +1,14 @@
 package org.keelrow.cli.client;
 
+import org.keelrow.api.v1.CutOffQuery;
 import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.Maturity;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Terms;
 import org.keelrow.cli.text.Dollars;
-import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Times;
 import picocli.CommandLine.Option;
@@ -109,22 +107,27 @@ final class ForwardOptions {
     return peer;
   }
 
-  Terms terms(Times times) {
-    return terms(times, cutOff != 0 ? cutOff : usualCutOff(times));
+  Terms terms(Session session) {
+    long height = cutOff != 0 ? cutOff : askForCutOff(session);
+    return terms(session.times(), height);
   }
 
   /** A strip's later cut-offs follow from its first, so a repeat is the same request. */
   Terms terms(Order order) {
-    Times times = order.session().times();
-    return terms(
-        times,
+    Session session = order.session();
+    long height =
         cutOff != 0
             ? cutOff
-            : order.chooseOption("--cut-off", period + " " + life, () -> usualCutOff(times)));
+            : order.chooseOption("--cut-off", period + " " + life, () -> askForCutOff(session));
+    return terms(session.times(), height);
   }
 
-  private long usualCutOff(Times times) {
-    return times.heightAt(maturity(times.now()));
+  private long askForCutOff(Session session) {
+    var query = CutOffQuery.newBuilder().setMonth(period.toString());
+    if (life != null) {
+      query.setInMs(life.toMillis());
+    }
+    return session.calls().getCutOff(query.build()).getHeight();
   }
 
   private Terms terms(Times times, long height) {
@@ -151,16 +154,5 @@ final class ForwardOptions {
 
   private static long blocks(Duration span, Times times) {
     return Math.ceilDiv(span.toMillis(), times.blockMs());
-  }
-
-  private Instant maturity(Instant now) {
-    if (life != null) {
-      return now.plus(life);
-    }
-    Instant usual = Maturity.usualFor(period.first());
-    if (usual.isBefore(now)) {
-      throw Failure.usage(period.first() + " is over. Choose a later month, or give --matures-in.");
-    }
-    return usual;
   }
 }

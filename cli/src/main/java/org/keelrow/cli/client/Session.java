@@ -184,7 +184,11 @@ public final class Session {
   }
 
   Times times() {
-    return new Times(Instant.now(), status().getHeight(), status().getParams().getBlockMs());
+    NodeStatus node = status();
+    return new Times(
+        Instant.ofEpochMilli(node.getHeightTimeMs()),
+        node.getHeight(),
+        node.getParams().getBlockMs());
   }
 
   PartyQuery query() {

@@ -47,7 +47,7 @@ public final class TokenCommands {
     @Option(
         names = "--any-price",
         negatable = true,
-        description = "Let it unwind and settle at over 10%% worse than the published price")
+        description = "Let it open, unwind and settle at over 10%% worse than the published price")
     private @Nullable Boolean anyPrice;
 
     AccessToken.Builder toToken() {

@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
-/** Turns block heights into times and back, given that the ledger is at {@code height} now. */
+/** Turns block heights into times and back, given the ledger's own time at {@code height}. */
 public record Times(Instant now, long height, int blockMs) {
   private static final Pattern SPAN = Pattern.compile("(\\d{1,7})(ms|s|m|h|d)");
   private static final DateTimeFormatter CLOCK =

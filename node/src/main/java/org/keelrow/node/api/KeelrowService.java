@@ -29,8 +29,12 @@ import org.keelrow.api.v1.Choices;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.CutOff;
+import org.keelrow.api.v1.CutOffQuery;
 import org.keelrow.api.v1.DirectoryPage;
 import org.keelrow.api.v1.DirectoryQuery;
+import org.keelrow.api.v1.DoubtQuery;
+import org.keelrow.api.v1.Doubts;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.FixingPage;
@@ -78,6 +82,7 @@ import org.keelrow.node.api.books.Listings;
 import org.keelrow.node.api.books.MoneyReport;
 import org.keelrow.node.api.books.PositionBook;
 import org.keelrow.node.api.books.ProfitBook;
+import org.keelrow.node.api.books.RequestDoubts;
 import org.keelrow.node.api.books.Statement;
 import org.keelrow.node.api.books.ViewMapping;
 import org.keelrow.node.api.commands.Commands;
@@ -86,6 +91,7 @@ import org.keelrow.node.api.commands.Quotes;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.ContractNames;
+import org.keelrow.node.api.common.CutOffs;
 import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.Params;
@@ -251,6 +257,16 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   public void getQuote(QuoteQuery query, StreamObserver<Quote> out) {
     Quotes quotes = new Quotes(host, names, commands.quoted(), ApiCall.current().caller());
     read(out, query.getParty(), false, id -> quotes.quote(id, summary(id), query));
+  }
+
+  @Override
+  public void getDoubts(DoubtQuery query, StreamObserver<Doubts> out) {
+    read(out, query.getParty(), false, id -> new RequestDoubts(host, names, id).of(query));
+  }
+
+  @Override
+  public void getCutOff(CutOffQuery query, StreamObserver<CutOff> out) {
+    readPublic(out, _ -> CutOffs.of(query, host.health().fresh(), BlockClock.of(host)));
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.books.LedgerReport;
 import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.BlockClock;
 
 /** How the node itself is doing. */
 final class NodeReport {
@@ -56,6 +57,7 @@ final class NodeReport {
         .setWaitingFor(why)
         .addAllProblems(host.problems().now().stream().map(NodeReport::show).toList())
         .setHeight(health.height())
+        .setHeightTimeMs(BlockClock.of(host).epochMsOf(health.height()))
         .setLedgerLagMs(health.ledgerLag().toMillis())
         .setKeepersInStep(health.keepers().inStep())
         .setKeepers(health.keepers().listed())

@@ -34,8 +34,9 @@ class BadInputTest extends ScriptedApiTestBase {
       another party | open { peer: "alice" }
       reference | open { reference: "LONG" }
       lots | open { terms { forward { lots: -1 } } }
-      too large | open { terms { forward { price: 9223372036854775807 } } }
-      negative | open { terms { forward { price: -1 } } }
+      price | open { terms { forward { price: 9223372036854775807 } } }
+      too large | open { terms { forward { price: 9000000000000000 } } }
+      price must be at least 0 | open { terms { forward { price: -1 } } }
       buyer_collateral | open { terms { forward { buyer_collateral: -9223372036854775808 } } }
       ten billion | open { terms { forward { seller_collateral: 9000000000000 } } }
       YYYY-MM | open { terms { forward { month: "March" } } }

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import org.keelrow.protocol.rules.Fixings;
 
 /** The fixings with the ledger's calendar, as a party weighs a deal by them. */
-record DatedFixings(Fixings book, BlockTimes times, int blockMs) implements Fixings {
+public record DatedFixings(Fixings book, BlockTimes times, int blockMs) implements Fixings {
   /** Only the ledger's first edition has no times. */
   @Override
   public long startOf(int date) {

@@ -1,5 +1,6 @@
 package org.keelrow.deploy.whole;
 
+import org.keelrow.api.v1.FixingQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
@@ -67,6 +68,15 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
     String settle = "settle { contract: '%s' gain: -7000000 }".formatted(id);
     assertThat(run(approvalOf(settle, id)).getOutcome()).isEqualTo(Result.Outcome.DONE);
     assertThat(atRisk()).isEqualTo(70_000_00);
+  }
+
+  @Test
+  void itOpensNothingAtAPriceFarWorseThanTheIndex() throws Exception {
+    done("alice", "post_fixings { values { index: 'LOW' date: '2020-01-06' value: 7 unit: DAY } }");
+    await("the value", () -> calls("alice").listFixings(FixingQuery.getDefaultInstance()).getFixingsCount() > 0);
+    String open =
+        "open { peer: 'bob' terms { forward { buyer: FIRST index: 'LOW' publisher: 'alice' month: '2035-03' cut_off: 500000 lots: 1 price: 70 buyer_collateral: 100 seller_collateral: 100 } } }";
+    assertThat(run(open).getDetail()).contains("over 10% worse");
   }
 
   @Test

@@ -4,15 +4,17 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.party.contract.StepCost;
-import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.Market;
+import org.keelrow.rules.StripOperation;
 import org.keelrow.rules.StripRules;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
 
 /**
  * Keeps a trading token from paying its party's money away. It deals only in forwards, and each
@@ -60,20 +62,25 @@ public record TradingLimits(Params params, boolean anyPrice) {
             || (step.isPathOnly() && !deal.opens())
             || StripRules.isStripOrForward(deal.terms().rules()),
         "a trading token deals only in forwards; this needs the role ADMIN");
-    StepCost cost = StepCost.of(deal, params);
     Refusal.FORBIDDEN.unless(
-        step == null || cost.conceded() == 0 || anyPrice || isWithinTheBand(deal, step),
+        step == null || anyPrice || isWithinTheBand(deal, step),
         "the price is over 10% worse than the published one, which needs the role ADMIN");
-    return cost.total();
+    return StepCost.of(deal, params).total();
   }
 
+  /** A change of collateral has no price, and counts against the limit for all that it moves. */
   private static boolean isWithinTheBand(Deal deal, Step step) {
-    ContractRules rules = deal.rules();
-    Blob terms = deal.terms().params();
-    Blob state = deal.version().state();
+    if (deal.effect().gainOf(deal.side()) >= 0) {
+      return true;
+    }
+    Market market = new Market(StripTerms.of(deal.terms().params()), deal.fixings(), BAND_PPM);
+    if (deal.opens()) {
+      return market.hasOpen();
+    }
+    StripState now = StripState.of(deal.version().state());
     return step.kind() == Step.Kind.SETTLE
-        ? rules.isFairGain(terms, state, step.gain(), deal.fixings(), BAND_PPM)
-        : rules.changesOnlyCollateral(step.operation())
-            || rules.isFair(terms, state, step.operation(), deal.fixings(), BAND_PPM);
+        ? market.hasGain(now, step.gain())
+        : deal.rules().changesOnlyCollateral(step.operation())
+            || market.has(now, StripOperation.of(step.operation()));
   }
 }

@@ -98,8 +98,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, detail));
     }
     if (clock.isDisputed()) {
-      String detail = "the ledger's time is over an hour from this node's clock";
-      return Move.to(note.with(State.WAITING, Hash.ZERO, detail));
+      return Move.to(note.with(State.WAITING, Hash.ZERO, BlockClock.DISPUTED));
     }
     return answer(idle(note, contracts), contracts, true);
   }
@@ -212,7 +211,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   long cutOff(Trade trade) {
-    return clock.heightAt(Maturity.usualFor(trade.period().first()));
+    return clock.cutOffOf(trade.period().first());
   }
 
   private TradeNote opened(TradeNote note, ContractView contract) {
@@ -409,7 +408,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     }
     long tolerance = CUT_OFF_TOLERANCE.toMillis() / clock.blockMs();
     for (ForwardTerms month : strip.months()) {
-      long usual = clock.heightAt(Maturity.usualFor(month.dates().month()));
+      long usual = clock.cutOffOf(month.dates().month());
       if (Math.abs(month.cutOff() - usual) > tolerance) {
         found.add(
             "a maturity at " + clock.timeOf(month.cutOff()) + ", not three days after the month");

@@ -34,6 +34,10 @@ record AskMapping(Names names, Fixings fixings) {
       shown.setOperation(TermsMapping.show(view.terms().rules(), step.operation()));
     }
     try {
+      StripTerms forward = TermsMapping.forwardOf(view.terms());
+      if (forward != null && shown.getNeedsDecision()) {
+        shown.setDoubt(new ForwardDoubts(forward, fixings).ofAsk(view, step));
+      }
       return shown.setEffect(effect(step, view)).build();
     } catch (Refused _) {
       // A rejected ask stays in the list, whatever has become of the contract since.

@@ -2,20 +2,14 @@ package org.keelrow.node.api.books;
 
 import static java.util.stream.Collectors.joining;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardOutcome;
 import org.keelrow.api.v1.ForwardPosition;
-import org.keelrow.node.Host;
-import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.ForwardMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.command.ContractView;
@@ -23,29 +17,26 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.Market;
 import org.keelrow.rules.Settlement;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
+import org.keelrow.rules.Timing;
 
 /**
  * What the publisher's fixings mean for a forward, before it opens, while it waits and once it has
  * ended.
  */
 public record ForwardReport(StripTerms strip, Fixings fixings) {
-  /** A price is far from the market if it is off by more than one part in this many. */
-  private static final int FAR = 5;
-
   /** What a person should know before agreeing to these terms. Empty if there is nothing. */
-  public String warning(int first, int second, BlockClock clock) {
+  public String warning(int first, int second) {
     ForwardTerms terms = strip.first();
     return Stream.of(
             terms.publisher() == first || terms.publisher() == second
                 ? "the publisher is one of the two ends, so it can set the payout"
                 : "",
-            strip.months().stream().anyMatch(month -> endsEarly(month, clock))
-                ? "it matures before its last pricing date, so the later dates will be left out"
-                : "",
+            new Timing(strip, fixings).misfit(),
             terms.step() > 1
                 ? "the average is rounded to a multiple of %s a lot"
                     .formatted(Amounts.dollars(terms.step()))
@@ -53,11 +44,6 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             doubt())
         .filter(words -> !words.isEmpty())
         .collect(joining("; "));
-  }
-
-  private static boolean endsEarly(ForwardTerms month, BlockClock clock) {
-    Instant lastDate = Instant.EPOCH.plus(Duration.ofDays(month.dates().all().getLast()));
-    return month.longStop() < clock.heightAt(lastDate);
   }
 
   private String doubt() {
@@ -72,12 +58,12 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
   }
 
   /** The contract's value must be set. */
-  void addTo(Contract.Builder shown, ContractView view, Host host) {
+  void addTo(Contract.Builder shown, ContractView view) {
     StripState state = StripState.of(TermsMapping.stateOf(view));
     shown.setBuyerRunsOutAt(state.whole().buyerRunsOutAt(strip.first()));
     shown.setSellerRunsOutAt(state.whole().sellerRunsOutAt(strip.first()));
     if (!view.isOpened()) {
-      shown.setWarning(warning(view.terms().first(), view.terms().second(), BlockClock.of(host)));
+      shown.setWarning(warning(view.terms().first(), view.terms().second()));
       return;
     }
     if (strip.isStrip()) {
@@ -117,14 +103,9 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
     if (state.months().stream().allMatch(month -> month.lots() == 0)) {
       return;
     }
-    Contract.Market.Builder market = shown.getMarketBuilder();
-    OptionalLong index = strip.first().newestFixing(fixings);
-    index.ifPresent(market::setIndex);
-    LongStream marks =
-        state.months().stream().filter(month -> month.lots() > 0).mapToLong(StripState.Month::mark);
-    LongSummaryStatistics prices = LongStream.concat(marks, index.stream()).summaryStatistics();
-    market.setLow(prices.getMin() - prices.getMin() / FAR);
-    market.setHigh(prices.getMax() + prices.getMax() / FAR);
+    Market market = Market.forPeople(strip, fixings);
+    shown.getMarketBuilder().setLow(market.lowestMark()).setHigh(market.highestMark());
+    strip.first().newestFixing(fixings).ifPresent(shown.getMarketBuilder()::setIndex);
   }
 
   /** The index prices only the months that have matured by that height. */

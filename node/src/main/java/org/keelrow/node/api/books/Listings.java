@@ -60,13 +60,14 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
   }
 
   public Contract contract(int account, ObjectQuery query) {
-    Views views = host.views(account);
-    String id = query.getId();
-    ContractView view =
-        ContractNames.isId(id)
-            ? views.contract(Inputs.hash("id", id))
-            : ContractNames.find(views, id, false);
+    ContractView view = named(host.views(account), query.getId());
     return mapping.show(found(view, "contract", query), query.getWithDocuments());
+  }
+
+  static @Nullable ContractView named(Views views, String idOrReference) {
+    return ContractNames.isId(idOrReference)
+        ? views.contract(Inputs.hash("id", idOrReference))
+        : ContractNames.find(views, idOrReference, false);
   }
 
   public ChannelPage channels(int account, ChannelQuery query) {

@@ -36,6 +36,7 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.StripTerms;
 
 /** Shows a party's objects in the schema's terms. */
@@ -116,6 +117,7 @@ public record ViewMapping(Host host, Names names) {
     ContractTerms terms = view.terms();
     ContractVersion version = view.version();
     ContractRules rules = TermsMapping.rulesIfKnown(terms);
+    Fixings fixings = host.directory().datedFixings(host.network().params().blockMs());
     Contract.Builder shown =
         Contract.newBuilder()
             .setId(hex(view.address()))
@@ -134,13 +136,7 @@ public record ViewMapping(Host host, Names names) {
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(
                 view.asks().stream()
-                    .map(
-                        ask ->
-                            new AskMapping(
-                                    names,
-                                    host.directory()
-                                        .datedFixings(host.network().params().blockMs()))
-                                .show(ask, view))
+                    .map(ask -> new AskMapping(names, fixings).show(ask, view))
                     .toList())
             .setPending(view.pending())
             .setStay(view.stays())
@@ -156,7 +152,7 @@ public record ViewMapping(Host host, Names names) {
     }
     StripTerms forward = TermsMapping.forwardOf(terms);
     if (forward != null) {
-      new ForwardReport(forward, host.directory().fixings()).addTo(shown, view, host);
+      new ForwardReport(forward, fixings).addTo(shown, view);
     }
     dispute(view.status()).ifPresent(shown::setDispute);
     if (withDocuments) {

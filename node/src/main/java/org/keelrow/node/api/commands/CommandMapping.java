@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.AcceptRate;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
@@ -81,10 +82,7 @@ final class CommandMapping {
               contract(request.getReroute().getContract()),
               route(request.getReroute().getRoute(), account, names),
               scope(request));
-      case ACCEPT_RATE ->
-          new Command.AcceptRate(
-              contract(request.getAcceptRate().getContract()),
-              rate("rate_ppm", request.getAcceptRate().getRatePpm()));
+      case ACCEPT_RATE -> acceptRate(request.getAcceptRate());
       case DECIDE ->
           new Command.Decide(
               contract(request.getDecide().getContract()),
@@ -101,7 +99,10 @@ final class CommandMapping {
       case OPEN_CHANNEL ->
           new Command.OpenChannel(
               other("peer", request.getOpenChannel().getPeer(), account, names),
-              Inputs.cents("deposit", request.getOpenChannel().getDeposit()));
+              Inputs.given(
+                  "deposit",
+                  request.getOpenChannel().hasDeposit(),
+                  request.getOpenChannel().getDeposit()));
       case DEPOSIT ->
           new Command.Deposit(
               Inputs.index("channel", request.getDeposit().getChannel()),
@@ -194,6 +195,11 @@ final class CommandMapping {
     return Inputs.range(field, ratePpm, 0, LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM);
   }
 
+  private static Command acceptRate(AcceptRate accept) {
+    long ratePpm = Inputs.given("rate_ppm", accept.hasRatePpm(), accept.getRatePpm());
+    return new Command.AcceptRate(contract(accept.getContract()), rate("rate_ppm", ratePpm));
+  }
+
   private static Command settle(SettleContract settle, Ask.Scope scope) {
     Inputs.range("gain", settle.getGain(), -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
     return new Command.Settle(
@@ -206,7 +212,7 @@ final class CommandMapping {
             new Blob(Inputs.hash("key", sponsor.getListing().getKey()).encode()),
             PolicyMapping.read(sponsor.getListing()),
             new Signature(sponsor.getConsent().toByteArray()),
-            Inputs.cents("funds", sponsor.getFunds())));
+            Inputs.given("funds", sponsor.hasFunds(), sponsor.getFunds())));
   }
 
   private static Command.PostFixings fixings(PostFixings post, int most) {
@@ -220,7 +226,7 @@ final class CommandMapping {
       Inputs.require(!key.isEmpty(), "index is required");
       Inputs.require(
           seen.add(Map.entry(key, date)), index + " has two values for " + value.getDate());
-      long cents = Inputs.cents("value", value.getValue());
+      long cents = Inputs.given("value", value.hasValue() || value.getHoliday(), value.getValue());
       Inputs.require(!value.getHoliday() || cents == 0, "a holiday has no value");
       Inputs.require(value.getUnit() != Forward.Unit.HALF_DAY, "post a value for the whole DAY");
       String unit =

@@ -13,7 +13,6 @@ import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.books.ForwardReport;
-import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.TermsMapping;
@@ -119,8 +118,9 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     }
     if (forward != null) {
       warnings.add(
-          new ForwardReport(forward, host.directory().fixings())
-              .warning(account, open.peer(), BlockClock.of(host)));
+          new ForwardReport(forward, host.directory().datedFixings(params.blockMs()))
+              .warning(account, open.peer()));
+      forward.first().newestFixing(host.directory().fixings()).ifPresent(quote::setIndex);
       quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
       quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
     }

@@ -2,8 +2,10 @@ package org.keelrow.node.api.common;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.keelrow.api.Maturity;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.BlockTimes;
 
@@ -12,6 +14,8 @@ import org.keelrow.protocol.chain.BlockTimes;
  * then counted from this machine's clock.
  */
 public record BlockClock(long height, Instant now, int blockMs, BlockTimes times) {
+  public static final String DISPUTED = "the ledger's time is over an hour from this node's clock";
+
   private static final long FARTHEST_MS = Duration.ofDays(365_000).toMillis();
   private static final Duration AGREED_WITHIN = Duration.ofHours(1);
 
@@ -40,6 +44,11 @@ public record BlockClock(long height, Instant now, int blockMs, BlockTimes times
     return isDisputed() ? counted : times.heightAt(time.toEpochMilli(), blockMs).orElse(counted);
   }
 
+  /** A month's usual cut-off. */
+  public long cutOffOf(YearMonth month) {
+    return heightAt(Maturity.usualFor(month));
+  }
+
   /** The blocks that {@link #timeOf} dates from one time up to but without another. */
   public List<BlockTimes.Span> between(Instant from, Instant to) {
     return times.of(height, blockMs).isPresent()
@@ -48,8 +57,11 @@ public record BlockClock(long height, Instant now, int blockMs, BlockTimes times
   }
 
   public String timeOf(long block) {
+    return Instant.ofEpochMilli(epochMsOf(block)).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  public long epochMsOf(long block) {
     long near = Math.min(block, height + FARTHEST_MS / blockMs);
-    long epochMs = times.of(near, blockMs).orElse(now.toEpochMilli() + (near - height) * blockMs);
-    return Instant.ofEpochMilli(epochMs).truncatedTo(ChronoUnit.SECONDS).toString();
+    return times.of(near, blockMs).orElse(now.toEpochMilli() + (near - height) * blockMs);
   }
 }

@@ -114,10 +114,12 @@ public final class ForwardMapping {
         cutOff,
         forward.getLots(),
         unit,
-        forward.getPrice(),
+        Inputs.given("price", forward.hasPrice(), forward.getPrice()),
         forward.getStep() == 0 ? 1 : forward.getStep(),
-        Inputs.cents("buyer_collateral", forward.getBuyerCollateral()),
-        Inputs.cents("seller_collateral", forward.getSellerCollateral()),
+        Inputs.given(
+            "buyer_collateral", forward.hasBuyerCollateral(), forward.getBuyerCollateral()),
+        Inputs.given(
+            "seller_collateral", forward.hasSellerCollateral(), forward.getSellerCollateral()),
         new Waits(
             forward.getCorrectionBlocks() == 0 ? usual.correction() : forward.getCorrectionBlocks(),
             forward.getLongStop() == 0 ? usual.longStop() : forward.getLongStop()));

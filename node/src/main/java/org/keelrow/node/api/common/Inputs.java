@@ -39,6 +39,12 @@ public final class Inputs {
     return range(field, value, 0, In.MAX_CENTS);
   }
 
+  /** For an amount that may be 0, which one that is left out must not be taken for. */
+  public static long given(String field, boolean present, long value) {
+    require(present, field + " is required, even if it is 0");
+    return cents(field, value);
+  }
+
   public static long positive(String field, long value) {
     return range(field, value, 1, In.MAX_CENTS);
   }

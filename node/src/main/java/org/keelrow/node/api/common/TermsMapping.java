@@ -83,17 +83,19 @@ public final class TermsMapping {
   }
 
   private static Blob withoutMonth(Operation operation) {
+    Operation.Unwind unwind = operation.getUnwind();
+    Operation.Collateral collateral = operation.getCollateral();
     return switch (operation.getKindCase()) {
       case MARK -> new ForwardOperation.Mark(operation.getMark()).toBlob();
       case UNWIND ->
           new ForwardOperation.Unwind(
-                  Inputs.range("lots", operation.getUnwind().getLots(), 1, ForwardTerms.MAX_LOTS),
-                  operation.getUnwind().getPrice())
+                  Inputs.range("lots", unwind.getLots(), 1, ForwardTerms.MAX_LOTS),
+                  Inputs.given("price", unwind.hasPrice(), unwind.getPrice()))
               .toBlob();
       case COLLATERAL ->
           new ForwardOperation.Collateral(
-                  Inputs.cents("buyer", operation.getCollateral().getBuyer()),
-                  Inputs.cents("seller", operation.getCollateral().getSeller()))
+                  Inputs.given("buyer", collateral.hasBuyer(), collateral.getBuyer()),
+                  Inputs.given("seller", collateral.hasSeller(), collateral.getSeller()))
               .toBlob();
       case PAY -> new BalancePayment(Inputs.positive("pay", operation.getPay())).toBlob();
       case RAW -> Inputs.blob("raw", operation.getRaw(), Step.MAX_OPERATION);
@@ -209,10 +211,11 @@ public final class TermsMapping {
   }
 
   private static BalanceTerms balance(RunningBalance balance) {
+    Split stakes = balance.getStakes();
     return new BalanceTerms(
         new Amounts(
-            Inputs.cents("stakes.first", balance.getStakes().getFirst()),
-            Inputs.cents("stakes.second", balance.getStakes().getSecond())),
+            Inputs.given("stakes.first", stakes.hasFirst(), stakes.getFirst()),
+            Inputs.given("stakes.second", stakes.hasSecond(), stakes.getSecond())),
         Inputs.positive("maturity", balance.getMaturity()));
   }
 

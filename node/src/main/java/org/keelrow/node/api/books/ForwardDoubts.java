@@ -1,0 +1,90 @@
+package org.keelrow.node.api.books;
+
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.Market;
+import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
+import org.keelrow.rules.Timing;
+
+/**
+ * Why a deal in a forward needs a person's yes, in words, or else the empty text. The end that asks
+ * and the end that approves are told the same. Each method throws if the rules refuse the deal.
+ */
+record ForwardDoubts(StripTerms terms, Fixings fixings) {
+  String ofAsk(ContractView view, Step step) {
+    if (view.version().lease().isZero()) {
+      return ofOpen();
+    } else if (step.kind() == Step.Kind.SETTLE) {
+      return ofSettlement(view, step.gain());
+    }
+    return step.isPathOnly() ? "" : ofUpdate(view, step.operation());
+  }
+
+  String ofOpen() {
+    return Stream.of(
+            terms.first().price() == 0
+                ? "its price is 0"
+                : unless(market().hasOpen(), terms.opening()),
+            new Timing(terms, fixings).doubt(),
+            StandardRules.BOOK.named(terms.rules()).doubt(terms.toBlob(), fixings))
+        .filter(words -> !words.isEmpty())
+        .collect(joining("; "));
+  }
+
+  String ofSettlement(ContractView view, long gain) {
+    StripState now = StripState.of(TermsMapping.stateOf(view));
+    return unless(market().hasGain(now, gain), now);
+  }
+
+  String ofUpdate(ContractView view, Blob operation) {
+    StripState now = StripState.of(TermsMapping.stateOf(view));
+    return unless(market().has(now, StripOperation.of(operation)), now);
+  }
+
+  private Market market() {
+    return Market.forPeople(terms, fixings);
+  }
+
+  private String unless(boolean near, StripState now) {
+    if (near) {
+      return "";
+    }
+    ForwardTerms first = terms.first();
+    OptionalLong index = first.newestFixing(fixings);
+    if (index.isEmpty()) {
+      return "it is far from the market: the index has no value yet, and the contract's price is "
+          + quoted(first.price());
+    }
+    List<Long> prices = market().settlementPrices(now);
+    return "it is far from the market: the index is at "
+        + quoted(index.getAsLong())
+        + (prices.equals(List.of(index.getAsLong()))
+            ? ""
+            : Stream.of(prices.getFirst(), prices.getLast())
+                .distinct()
+                .map(this::quoted)
+                .collect(joining(" to ", ", and the values that count so far give ", "")));
+  }
+
+  /** As a desk quotes a lot's price: for one day, tonne or container. */
+  private String quoted(long price) {
+    LotUnit unit = terms.first().unit();
+    var dollars = BigDecimal.valueOf(price * unit.parts(), unit == LotUnit.TONNE ? 5 : 2);
+    return String.format(Locale.ROOT, "$%,.2f", dollars);
+  }
+}

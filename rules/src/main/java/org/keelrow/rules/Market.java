@@ -1,0 +1,69 @@
+package org.keelrow.rules;
+
+import java.util.List;
+import org.keelrow.protocol.rules.Fixings;
+
+/**
+ * The one judge of a forward's prices, for trust, for tokens and for people, who differ only in how
+ * wide a band they allow. It goes by the publisher's values or, with none, by the price that both
+ * ends signed at the open. So neither end can move it.
+ */
+public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
+  /** A price that is off by over a fifth is far from the market, and a person is asked about it. */
+  private static final long FAR_PPM = 200_000;
+
+  public static Market forPeople(StripTerms terms, Fixings fixings) {
+    return new Market(terms, fixings, FAR_PPM);
+  }
+
+  /** An open is near the market if settling it at once for nothing would be. */
+  public boolean hasOpen() {
+    return hasGain(terms.opening(), 0);
+  }
+
+  /** For a settlement at which the first end gains this much. */
+  public boolean hasGain(StripState now, long gain) {
+    return Band.isFairGain(terms, now, gain, fixings, bandPpm);
+  }
+
+  /** Throws as the rules do, if they refuse the operation. */
+  public boolean has(StripState now, StripOperation asked) {
+    return switch (asked.operation()) {
+      case ForwardOperation.Mark(long price) -> hasMark(price);
+      case ForwardOperation.Unwind unwind ->
+          now.named(terms, asked).stream()
+              .map(now.holdings(terms)::get)
+              .allMatch(month -> Band.isFairPrice(month, unwind.price(), fixings, bandPpm));
+      // Collateral caps a loss, so a change of it can move as much money as a price does.
+      case ForwardOperation.Collateral _ ->
+          Band.isFairChange(terms, now, now.after(terms, asked), fixings, bandPpm);
+    };
+  }
+
+  boolean hasMark(long price) {
+    return marks().has(price);
+  }
+
+  public long lowestMark() {
+    return marks().low();
+  }
+
+  public long highestMark() {
+    return marks().high();
+  }
+
+  /** Each price at which the lots that are left may be expected to settle, the lowest first. */
+  public List<Long> settlementPrices(StripState now) {
+    return now.holdings(terms).stream()
+        .filter(month -> month.lots() > 0)
+        .flatMap(month -> Band.MIDDLES.stream().map(by -> by.of(month, fixings)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Band marks() {
+    ForwardTerms first = terms.first();
+    return Band.around(first.newestFixing(fixings).orElse(first.price()), bandPpm);
+  }
+}
