@@ -191,6 +191,7 @@ try {
   await step('a quarter opens as one contract, and is marked, unwound and settled by month', async () => {
     const strips = await signIn('charterer');
     const year = new Date().getUTCFullYear() + 1;
+    await execute('shipowner', 'days', { set_policy: { trust_days: 600 } });
     await act(strips, 'New trade', { ...trade('shipowner', `Q-${run}`), month: `${year}-Q2`, own: '300,000' }, 'Open');
     await openContract(strips, `Q-${run}`);
     await act(strips, 'Mark', { price: '25', month: `${year}-05` });

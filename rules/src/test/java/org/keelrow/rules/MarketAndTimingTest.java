@@ -64,7 +64,14 @@ class MarketAndTimingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, false", "1599, false", "1701, true", "2299, true", "2401, false", "20100, false"})
+  @CsvSource({
+    "200, false",
+    "1599, false",
+    "1701, true",
+    "2299, true",
+    "2401, false",
+    "20100, false"
+  })
   void everyKindOfDealIsWeighedAlikeWhateverTheMark(long dollars, boolean near) {
     post("2025-09-30", 2_000_00);
     today("2025-10-01");
@@ -110,7 +117,19 @@ class MarketAndTimingTest {
   private static StripTerms terms(String maturity) {
     long cutOff = heightOf(maturity);
     PricingDates dates = PricingDates.weekdaysOf(YearMonth.of(2025, 12));
-    var month = new ForwardTerms(Side.FIRST, "C7", PUBLISHER, dates, cutOff, 100, LotUnit.DAY, 2_000_00, 1, 30_000_00, 30_000_00);
+    var month =
+        new ForwardTerms(
+            Side.FIRST,
+            "C7",
+            PUBLISHER,
+            dates,
+            cutOff,
+            100,
+            LotUnit.DAY,
+            2_000_00,
+            1,
+            30_000_00,
+            30_000_00);
     return new StripTerms(month.with(Waits.usual(cutOff, LEASE)), List.of());
   }
 }

@@ -1,10 +1,10 @@
 package org.keelrow.cli.client;
 
-import org.keelrow.api.v1.CutOffQuery;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Period;
+import org.keelrow.api.v1.CutOffQuery;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Terms;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.CutOffQuery;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.NodeQuery;
@@ -79,6 +80,10 @@ record Actor(String name, KeelrowClient node) {
   /** Its first page of events, which is all that the story makes. */
   List<PartyEvent> events() {
     return node.calls().listEvents(EventQuery.newBuilder().setParty(name).build()).getEventsList();
+  }
+
+  long cutOffOf(String month) {
+    return node.calls().getCutOff(CutOffQuery.newBuilder().setMonth(month).build()).getHeight();
   }
 
   long height() {

@@ -15,6 +15,7 @@ import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.SettleContract;
 import org.keelrow.cli.network.LocalNetwork;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
@@ -37,7 +38,7 @@ final class Traffic {
 
   private record Product(String index, Forward.Unit unit, long price, int mostLots) {}
 
-  private record Trade(Actor opener, Product product, String contract, long maturity) {}
+  private record Trade(Actor opener, Product product, String contract, long settleAt) {}
 
   private final Site site;
   private final List<Actor> west;
@@ -82,7 +83,11 @@ final class Traffic {
 
   private void step() {
     long height = publisher.height();
-    book.removeIf(trade -> trade.maturity <= height);
+    for (Trade due : book.stream().filter(trade -> trade.settleAt <= height).toList()) {
+      var settle = SettleContract.newBuilder().setContract(due.contract).setGain(0);
+      due.opener.ask(Request.newBuilder().setSettle(settle), BRIEFLY);
+      book.remove(due);
+    }
     if (book.size() < BOOK) {
       open(height);
       return;
@@ -109,7 +114,8 @@ final class Traffic {
     Product product = any(PRODUCTS);
     long lots = 1 + random.nextInt(product.mostLots);
     long collateral = lots * product.price / 5;
-    long maturity = height + (long) LocalNetwork.DEMO.lease() * random.nextInt(4, 30);
+    String month = YearMonth.now(ZoneOffset.UTC).plusMonths(random.nextInt(2, 5)).toString();
+    long settleAt = height + (long) LocalNetwork.DEMO.lease() * random.nextInt(4, 30);
     var request = Request.newBuilder();
     var open =
         request
@@ -121,8 +127,8 @@ final class Traffic {
         .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND)
         .setIndex(product.index)
         .setPublisher(publisher.name())
-        .setMonth(YearMonth.now(ZoneOffset.UTC).plusMonths(random.nextInt(2, 5)).toString())
-        .setCutOff(maturity)
+        .setMonth(month)
+        .setCutOff(opener.cutOffOf(month))
         .setLots(lots)
         .setUnit(product.unit)
         .setPrice(near(product))
@@ -130,7 +136,7 @@ final class Traffic {
         .setSellerCollateral(collateral);
     Result result = opener.ask(request, BRIEFLY);
     if (result.getOutcome() == Result.Outcome.DONE) {
-      book.add(new Trade(opener, product, result.getId(), maturity));
+      book.add(new Trade(opener, product, result.getId(), settleAt));
     } else {
       LockSupport.parkNanos(BRIEFLY.toNanos());
     }

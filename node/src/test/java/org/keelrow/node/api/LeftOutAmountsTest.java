@@ -34,7 +34,9 @@ class LeftOutAmountsTest extends ScriptedApiTestBase {
       for (MatchResult amount : Pattern.compile("(\\w+): 77").matcher(whole).results().toList()) {
         String text = whole.substring(0, amount.start()) + whole.substring(amount.end());
         Result result =
-            operator.calls().execute(TextFormat.parse("party: 'alice' request_id: 'r' " + text, Request.class));
+            operator
+                .calls()
+                .execute(TextFormat.parse("party: 'alice' request_id: 'r' " + text, Request.class));
         assertThat(result.getCode()).as(text).isEqualTo(ErrorCode.INVALID);
         assertThat(result.getDetail()).as(text).contains(amount.group(1));
       }

@@ -127,7 +127,12 @@ class SharesTest extends ScriptedApiTestBase {
     KeelrowClient greedy = client(token("alice", Role.ADMIN).getSecret());
     Request.Builder large = Request.newBuilder().setRequestId("r").setWaitMs(1);
     for (int i = 0; i < 5000; i++) {
-      large.getPostFixingsBuilder().addValuesBuilder().setIndex("index-" + i).setDate("2020-01-06").setValue(0);
+      large
+          .getPostFixingsBuilder()
+          .addValuesBuilder()
+          .setIndex("index-" + i)
+          .setDate("2020-01-06")
+          .setValue(0);
     }
     int taken = 0;
     while (greedy.calls().execute(large.build()).getCode() == ErrorCode.NO_ERROR) {

@@ -1,6 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.keelrow.api.v1.FixingQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
@@ -12,6 +11,7 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.FixingQuery;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Result;
@@ -73,7 +73,9 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
   @Test
   void itOpensNothingAtAPriceFarWorseThanTheIndex() throws Exception {
     done("alice", "post_fixings { values { index: 'LOW' date: '2020-01-06' value: 7 unit: DAY } }");
-    await("the value", () -> calls("alice").listFixings(FixingQuery.getDefaultInstance()).getFixingsCount() > 0);
+    await(
+        "the value",
+        () -> calls("alice").listFixings(FixingQuery.getDefaultInstance()).getFixingsCount() > 0);
     String open =
         "open { peer: 'bob' terms { forward { buyer: FIRST index: 'LOW' publisher: 'alice' month: '2035-03' cut_off: 500000 lots: 1 price: 70 buyer_collateral: 100 seller_collateral: 100 } } }";
     assertThat(run(open).getDetail()).contains("over 10% worse");
