@@ -128,7 +128,7 @@ final class BlockProducer {
     if (chain.rules().edition().isFirst()) {
       return 0;
     }
-    long own = System.currentTimeMillis();
+    long own = desk.clock.millis();
     clocks.add(own);
     return clocks.middle(chain.locked(ledger -> ledger.timeOf(height)).orElse(own));
   }

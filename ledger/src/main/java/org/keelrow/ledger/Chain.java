@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -266,6 +267,16 @@ final class Chain implements Machine<Chain.Applied> {
 
   long height() {
     return ledger.height();
+  }
+
+  /**
+   * How long before the latest block this one was made. Blocks of the first edition have no age.
+   */
+  Duration ageOf(long block) {
+    return locked(
+        state ->
+            Duration.ofMillis(
+                state.timeOf(state.height()).orElse(0) - state.timeOf(block).orElse(0)));
   }
 
   /** That of an account which exists, with no lock. */

@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -46,6 +47,7 @@ import org.keelrow.protocol.rules.Refusal;
 final class Desk implements AutoCloseable {
   final KeeperRoll keepers;
   final UpgradeHold hold;
+  final InstantSource clock;
 
   private final ReplicatedLog<?> log;
   private final Batcher batcher;
@@ -66,6 +68,7 @@ final class Desk implements AutoCloseable {
 
   Desk(
       Params params,
+      InstantSource clock,
       ReplicatedLog<?> log,
       Batcher batcher,
       Intake in,
@@ -75,6 +78,7 @@ final class Desk implements AutoCloseable {
       Feed feed,
       Upgrades upgrades,
       SeatChanges seats) {
+    this.clock = clock;
     this.seats = seats;
     this.keepers = new KeeperRoll(seats.links(), chain);
     this.upgrades = upgrades;
@@ -105,7 +109,10 @@ final class Desk implements AutoCloseable {
           probe().thenCompose(_ -> seats.begin(next)).<Writable>thenApply(_ -> _ -> {});
       case Request.AskWhole _ ->
           probe().<Writable>thenApply(_ -> out -> out.flag(archive.isWhole()));
-      case Request.Upgrade upgrade -> sync().thenCompose(_ -> upgrades.upgrade(upgrade.issuers()));
+      case Request.Upgrade upgrade ->
+          sync()
+              .thenComposeAsync(
+                  _ -> upgrades.upgrade(upgrade.issuers()), Thread::startVirtualThread);
       case Request.AskIssuers(int account, String reference) ->
           read(ledger -> ledger.issuerBook(account, reference));
       case Request.Rehearse(int sender, Item item) ->
@@ -130,7 +137,7 @@ final class Desk implements AutoCloseable {
       case Request.LiftHold(var forsaken) ->
           sync().thenApplyAsync(_ -> hold.liftWithout(forsaken), Thread::startVirtualThread);
       case Request.AskTime _ ->
-          CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
+          CompletableFuture.<Writable>completedFuture(out -> out.i64(clock.millis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
       case Request.AskPostings asked -> postings(asked);

@@ -121,6 +121,7 @@ public final class LedgerServer implements AutoCloseable {
     this.desk =
         new Desk(
             genesis.params(),
+            archiving.clock(),
             log,
             batcher,
             intake,
@@ -161,7 +162,7 @@ public final class LedgerServer implements AutoCloseable {
     loops.repeat("upgrade-hold", hold::review);
     loops.repeat("health", this::checkHealth);
     loops.repeat("cold-scrub", cold::scrubNext);
-    archive.start();
+    archive.start(chain::ageOf);
   }
 
   private @Nullable Problem problem() {

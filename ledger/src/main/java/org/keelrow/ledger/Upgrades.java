@@ -31,7 +31,9 @@ record Upgrades(
             next.issuers().stream().filter(issuer -> !before.contains(issuer)).toList());
     // Any program that follows the rules in force can follow other issuers.
     boolean newRules = !now.edition().includes(supported);
-    Refusal.NOT_READY.unless(!hold.isOn(), "some members' keepers do not follow the ledger yet");
+    Refusal.NOT_READY.unless(
+        hold.liftWithout(List.of()).parties().isEmpty(),
+        "some members' keepers do not follow the ledger yet");
     return CompletableFuture.allOf(
             links.others().stream()
                 .filter(_ -> newRules)

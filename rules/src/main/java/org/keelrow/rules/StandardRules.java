@@ -16,14 +16,14 @@ public final class StandardRules {
   /**
    * These, and the kinds that jars on the class path provide as a {@link ContractRules} service.
    */
-  public static final RuleBook BOOK = new RuleBook(List.of(FORWARD, BALANCE), added());
+  public static final RuleBook BOOK = foundBy(StandardRules.class.getClassLoader());
 
   private StandardRules() {}
 
-  private static List<ContractRules> added() {
+  /** These, and the kinds that this loader's jars provide. */
+  public static RuleBook foundBy(ClassLoader jars) {
     List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2, STRIP));
-    ServiceLoader.load(ContractRules.class, StandardRules.class.getClassLoader())
-        .forEach(added::add);
-    return added;
+    ServiceLoader.load(ContractRules.class, jars).forEach(added::add);
+    return new RuleBook(List.of(FORWARD, BALANCE), added);
   }
 }

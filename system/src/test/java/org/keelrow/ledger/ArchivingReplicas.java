@@ -36,6 +36,9 @@ final class ArchivingReplicas implements AutoCloseable {
   long spareBytes;
   volatile Duration ahead = Duration.ZERO;
 
+  /** How wrong the first replica's clock is. */
+  volatile Duration error = Duration.ZERO;
+
   private final Map<Integer, LedgerServer> servers = new HashMap<>();
   private final Recorder recorder = new Recorder();
 
@@ -45,15 +48,33 @@ final class ArchivingReplicas implements AutoCloseable {
   }
 
   void start(int... seats) throws Exception {
-    var settings =
-        new Archive.Settings(
-            keep, SEGMENT_BYTES, SEGMENT_BYTES >> 10, spareBytes, () -> Instant.now().plus(ahead));
     for (int seat : seats) {
+      var settings =
+          new Archive.Settings(
+              keep,
+              SEGMENT_BYTES,
+              SEGMENT_BYTES >> 10,
+              spareBytes,
+              () -> Instant.now().plus(ahead).plus(seat == 0 ? error : Duration.ZERO));
       servers.put(seat, new LedgerServer(net.config(seat), 30, StandardRules.BOOK, settings));
     }
     for (int seat : seats) {
       net.settle(seat);
     }
+  }
+
+  /** Blocks of the first edition have no times. */
+  void upgrade() {
+    try (var operator = net.operatorOf(1)) {
+      operator.ledger().liftHold(List.of()).join();
+      operator.upgrade(List.of());
+    }
+  }
+
+  boolean isReady(int seat) {
+    return Monitor.ask(net.config(seat))
+        .filter(report -> report.problems().stream().noneMatch(Problem::preventsReadiness))
+        .isPresent();
   }
 
   void stop(int... seats) throws IOException {

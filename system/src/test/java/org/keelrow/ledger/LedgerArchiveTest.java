@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.wire.Request.AskPostings.After;
 
 /** The archive through all that the ledger survives, as a node that asks for its dates sees it. */
@@ -131,10 +132,55 @@ class LedgerArchiveTest {
   }
 
   @Test
+  void neitherANewDiskNorTheLastWholeOneIsReady() throws Exception {
+    try (var ledger = new ArchivingReplicas(folder)) {
+      ledger.start(0, 1, 2);
+      ledger.pay(2);
+      ledger.spareBytes = Long.MAX_VALUE;
+      for (int seat = 0; seat < 2; seat++) {
+        ledger.stop(seat);
+        Disks.wipe(ledger.archive(seat));
+        ledger.start(seat);
+        assertThat(ledger.isReady(seat)).isFalse();
+      }
+      Await.until("the last holder to know", () -> ledger.problems(2).contains(Archive.LAST_COPY));
+      assertThat(ledger.isReady(2)).isFalse();
+
+      ledger.spareBytes = 0;
+      ledger.stop(0);
+      ledger.start(0);
+      Await.until("two whole copies", () -> ledger.isReady(0) && ledger.isReady(2));
+      assertThat(ledger.archive(0).resolve("0000000000.blocks"))
+          .hasSameBinaryContentAs(ledger.archive(2).resolve("0000000000.blocks"));
+    }
+  }
+
+  @Test
+  void oneWrongClockDeletesNothing() throws Exception {
+    try (var ledger = new ArchivingReplicas(folder)) {
+      ledger.keep = Duration.ofDays(30);
+      ledger.start(0, 1, 2);
+      ledger.upgrade();
+      ledger.pay(1);
+      ledger.error = Duration.ofDays(-700);
+      ledger.pay(1);
+      ledger.error = Duration.ofDays(700);
+      ledger.stop(0);
+      Path reviewed = ledger.archive(0).resolve("whole-from");
+      Files.deleteIfExists(reviewed);
+      ledger.start(0);
+
+      Await.until("a review of what to keep", () -> Files.exists(reviewed));
+      assertThat(Disks.files(ledger.archive(0), "0{10}\\..*")).hasSize(2);
+    }
+  }
+
+  @Test
   void itIsKeptForAsLongAsTheOperatorSays() throws Exception {
     try (var ledger = new ArchivingReplicas(folder)) {
       ledger.keep = Duration.ofDays(30);
       ledger.start(0, 1, 2);
+      ledger.upgrade();
       ledger.pay(1);
       ledger.ahead = Duration.ofDays(29);
       ledger.pay(1);

@@ -1,7 +1,9 @@
 package org.keelrow.cli.network;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
@@ -37,6 +39,13 @@ final class NetworkOptions {
         .flatMap(config -> KnownSeats.of(config).earlier().stream())
         .distinct()
         .toList();
+  }
+
+  /** This machine's folder of added kinds of contract, if it has one. */
+  Optional<Path> addedRules() {
+    return folder.any().exists()
+        ? folder.any().homes().stream().map(Home::addedRules).filter(Files::isDirectory).findAny()
+        : Optional.empty();
   }
 
   List<ProcessConfig> nodes() {

@@ -11,8 +11,11 @@ import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.archive.Archive;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Monitor;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.rules.Refused;
@@ -55,7 +58,23 @@ public final class ReplicaCommands {
         .noneMatch(ledger -> ledger.contains(old) || ledger.contains(next))) {
       throw Failure.refused("The ledger has no such replica. See 'keelrow cards'.");
     }
+    for (Home home : site.homes()) {
+      if (home.config().role() == ProcessConfig.Role.LEDGER
+          && Rewiring.lists(List.of(old), home.endpoint())
+          && hasLastCopy(home)) {
+        throw Failure.refused(
+            "Nothing was changed, since "
+                + home.name()
+                + " has the only whole archive. Wait until another replica has copied it.");
+      }
+    }
     swap(site, old, next, screen);
+  }
+
+  private static boolean hasLastCopy(Home replica) {
+    return Monitor.ask(replica.config()).stream()
+        .flatMap(report -> report.problems().stream())
+        .anyMatch(problem -> problem.cause().equals(Archive.LAST_COPY));
   }
 
   @Command(

@@ -2,10 +2,13 @@ package org.keelrow.cli.network;
 
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceConfigurationError;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -66,20 +69,38 @@ public final class VerifyCommand implements Runnable {
           "A node's folder blocks-seen, to compare it with. Default: those of this machine's nodes")
   private List<Path> seen = new ArrayList<>();
 
+  @Option(
+      names = "--rules",
+      paramLabel = "DIR",
+      description =
+          "The jars of the ledger's added kinds of contract, without which it exits with 2. Default: this machine's folder rules")
+  private @Nullable Path rules;
+
   @Mixin private NetworkOptions options;
   @Mixin private Screen screen;
 
   @Override
   public void run() {
     List<Witness> witnesses = new ArrayList<>();
-    try (var export = new FileInputStream(file.toFile())) {
+    try (var export = new FileInputStream(file.toFile());
+        var jars = new URLClassLoader(jars(), StandardRules.class.getClassLoader())) {
       addWitnesses(witnesses);
-      Verification.Report report = Verification.of(export, trust(), StandardRules.BOOK, witnesses);
+      Verification.Report report =
+          Verification.of(export, trust(), StandardRules.foundBy(jars), witnesses);
       show(report);
       witnesses.forEach(this::show);
     } catch (IOException e) {
       throw Failure.refused("Cannot read " + e.getMessage() + ".");
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw Failure.usage("Cannot load the added rules: " + e.getMessage() + ".");
     } catch (WrongExport wrong) {
+      if (wrong.hasUnknownRules()) {
+        throw Failure.usage(
+            file
+                + " is not checked. "
+                + wrong.getMessage()
+                + " Give the folder of their jars with --rules.");
+      }
       throw Failure.refused(file + " does not verify. " + wrong.getMessage());
     } finally {
       witnesses.forEach(Witness::close);
@@ -88,6 +109,21 @@ public final class VerifyCommand implements Runnable {
       throw Failure.refused(
           "It could not be compared. Export more blocks, from a time when that node ran.");
     }
+  }
+
+  private URL[] jars() {
+    Path folder = rules != null ? rules : options.addedRules().orElse(null);
+    List<URL> found = new ArrayList<>();
+    if (folder != null) {
+      try (var jars = Files.newDirectoryStream(folder, "*.jar")) {
+        for (Path jar : jars) {
+          found.add(jar.toUri().toURL());
+        }
+      } catch (IOException e) {
+        throw Failure.usage(folder + " is not a folder that can be read.");
+      }
+    }
+    return found.toArray(URL[]::new);
   }
 
   private Verification.@Nullable Trust trust() {

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.history.Attestor;
 import org.keelrow.ledger.history.ChainHead;
@@ -36,6 +37,9 @@ import org.keelrow.protocol.rules.Refusal;
  * shows nothing until a majority of the replicas is known to have made the same.
  */
 public final class Archive implements Recording.Sink, AutoCloseable {
+  /** The problem of a replica whose disk the history cannot do without. */
+  public static final String LAST_COPY = "archive_last_copy";
+
   /** States take at most about one part in so many of the archive. */
   private static final int STREAM_BYTES_A_STATE_BYTE = 4;
 
@@ -109,8 +113,9 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   }
 
   /** Starts to fill gaps, look for damage and delete what is too old. */
-  public void start() {
-    loops.repeat("archive-fill", repairs::fillNext);
+  public void start(LongFunction<Duration> ageOfBlock) {
+    loops.repeat("archive-fill", () -> repairs.fillNext(ageOfBlock));
+    loops.repeat("archive-copies", repairs::countCopies);
     loops.repeat("archive-scrub", repairs::scrubNext);
   }
 
@@ -160,6 +165,7 @@ public final class Archive implements Recording.Sink, AutoCloseable {
   public synchronized void skipTo(Recording.Tip tip) {
     unagreedStates.clear();
     writer.skipTo(tip.length());
+    repairs.onSnapshot(tip);
     agreed(tip);
   }
 
@@ -212,7 +218,7 @@ public final class Archive implements Recording.Sink, AutoCloseable {
 
   /** Answers the body of another replica's {@link Call#ARCHIVE}. */
   public CompletableFuture<byte[]> serve(byte[] call) {
-    return Background.call(forReplicas, () -> copies.serve(call));
+    return Background.call(forReplicas, () -> copies.serve(call, repairs.isFilling()));
   }
 
   /** Whether it has copied all that the other replicas have. */

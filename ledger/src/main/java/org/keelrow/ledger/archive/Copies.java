@@ -26,7 +26,9 @@ final class Copies {
   private enum Kind {
     STREAM,
     STATE,
-    LAST_STATE
+    LAST_STATE,
+    /** The reply has one empty record if the archive has a gap, and otherwise none. */
+    FILLING
   }
 
   /** No replica that answered has what was asked for. */
@@ -99,6 +101,22 @@ final class Copies {
     throw new Missing(allAnswered);
   }
 
+  /** Whether some other replicas answer, and each of those has yet to copy part of the archive. */
+  boolean othersAreFilling() {
+    boolean answered = false;
+    for (int peer : others()) {
+      try {
+        if (ask(peer, Kind.FILLING, 0, 0, 0).isEmpty()) {
+          return false;
+        }
+        answered = true;
+      } catch (Missing silent) {
+        continue;
+      }
+    }
+    return answered;
+  }
+
   /** That replica's last state in this segment or an earlier one. */
   @Nullable SavedState lastStateAt(int peer, long segment) throws IOException {
     List<Blob> found = ask(peer, Kind.LAST_STATE, segment, 0, 0);
@@ -150,7 +168,7 @@ final class Copies {
   }
 
   /** Answers another replica from this disk alone. */
-  byte[] serve(byte[] call) throws IOException {
+  byte[] serve(byte[] call, boolean filling) throws IOException {
     In in = new In(call);
     Kind kind = in.choice(Kind.values());
     long segment = Math.min(in.count(), stream.segmentOf(agreed.getAsLong()));
@@ -164,6 +182,7 @@ final class Copies {
         switch (kind) {
           case STREAM -> readOwn(offset, bytes);
           case STATE -> states.read(segment, offset, offset + bytes);
+          case FILLING -> filling ? List.of(Blob.EMPTY) : List.of();
           case LAST_STATE ->
               Stream.ofNullable(states.lastUpTo(segment))
                   .map(state -> new Blob(state.encode()))

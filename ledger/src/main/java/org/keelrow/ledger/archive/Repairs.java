@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.raft.Reads;
 import org.keelrow.ledger.wire.RecordFrames;
@@ -45,6 +47,11 @@ final class Repairs {
   private volatile long start = -1;
 
   private volatile boolean filling;
+
+  /** Where the latest gap that a snapshot left ends. Guarded by this. */
+  private long gapEnd;
+
+  private volatile boolean lastCopy;
   private volatile boolean checked;
   private volatile @Nullable String lost;
   private volatile long lostNanos;
@@ -77,25 +84,59 @@ final class Repairs {
     return checked && !filling;
   }
 
-  @Nullable Problem problem() {
-    String what = lost;
-    if (what != null) {
-      return Problem.warning(
-          "archive_damaged",
-          "lacks " + what + ", and no other replica has given it a copy. Restore it from a backup");
-    }
-    return filling
-        ? Problem.warning("archive_filling", "has yet to copy part of its archive from the others")
-        : null;
+  boolean isFilling() {
+    return filling;
   }
 
-  void fillNext() throws InterruptedException {
+  /**
+   * Notes at once whether a snapshot has left a gap, so that the replica is never ready with one.
+   */
+  synchronized void onSnapshot(Recording.Tip tip) {
+    if (LongStream.of(wholeTo.read(0), tip.block().offset())
+        .anyMatch(at -> at < tip.length() && stream.read(at, at + 1).isEmpty())) {
+      filling = true;
+      gapEnd = tip.length();
+    }
+  }
+
+  /**
+   * An operator goes on to the next disk once this replica is ready, so the first two prevent that.
+   */
+  @Nullable Problem problem() {
+    if (filling) {
+      return Problem.waitingFor(
+          "archive_filling",
+          hasRoom.getAsBoolean()
+              ? "a copy of part of its archive from the others"
+              : "room on its disk to copy part of its archive from the others");
+    }
+    if (lastCopy) {
+      return Problem.waitingFor(
+          Archive.LAST_COPY,
+          "another replica to copy its archive, which is the only whole one within reach");
+    }
+    String what = lost;
+    return what == null
+        ? null
+        : Problem.warning(
+            "archive_damaged",
+            "lacks "
+                + what
+                + ", and no other replica has given it a copy. Restore it from a backup");
+  }
+
+  void countCopies() throws InterruptedException {
+    Thread.sleep(PAUSE.dividedBy(3));
+    lastCopy = copies.othersAreFilling();
+  }
+
+  void fillNext(LongFunction<Duration> ageOfBlock) throws InterruptedException {
     Thread.sleep(start < 0 ? PAUSE.dividedBy(10) : PAUSE);
     long end = agreed.getAsLong();
     try {
       if (end > 0) {
         writer.flush();
-        review(end);
+        review(end, ageOfBlock);
         fill(Math.max(start, wholeTo.read(0)), end);
       }
     } catch (IOException e) {
@@ -103,11 +144,11 @@ final class Repairs {
     }
   }
 
-  private void review(long end) throws IOException {
+  private void review(long end, LongFunction<Duration> ageOfBlock) throws IOException {
     if (System.nanoTime() - reviewDueNanos < 0) {
       return;
     }
-    long from = retention.review(end);
+    long from = retention.review(end, ageOfBlock);
     if (from < wholeFrom.read(Long.MAX_VALUE)) {
       wholeTo.write(from, true);
     }
@@ -135,8 +176,15 @@ final class Repairs {
       writer.sync();
       wholeTo.write(at, false);
     }
-    checked |= at >= end;
-    if (filling && at >= end) {
+    // A silent replica may have older history.
+    if (at >= end && retention.first() != null) {
+      noteWholeTo(end);
+    }
+  }
+
+  private synchronized void noteWholeTo(long end) {
+    checked = true;
+    if (filling && end >= gapEnd) {
       filling = false;
       LOG.info("It has copied all that the others have of its archive");
     }

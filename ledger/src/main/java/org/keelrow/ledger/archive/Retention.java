@@ -2,10 +2,10 @@ package org.keelrow.ledger.archive;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retention {
   private final @Nullable Duration keep;
-  private final InstantSource clock;
+
   private final StreamFiles stream;
   private final StateFiles states;
   private final Copies copies;
@@ -32,7 +32,7 @@ final class Retention {
       BooleanSupplier hasRoom) {
     this.hasRoom = hasRoom;
     this.keep = settings.keep();
-    this.clock = settings.clock();
+
     this.stream = stream;
     this.states = states;
     this.copies = copies;
@@ -51,9 +51,10 @@ final class Retention {
   /**
    * Goes through all replicas' states, from the newest back.
    *
+   * @param ageOfBlock by the ledger's own times, which no one replica's clock can move
    * @return the offset from which the stream is to be whole
    */
-  long review(long length) throws IOException {
+  long review(long length, LongFunction<Duration> ageOfBlock) throws IOException {
     List<Integer> answering = new ArrayList<>(copies.others());
     SavedState oldest = null;
     for (SavedState state = lastUpTo(stream.segmentOf(length), answering);
@@ -63,7 +64,8 @@ final class Retention {
       if (states.in(state.segment()) == null && hasRoom.getAsBoolean()) {
         var _ = copies.copyState(state.segment());
       }
-      if (state.offset() == 0 || (isOld(state) && states.in(state.segment()) != null)) {
+      if (state.offset() == 0
+          || (isOld(ageOfBlock.apply(state.height())) && states.in(state.segment()) != null)) {
         first = state;
         deleteBefore(state);
         return state.offset();
@@ -75,8 +77,8 @@ final class Retention {
     return oldest == null ? 0 : oldest.offset();
   }
 
-  private boolean isOld(SavedState state) {
-    return keep != null && state.epochMs() <= clock.millis() - keep.toMillis();
+  private boolean isOld(Duration age) {
+    return keep != null && age.compareTo(keep) >= 0;
   }
 
   /** Drops from the list the replicas that are silent. */

@@ -89,7 +89,7 @@ public final class Verification {
           new WrongExport("The file is damaged, or is no export: " + e.getMessage() + "."));
     } catch (UnsupportedEdition e) {
       signatures.fail(
-          new WrongExport(Long.MAX_VALUE, "It cannot be replayed, since " + e.getMessage() + "."));
+          WrongExport.withUnknownRules("It cannot be replayed, since " + e.getMessage() + "."));
     } catch (WrongExport e) {
       signatures.fail(e);
     } finally {

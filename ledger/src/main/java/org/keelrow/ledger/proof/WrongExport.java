@@ -4,6 +4,9 @@ package org.keelrow.ledger.proof;
 public final class WrongExport extends Exception {
   private static final long serialVersionUID = 1;
 
+  /** After every block, so that any true fault is reported first. */
+  private static final long UNKNOWN_RULES = Long.MAX_VALUE;
+
   private final long block;
 
   /** The fault is not in any block. */
@@ -14,6 +17,15 @@ public final class WrongExport extends Exception {
   WrongExport(long block, String why) {
     super(why);
     this.block = block;
+  }
+
+  static WrongExport withUnknownRules(String why) {
+    return new WrongExport(UNKNOWN_RULES, why);
+  }
+
+  /** Whether no fault was found, but the rest needs rules that this program lacks. */
+  public boolean hasUnknownRules() {
+    return block == UNKNOWN_RULES;
   }
 
   static WrongExport at(long block, String why) {
