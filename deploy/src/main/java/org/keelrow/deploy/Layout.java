@@ -80,6 +80,7 @@ public final class Layout {
     try {
       // It can be megabytes, and there can be a thousand machines.
       for (Site site : sites.subList(1, sites.size())) {
+        PlainFiles.createFolder(site.folder()); // One with only a standby has none yet.
         Files.createLink(site.genesisFile(), first);
         PlainFiles.syncFolder(site.folder());
       }
