@@ -201,6 +201,13 @@ class ProceduresTest extends OnAMachineTestBase {
     keelrow("contract settle-alone " + id + " --as bob").done();
     await("the ledger's payout", () -> contract("bob", id).getPhase() == Contract.Phase.ENDED);
     assertThat(contract("bob", id).getPayout()).isEqualTo(1000);
+
+    Path export = folder.resolve("history.bin");
+    keelrow("ledger export " + export).done();
+    assertThat(keelrow("ledger verify " + export).done()).contains("follow the rules");
+    assertThat(
+            keelrow("ledger verify " + export + " --rules " + folder.resolve("classes")).failed(2))
+        .contains("deposit.1");
   }
 
   private String aNodeGoesOnUnderANewIdentity(Home alice) throws Exception {
