@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.keelrow.net.Connection;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Warnings;
@@ -25,6 +26,9 @@ final class Inbound implements FrameHandler {
   /** The most messages that one thread checks at a time. */
   private static final int MAIL_A_DELIVERY = 8;
 
+  /** What decoding adds to the size of a message, or of each change in one. */
+  private static final int HEAP_AN_ITEM = 64;
+
   /** What one read of a connection has brought so far. */
   private static final class Reading {
     final List<Mail> mail = new ArrayList<>();
@@ -38,8 +42,13 @@ final class Inbound implements FrameHandler {
   private final Credits credits;
   private final SignaturesAhead ahead;
   private final Tally tally;
+  private final BooleanSupplier isOverrun;
   private final Runnable whenDelivered;
 
+  /**
+   * @param isOverrun whether mail must be dropped. Pausing is not enough, since each further
+   *     connection brings one more read
+   */
   Inbound(
       Hash network,
       Directory directory,
@@ -47,7 +56,9 @@ final class Inbound implements FrameHandler {
       Credits credits,
       SignaturesAhead ahead,
       Tally tally,
+      BooleanSupplier isOverrun,
       Runnable whenDelivered) {
+    this.isOverrun = isOverrun;
     this.whenDelivered = whenDelivered;
     this.network = network;
     this.directory = directory;
@@ -59,11 +70,16 @@ final class Inbound implements FrameHandler {
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
+    if (isOverrun.getAsBoolean()) {
+      tally.messagesDropped.increment();
+      return;
+    }
     Hash sendingNode = Hash.read(new In(connection.peer().bytes()));
     Reading reading = readings.computeIfAbsent(connection, _ -> new Reading());
     reading.bytes += frame.length;
     try {
       for (In in = new In(frame).format(Message.FORMAT); !in.isDone(); ) {
+        Malformed.unless(in.offset() < Mail.FRAME_BYTES, "too much mail in one frame");
         Mail mail = Mail.read(in);
         Status.Listing sender = directory.listing(mail.from());
         // A mismatch need not be an attack: one of the two nodes may be a block behind.
@@ -72,6 +88,7 @@ final class Inbound implements FrameHandler {
             && sender.profile().node().equals(sendingNode)) {
           credits.onHeard(mail.from(), sendingNode);
           reading.mail.add(mail);
+          reading.bytes += (long) HEAP_AN_ITEM * Math.max(1, mail.message().weight());
         } else {
           tally.messagesDropped.increment();
         }

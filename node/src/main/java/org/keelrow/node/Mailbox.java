@@ -69,6 +69,10 @@ final class Mailbox {
     return next != null && (next.isChecked() || !(next.isBegun() || isLeftToOthers()));
   }
 
+  long bytes() {
+    return bytes.get();
+  }
+
   boolean isEmpty() {
     return deliveries.isEmpty();
   }

@@ -173,7 +173,8 @@ public final class Node implements Host, AutoCloseable {
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();
     Inbound inbound =
-        new Inbound(network.id(), directory, hosted, credits, ahead, tally, this::onInput);
+        new Inbound(
+            network.id(), directory, hosted, credits, ahead, tally, this::isOverrun, this::onInput);
     this.peers =
         new Peers(transport, config.proxy() == null, RelayChoice.from(directory)::of, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
@@ -232,6 +233,10 @@ public final class Node implements Host, AutoCloseable {
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
     useStandby(config.standby());
+  }
+
+  private boolean isOverrun() {
+    return shards.stream().mapToLong(Shard::mailBytes).sum() > Runtime.getRuntime().maxMemory() / 4;
   }
 
   /** Takes the other copy that its config names now. */

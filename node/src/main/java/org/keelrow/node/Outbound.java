@@ -21,8 +21,6 @@ import org.keelrow.protocol.party.Effects;
  * same way, so it is checked like any other. The parties repeat what goes unanswered.
  */
 final class Outbound {
-  private static final int FRAME_BYTES = 64 << 10;
-
   private final Peers peers;
   private final Directory directory;
   private final Tally tally;
@@ -58,7 +56,7 @@ final class Outbound {
           continue;
         }
         Frame frame = filling.get(peer);
-        if (frame == null || frame.bytes.size() >= FRAME_BYTES) {
+        if (frame == null || frame.bytes.size() >= Mail.FRAME_BYTES) {
           frame = new Frame(peer);
           filling.put(peer, frame);
           frames.add(frame);

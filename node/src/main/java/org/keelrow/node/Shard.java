@@ -100,6 +100,10 @@ final class Shard {
     return room;
   }
 
+  long mailBytes() {
+    return mailbox.bytes();
+  }
+
   void whenRoom(Runnable resume) {
     mailbox.whenRoom(resume);
   }

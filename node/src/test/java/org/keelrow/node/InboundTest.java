@@ -39,6 +39,8 @@ class InboundTest {
   private final Directory directory = new Directory(Ed25519.SCHEME);
   private final Credits credits = new Credits(Params.DEFAULT, directory, () -> 0);
 
+  private boolean overrun;
+
   @Test
   void endsWhoseMailCameFromTheNodeThatTheyListShareItsCredit() throws Exception {
     assertThat(holdsUpTheHonestEndAfterMailFrom(listed)).isTrue();
@@ -49,17 +51,49 @@ class InboundTest {
     assertThat(holdsUpTheHonestEndAfterMailFrom(Identity.generate())).isFalse();
   }
 
+  @Test
+  void noMoreOfAFrameIsDecodedThanANodeWouldSend() throws Exception {
+    listAll();
+    mail(HONEST, listed);
+    Out frame = new Out().u8(Message.FORMAT);
+    while (frame.size() < Mail.FRAME_BYTES) {
+      frame.put(ping(HONEST));
+    }
+    send(frame.put(ping(SILENT)), listed);
+    assertThat(CreditProbe.holdsUp(credits, SELF, SILENT, HONEST))
+        .as("the last was read")
+        .isFalse();
+  }
+
+  @Test
+  void noMailIsDecodedWhileTooMuchWaits() throws Exception {
+    overrun = true;
+    assertThat(holdsUpTheHonestEndAfterMailFrom(listed)).as("it was read").isFalse();
+  }
+
   private boolean holdsUpTheHonestEndAfterMailFrom(Identity node) throws InterruptedException {
-    List<Status> listings =
-        List.of(listing(SELF, own), listing(SILENT, listed), listing(HONEST, listed));
-    directory.apply(new Block(1, false, List.of(), listings));
+    listAll();
     mail(HONEST, listed);
     mail(SILENT, node);
     return CreditProbe.holdsUp(credits, SELF, SILENT, HONEST);
   }
 
-  /** The frame is read, and not delivered, so the party needs no shard. */
+  private void listAll() {
+    List<Status> listings =
+        List.of(listing(SELF, own), listing(SILENT, listed), listing(HONEST, listed));
+    directory.apply(new Block(1, false, List.of(), listings));
+  }
+
+  private static Mail ping(int from) {
+    return new Mail(from, SELF, new ContractMessage.Ping(Hash.ZERO, false));
+  }
+
   private void mail(int from, Identity node) throws InterruptedException {
+    send(new Out().u8(Message.FORMAT).put(ping(from)), node);
+  }
+
+  /** The frame is read, and not delivered, so the party needs no shard. */
+  private void send(Out mail, Identity node) throws InterruptedException {
     Map<Integer, Shard> hosted =
         Maps.asMap(
             Set.of(SELF),
@@ -68,20 +102,24 @@ class InboundTest {
             });
     Inbound inbound =
         new Inbound(
-            Hash.ZERO, directory, hosted, credits, new SignaturesAhead(), new Tally(), () -> {});
+            Hash.ZERO,
+            directory,
+            hosted,
+            credits,
+            new SignaturesAhead(),
+            new Tally(),
+            () -> overrun,
+            () -> {});
     CountDownLatch read = new CountDownLatch(1);
     FrameHandler reader =
         (connection, frame) -> {
           inbound.onFrame(connection, frame);
           read.countDown();
         };
-    Mail mail = new Mail(from, SELF, new ContractMessage.Ping(Hash.ZERO, false));
     try (Transport receiver = new Transport(own, null, 1);
         Transport sender = new Transport(node, null, 1)) {
       Endpoint endpoint = receiver.listen(Address.loopback(0), _ -> true, reader).endpoint();
-      sender
-          .connectOnDemand(endpoint, (_, _) -> {})
-          .send(new Out().u8(Message.FORMAT).put(mail).toBytes());
+      sender.connectOnDemand(endpoint, (_, _) -> {}).send(mail.toBytes());
       assertThat(read.await(20, SECONDS)).isTrue();
     }
   }

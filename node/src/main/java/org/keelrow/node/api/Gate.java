@@ -12,6 +12,7 @@ import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.RoutingStatus;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.Status;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
@@ -56,6 +58,23 @@ final class Gate implements DecoratingHttpServiceFunction {
     this.connections = connections;
     this.heapBytes = limits.heapBytes();
     this.issued = Share.ofHeap(heapBytes);
+  }
+
+  /**
+   * Refusals need the headers for another origin too, so those are added outside the check. That
+   * layer answers preflights itself, which are therefore counted outside it.
+   */
+  Function<HttpService, HttpService> around(ConsoleOrigins origins) {
+    return api ->
+        origins
+            .admitting(api.decorate(this))
+            .decorate(
+                (next, context, request) -> {
+                  if (context.routingContext().status() == RoutingStatus.CORS_PREFLIGHT) {
+                    passOver(context, request);
+                  }
+                  return next.serve(context, request);
+                });
   }
 
   /** The largest message that the call at this path takes. */

@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.Clients;
@@ -93,6 +94,25 @@ class ConnectionsTest extends ScriptedApiTestBase {
     try (Socket socket = connect(head)) {
       assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("401");
     }
+  }
+
+  @Test
+  void aConnectionThatLeavesTooManyPreflightsUnreadIsClosed() throws Exception {
+    byte[] preflights =
+        ("OPTIONS /keelrow.v1.Keelrow/GetNode HTTP/1.1\r\nHost: node\r\nOrigin: http://other\r\n"
+                + "Access-Control-Request-Method: POST\r\n\r\n")
+            .repeat(1000)
+            .getBytes(US_ASCII);
+    try (Socket unread = connect("")) {
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                for (int thousands = 0; thousands < 500; thousands++) {
+                  unread.getOutputStream().write(preflights);
+                }
+              });
+    }
+    assertThat(http("/health", "", null).statusCode()).isEqualTo(200);
   }
 
   @Test
