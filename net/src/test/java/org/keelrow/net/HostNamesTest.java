@@ -207,10 +207,10 @@ class HostNamesTest {
     awaitProblem(problems, "(at 127.0.0.2, Connection refused)");
     begin(Outage.IMPOSTOR, NAME, port);
     awaitProblem(problems, "(at 127.0.0.2, unexpected identity");
-    server.listen(new Address("127.0.0.3", port), _ -> false, (_, _) -> {});
+    server.listen(new Address("127.0.0.4", port), _ -> false, (_, _) -> {});
     begin(Outage.HANGS, NAME, port);
     awaitProblem(problems, "(the look-up of peer.test gets no answer)");
-    name(NAME, "127.0.0.3");
+    name(NAME, "127.0.0.4");
     hanging.complete(List.of());
     awaitProblem(problems, "does not let this process in");
     name(NAME, HERE);

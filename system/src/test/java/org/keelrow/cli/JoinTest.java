@@ -68,7 +68,7 @@ class JoinTest extends OnAMachineTestBase {
     var open =
         CompletableFuture.supplyAsync(
             () ->
-                on("laptop", "contract open " + TRADE + "150,000 --ref T1 --cut-off " + maturity));
+                on("laptop", "contract open " + TRADE + "150,000 --ref T1 --confirm --cut-off " + maturity));
     approveAsBob();
     open.join().done();
 
@@ -145,7 +145,7 @@ class JoinTest extends OnAMachineTestBase {
     var waiting = ContractQuery.newBuilder().setParty("bob").setNeedsDecision(true).build();
     await("the ask", () -> bob.calls().listContracts(waiting).getContractsCount() > 0);
     long ask = bob.calls().listContracts(waiting).getContracts(0).getAsks(0).getId();
-    keelrow("contract approve T1 --as bob --ask=" + ask).done();
+    keelrow("contract approve T1 --as bob --confirm --ask=" + ask).done();
   }
 
   private static boolean isAtRest(PartySummary party) {

@@ -50,7 +50,7 @@ class KeptMachineTest extends KeptMachineTestBase {
   @ValueSource(strings = {"0.5.0", "0.6.0"})
   void allThatALaterReleaseStoredIsThereAndTradingGoesOn(String release) throws Exception {
     start(release);
-    awaitStatus(0, "edition 3");
+    awaitStatus(0, "edition 4");
 
     assertThat(keelrow("money --as miller").done()).contains("49 handed-off leases are not judged");
     String settle = "contract settle CROWD-1 --price 24.65 --request-id crowd --as miller";
@@ -207,7 +207,7 @@ class KeptMachineTest extends KeptMachineTestBase {
         .containsPattern("FFA-1004 .* retrying");
     importThePoolsRow();
 
-    assertThat(keelrow("replica upgrade").done()).contains("edition 3 with forward.2");
+    assertThat(keelrow("replica upgrade").done()).contains("edition 4 with forward.2");
     Path values =
         Files.writeString(
             folder.resolve("values.csv"),
