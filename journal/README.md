@@ -128,6 +128,11 @@ is a measurement, investigation or review, which decides no design.
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached. **Partly replaced** by [thirty-thousand-nodes](thirty-thousand-nodes.md), at replicas.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill. **Current.**
 
+## Rules that ended a kind of bug
+
+- [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
+- [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
+
 ## A node's speed
 
 - [node-store](node-store.md): The node's own disk. **Current.**

@@ -2,6 +2,32 @@
 
 Each page says how a bug showed, its cause, its fix, its test and what that cost.
 
+## Bugs of 0.7.0
+
+- [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
+- [chain-2](chain-2.md): `ledger verify` rejected an honest ledger that had an added kind of contract.
+- [chain-7](chain-7.md): One wrong clock pruned the archive.
+- [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
+- [ci-6](ci-6.md): A test of host names found its port taken.
+- [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
+- [limit-2](limit-2.md): A copy of one replica's key named an issuer, and so made money.
+- [limit-3](limit-3.md): A planned folder began a second, empty log at new keepers.
+- [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
+- [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
+- [member-10](member-10.md): A restored node kept the lost machine's address.
+- [member-2](member-2.md): A backup with absolute paths in its config could not be restored.
+- [quorum-2](quorum-2.md): Segments were checked only in the page cache.
+- [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
+- [quorum-6](quorum-6.md): A damaged audit file was converted in part.
+- [sleep-5](sleep-5.md): A waking first end paid a new rate for the days that it had slept.
+- [spec-3](spec-3.md): Preflights with no token ran a node out of memory.
+- [spec-4](spec-4.md): A card that `replica admit` refused kept a replica's rights.
+- [spec-5](spec-5.md): One frame of pings killed a hub's node.
+- [twin-10](twin-10.md): An agent ran any JVM flags that it was sent.
+- [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
+- [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
+- [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.
+
 ## Bugs of 0.6.0, by kind
 
 - [The quorum rested on one keeper](one-shared-keeper.md): read-4, vault-3, known-9, disk-1 and disk-2.
