@@ -68,7 +68,9 @@ class JoinTest extends OnAMachineTestBase {
     var open =
         CompletableFuture.supplyAsync(
             () ->
-                on("laptop", "contract open " + TRADE + "150,000 --ref T1 --confirm --cut-off " + maturity));
+                on(
+                    "laptop",
+                    "contract open " + TRADE + "150,000 --ref T1 --confirm --cut-off " + maturity));
     approveAsBob();
     open.join().done();
 

@@ -7,8 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
@@ -17,14 +18,19 @@ import org.keelrow.deploy.Site;
 class KeptMachineOf07Test extends KeptMachineTestBase {
   @TempDir Path elsewhere;
 
-  @Test
-  void allThatItStoredIsThereAndTradingGoesOn() throws Exception {
-    start("0.7.0");
+  @ParameterizedTest
+  @CsvSource({"0.7.0, true", "after-0.7.0, false"})
+  void allThatItStoredIsThereAndTradingGoesOn(String build, boolean hasAThaw) throws Exception {
+    start(build);
 
     theHistoryIsAsItWas();
     policiesAndTokensHold();
     theIssuersOrdersGoOn();
     theBackupBringsTheSleeperBack();
+    if (hasAThaw) {
+      assertThat(keelrow("contract settle THAWED --price 24.65 --wait 2m --as newcomer").done())
+          .contains("+$3,000.00");
+    }
     theStandbyTakesOver();
     contractsAndPotsPay();
     theLedgerVerifiesFromItsGenesis();
