@@ -184,6 +184,7 @@ is a measurement, investigation or review, which decides no design.
 
 ## Testing and reviews
 
+- [open-bugs](open-bugs.md): Fixes that were begun, and leads. **Record.**
 - [manual](manual.md): Guides by task, and references that a test holds to the source. **Current.**
 - [quick-suite](quick-suite.md): Where the suite spent its 24 minutes, and how its tests now run side by side. **Current.**
 - [simulator](simulator.md): Simulating the real state machines against cheats. **Current.**

@@ -4,6 +4,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.7.0
 
+- [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
+- [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
+- [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
+- [teller-1](teller-1.md): After any standstill of the ledger, `keelrow events` gives every earlier event a wrong time, for good.
+- [teller-2](teller-2.md): After 90 days, the exact repeat of a done payment is `FAILED`, as "used for a different request".
+- [teller-3](teller-3.md): The console's policy form trusts a removed publisher again.
+- [teller-4](teller-4.md): After the replicas' clocks were wrong, a day's statement does not add up to its closing balance.
+- [teller-5](teller-5.md): A node without a rules jar says "Your node collects at maturity", gives block 0 for it, and does not collect.
 - [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
 - [chain-2](chain-2.md): `ledger verify` rejected an honest ledger that had an added kind of contract.
 - [chain-7](chain-7.md): One wrong clock pruned the archive.
