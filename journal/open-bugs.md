@@ -8,8 +8,8 @@
 | `sleepers` | caveat-11, caveat-1, caveat-2 | Pricing by the highest term passes in the simulator, and its script was not run. Notices that keepers send pass there too, but **both scripts still show their bugs on real processes**, for a cause that was not found. They also break five tests, and let a lying keeper cost its owner a cent a contract. |
 | `limit-4` | limit-4 | Its tests pass, and two fail without it. Its script needs `nft`, and proved nothing. |
 | `keepers` | What a member can send to a keeper | A draft, with no known results. |
-| `added-interest` | caveat-3, caveat-4 | A draft, with no known results. |
-| `files` | Misread files | A draft, with no known results. |
+| `added-interest` | caveat-3, caveat-4 | A draft, with no known results. It also has the pages of the fixed bugs about prices and dates. |
+| `files` | caveat-5, caveat-10, caller-4 to 6, caller-10, caller-11 | The seven scripts and their controls held, and its test fails without it. The linters and the tests on networks were not run, and the console lacks its new options. |
 
 ## Leads
 

@@ -33,7 +33,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HostNamesTest {
   private static final String NAME = "peer.test";
   private static final String HERE = "127.0.0.1";
-  private static final String ELSEWHERE = "127.0.0.2";
+
+  /** No other test uses 127.0.7.x, so a port that is free here is free there too. */
+  private static final String ELSEWHERE = "127.0.7.2";
 
   /** With this tick nothing times out, so a dial that waits for a timeout fails its test. */
   private static final Duration PATIENT = Duration.ofMinutes(1);
@@ -95,16 +97,16 @@ class HostNamesTest {
   @ParameterizedTest
   @EnumSource
   void aProxyIsFollowedAsItsNameAppearsAndMovesAndThenFails(Outage outage) throws Exception {
-    ServerSocket first = proxy("127.0.0.3", 0);
+    ServerSocket first = proxy("127.0.7.3", 0);
     int proxyPort = first.getLocalPort();
     Transport client = transport(new Address("proxy.test", proxyPort), PATIENT, resolver);
     name(NAME, HERE);
-    name("proxy.test", "127.0.0.3");
+    name("proxy.test", "127.0.7.3");
     assertReaches(client);
 
     first.close();
-    proxy("127.0.0.4", proxyPort);
-    name("proxy.test", "127.0.0.4");
+    proxy("127.0.7.4", proxyPort);
+    name("proxy.test", "127.0.7.4");
     assertReaches(client);
 
     begin(outage, "proxy.test", proxyPort);
@@ -115,19 +117,19 @@ class HostNamesTest {
   @Test
   void eachAddressOfANameIsTried() throws Exception {
     begin(Outage.SILENT_ADDRESS, NAME, port);
-    name(NAME, "127.0.0.3", ELSEWHERE, HERE);
+    name(NAME, "127.0.7.3", ELSEWHERE, HERE);
     assertReaches(transport(null, PATIENT, resolver));
   }
 
   @Test
   void aNameThatHasMovedGoesBeforeTheLastAddress() {
     resolver.book.put("key", InetAddress.ofLiteral(HERE), true);
-    name(NAME, ELSEWHERE, "127.0.0.3");
+    name(NAME, ELSEWHERE, "127.0.7.3");
     var candidates = new Candidates(resolver, peer.address(), "key", Link.Kind.CONFIGURED);
     candidates.lookUp.join();
     assertThat(candidates.now())
         .map(InetSocketAddress::getHostString)
-        .containsExactly(ELSEWHERE, HERE, "127.0.0.3");
+        .containsExactly(ELSEWHERE, HERE, "127.0.7.3");
   }
 
   @Test
@@ -204,13 +206,13 @@ class HostNamesTest {
     awaitProblem(
         problems, "cannot dial " + peer.address() + " (the name peer.test does not resolve)");
     begin(Outage.REFUSING_ADDRESS, NAME, port);
-    awaitProblem(problems, "(at 127.0.0.2, Connection refused)");
+    awaitProblem(problems, "(at 127.0.7.2, Connection refused)");
     begin(Outage.IMPOSTOR, NAME, port);
-    awaitProblem(problems, "(at 127.0.0.2, unexpected identity");
-    server.listen(new Address("127.0.0.4", port), _ -> false, (_, _) -> {});
+    awaitProblem(problems, "(at 127.0.7.2, unexpected identity");
+    server.listen(new Address("127.0.7.4", port), _ -> false, (_, _) -> {});
     begin(Outage.HANGS, NAME, port);
     awaitProblem(problems, "(the look-up of peer.test gets no answer)");
-    name(NAME, "127.0.0.4");
+    name(NAME, "127.0.7.4");
     hanging.complete(List.of());
     awaitProblem(problems, "does not let this process in");
     name(NAME, HERE);
