@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds the segments of each served log, and fetches from the log's other keepers those that its
- * records list and its disk lacks. None of this holds up a vote.
+ * records list and its disk lacks. None of this holds up a vote, but the keeper is not ready while
+ * it lacks one, since an operator may then give up another disk.
  */
 final class Histories implements AutoCloseable {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Histories.class));
@@ -51,16 +52,23 @@ final class Histories implements AutoCloseable {
   private final SyncLoop loop;
   private final Peers peers;
   private final Map<Fingerprint, OfLog> logs = new ConcurrentHashMap<>();
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history").factory());
+
+  /** One for the config's nodes and one for guests, whose keepers may be slow on purpose. */
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("history-", 0).factory());
 
   private final class OfLog {
     final Fingerprint id;
     final SegmentFiles files;
     final SegmentScrubber scrubber;
     final AtomicLong bytes = new AtomicLong();
-    volatile int missing;
-    int listed;
+
+    /** The end of the list at the last look, if the disk had all of it. */
+    volatile @Nullable Segment wholeTo;
+
+    /** How many looks in a row have fetched none of what it lacks. */
+    final AtomicLong fruitless = new AtomicLong();
+
     int glances;
 
     OfLog(Fingerprint id) {
@@ -69,26 +77,52 @@ final class Histories implements AutoCloseable {
       scrubber = new SegmentScrubber(files);
     }
 
-    void glance() throws IOException, InterruptedException {
+    /** By the list as it is now. From any thread. */
+    boolean isWhole() {
+      long known =
+          wholeTo instanceof Segment end && end.equals(committed(end.name().number()))
+              ? end.name().number()
+              : 0;
+      for (Segment next; (next = committed(++known)) != null; ) {
+        if (!next.isRetired() && !files.holds(next.name())) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /**
+     * A guest can list what nobody has. So it holds up only the first catching up since the start,
+     * and only until nothing has come for a round.
+     */
+    boolean isWaitedFor() {
+      return !peers.roster().isGuest(id)
+          || (fruitless.get() < GLANCES_A_ROUND
+              && loop.call(
+                  () -> peers.log(id) instanceof Peers.ServedLog log && !log.hasCaughtUp()));
+    }
+
+    synchronized void glance() throws IOException, InterruptedException {
       boolean due = glances++ % GLANCES_A_ROUND == 0;
-      if (!scrubber.step() || due || missing > 0 || committed(listed + 1L) != null) {
+      if (!scrubber.step() || due || !isWhole()) {
         List<Segment> all = Segment.all(this::committed);
-        listed = all.size();
         Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
-        fetch(Segment.filesOf(all).stream().filter(name -> !held.contains(name)).toList());
+        List<SegmentName> lacking =
+            Segment.filesOf(all).stream().filter(name -> !held.contains(name)).toList();
+        wholeTo = lacking.isEmpty() && !all.isEmpty() ? all.getLast() : null;
+        fruitless.updateAndGet(looks -> lacking.isEmpty() ? 0 : looks + 1);
+        fetch(lacking);
       }
     }
 
     private void fetch(List<SegmentName> lacking) throws IOException, InterruptedException {
-      int left = lacking.size();
-      missing = left;
       try (var others = new RemoteHolders(transport, id, loop.call(() -> keepersOf(id)))) {
         Copies copies = others.and(files);
         for (SegmentName name : lacking) {
           if (room.test(id, name.size()) && copies.fetch(name)) {
-            missing = --left;
+            fruitless.set(0);
             bytes.addAndGet(name.size());
             Thread.sleep(Duration.ofNanos(name.size() * NANOS_PER_BYTE));
           }
@@ -125,7 +159,13 @@ final class Histories implements AutoCloseable {
   /** The loop must be running. */
   void start(Quotas quotas) {
     room = quotas::hasRoomForMore;
-    thread.execute(this::run);
+    threads.execute(() -> run(false));
+    threads.execute(() -> run(true));
+  }
+
+  /** Whether the disk has every segment that a log lists. From any thread. */
+  boolean isWhole(Fingerprint log) {
+    return of(log).isWhole();
   }
 
   /** The disk that a log's segments take. From any thread. */
@@ -149,25 +189,35 @@ final class Histories implements AutoCloseable {
   }
 
   @Nullable Problem problem() {
-    int missing = peers.roster().byLog().keySet().stream().mapToInt(log -> of(log).missing).sum();
-    return missing == 0
-        ? null
-        : Problem.warning(
-            "history_missing", "has yet to get " + missing + " segments of its nodes' history");
+    Roster roster = peers.roster();
+    List<OfLog> lacking =
+        roster.byLog().keySet().stream().map(this::of).filter(log -> !log.isWhole()).toList();
+    if (lacking.isEmpty()) {
+      return null;
+    }
+    return new Problem(
+        lacking.stream().anyMatch(OfLog::isWaitedFor) ? Problem.Kind.WAITING : Problem.Kind.WARNING,
+        "history_missing",
+        "has yet to get all the history of %d of its nodes, such as %s"
+            .formatted(
+                lacking.size(),
+                lacking.stream().map(log -> roster.name(log.id)).sorted().limit(3).toList()));
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
-    thread.close();
+    threads.shutdownNow();
+    threads.close();
   }
 
-  private void run() {
+  private void run(boolean guests) {
     try {
       while (true) {
         for (Fingerprint log : peers.roster().byLog().keySet()) {
           try {
-            of(log).glance();
+            if (peers.roster().isGuest(log) == guests) {
+              of(log).glance();
+            }
           } catch (IOException e) {
             WARNINGS.warn("Cannot keep the history of log {}: {}", log.brief(), e.toString());
           }

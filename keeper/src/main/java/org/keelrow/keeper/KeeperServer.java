@@ -70,7 +70,7 @@ public final class KeeperServer implements AutoCloseable {
     listener = listening.listen(loop.transport(), listen, peers::admits, calls);
     loop.start(
         () -> {
-          peers.tick();
+          peers.tick(histories::isWhole);
           vault.tick();
         });
     sealCheck = new SealCheck(vault, loop, peers::isWaitedFor);

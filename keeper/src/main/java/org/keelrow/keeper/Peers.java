@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ final class Peers implements AutoCloseable {
     final Acceptor acceptor;
     private final List<Path> setsAside;
     private List<Endpoint> dialled = List.of();
-    private boolean wasCurrent;
+    private boolean announced;
+    private boolean hasCaughtUp;
     private boolean wasDamaged;
 
     /** Where it ended when it last refused a later log. */
@@ -96,6 +98,11 @@ final class Peers implements AutoCloseable {
       return acceptor.status() == Status.CURRENT;
     }
 
+    /** Whether it has been current, with all the history, at any time since the start. */
+    boolean hasCaughtUp() {
+      return hasCaughtUp;
+    }
+
     boolean isDamaged() {
       return replica.condition() == Replica.Condition.DAMAGED;
     }
@@ -130,9 +137,12 @@ final class Peers implements AutoCloseable {
       return replica.isBlank() && setsAside.stream().anyMatch(Files::exists);
     }
 
-    private void tick() {
+    private void tick(Predicate<Fingerprint> hasHistory) {
       acceptor.tick();
-      if (isCurrent() && !wasCurrent) {
+      announced &= isCurrent();
+      if (isCurrent() && !announced && hasHistory.test(id)) {
+        announced = true;
+        hasCaughtUp = true;
         LOG.info("Caught up for node {}, at entry {}", node(), replica.head().seq());
       }
       if (isDamaged() && !wasDamaged) {
@@ -140,7 +150,6 @@ final class Peers implements AutoCloseable {
             "The records of node {} differ from their seal, so they will be copied from a peer",
             node());
       }
-      wasCurrent = isCurrent();
       wasDamaged = isDamaged();
     }
 
@@ -218,8 +227,8 @@ final class Peers implements AutoCloseable {
     redial();
   }
 
-  void tick() {
-    logs().forEach(ServedLog::tick);
+  void tick(Predicate<Fingerprint> hasHistory) {
+    logs().forEach(log -> log.tick(hasHistory));
     stalled =
         logs.values().stream()
             .filter(log -> !log.isCurrent() && log.acceptor.isNeededForQuorum())

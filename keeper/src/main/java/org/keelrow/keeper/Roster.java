@@ -19,9 +19,13 @@ import org.keelrow.net.ProcessConfig.Served;
  *
  * @param logs the log that each node's TLS identity may use
  * @param configured the other keepers that its own config names
+ * @param own the logs that its own config names
  */
 record Roster(
-    Map<Fingerprint, Served> byLog, Map<Fingerprint, Fingerprint> logs, Set<Endpoint> configured) {
+    Map<Fingerprint, Served> byLog,
+    Map<Fingerprint, Fingerprint> logs,
+    Set<Endpoint> configured,
+    Set<Fingerprint> own) {
   /** Throws {@link IllegalArgumentException} if a node is listed with two logs. */
   static Roster of(List<Served> nodes) {
     return of(nodes, List.of());
@@ -40,7 +44,12 @@ record Roster(
     return new Roster(
         Map.copyOf(byLog),
         Map.copyOf(logs),
-        nodes.stream().flatMap(node -> node.keepers().stream()).collect(toSet()));
+        nodes.stream().flatMap(node -> node.keepers().stream()).collect(toSet()),
+        nodes.stream().map(Served::logId).collect(toSet()));
+  }
+
+  boolean isGuest(Fingerprint log) {
+    return !own.contains(log);
   }
 
   boolean isNodeOf(Fingerprint log, Fingerprint identity) {

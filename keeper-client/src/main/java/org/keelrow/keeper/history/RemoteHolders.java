@@ -1,6 +1,7 @@
 package org.keelrow.keeper.history;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,11 @@ public final class RemoteHolders implements AutoCloseable {
   private static final long BYTES_PER_MS = 250;
 
   private static final long POLL_MS = 50;
+
+  /** A keeper that cannot send this much in one wait makes no progress. */
+  private static final int LEAST_PIECE_BYTES = 64 << 10;
+
+  private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Transport transport;
   private final Fingerprint log;
@@ -69,8 +75,28 @@ public final class RemoteHolders implements AutoCloseable {
       }
     }
 
+    /** Each piece has its own wait. Pieces grow while they come quickly, to save round trips. */
     @Override
     public byte @Nullable [] read(SegmentName name, int offset, int length) throws IOException {
+      ByteBuffer all = ByteBuffer.allocate(length);
+      for (int most = LEAST_PIECE_BYTES; all.hasRemaining(); ) {
+        int asked = Math.min(most, all.remaining());
+        long began = System.nanoTime();
+        byte[] piece = readPiece(name, offset + all.position(), asked);
+        if (piece == null || piece.length != asked) {
+          return null;
+        }
+        all.put(piece);
+        most =
+            System.nanoTime() - began < QUICK_NANOS
+                ? 2 * asked
+                : Math.max(LEAST_PIECE_BYTES, asked / 2);
+      }
+      return all.array();
+    }
+
+    private byte @Nullable [] readPiece(SegmentName name, int offset, int length)
+        throws IOException {
       try {
         return SegmentCall.bytesIn(call(new SegmentCall.Read(name, offset, length), length));
       } catch (Malformed e) {

@@ -51,6 +51,11 @@ public final class SegmentFiles implements Holder.Local {
     return names;
   }
 
+  /** Whether it is among the {@link #names}. */
+  public boolean holds(SegmentName name) {
+    return !damaged.contains(name) && Files.exists(pathOf(name));
+  }
+
   @Override
   public byte @Nullable [] read(SegmentName name, int offset, int length) {
     Path path = pathOf(name);
