@@ -46,6 +46,21 @@ class StartingSnapshotTest {
   }
 
   @Test
+  void aThawClearsNoOtherClaimThoughTheAddressesBeginAlike() {
+    Status.Contract frozen = claim(3, null);
+    Hash twin = new Hash(3, 0, 0, 1);
+    var thawed =
+        new Status.Contract(twin, 0, OWN, ContractVersion.initial(twin), null, 0, false, true);
+
+    snapshot.add(9, List.of(frozen, thawed));
+    assertThat(directory.isClaimed(frozen.address())).isTrue();
+    directory.apply(new Block(10, false, List.of(), List.of(thawed)));
+
+    assertThat(directory.isClaimed(frozen.address())).isTrue();
+    assertThat(directory.isClaimed(twin)).isFalse();
+  }
+
+  @Test
   void partsOfASnapshotThatNeverEndedAreDropped() {
     snapshot.add(8, List.of(claim(1, new Status.Window(0, 5, 9))));
     assertThat(last(9, RECORDED)).containsExactly(RECORDED);

@@ -94,6 +94,20 @@ final class Chain {
     return status == null || status.thawed() ? null : status;
   }
 
+  /** How an item names a version, under the edition in force. */
+  long named(long version) {
+    return ledger.rules().edition().itemsActOnce() ? version : 0;
+  }
+
+  /** A cheat lets neither its party nor its keepers answer its claim on a channel or contract. */
+  boolean wouldUndoItsCheat(int account, Answer answer) {
+    return !world.plan.isHonest(account)
+        && !(answer instanceof Answer.OnLease)
+        && Subject.status(ledger, answer) instanceof Status status
+        && status.answerWindow() instanceof Status.Window window
+        && window.sender() == account;
+  }
+
   Status.Balance balance(int account) {
     return requireNonNull(ledger.balance(account));
   }

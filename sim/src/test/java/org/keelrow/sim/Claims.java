@@ -74,9 +74,10 @@ final class Claims {
   }
 
   void claimContract(ContractTerms terms) {
-    submit(
-        List.of(terms.first(), terms.second()),
-        new Item.ClaimContract(terms, anyOrNone(loot.ofContract(terms))));
+    Cosigned<ContractVersion> version = anyOrNone(loot.ofContract(terms));
+    Status.Contract status = world.chain.ledger.contract(terms.address());
+    long floor = version == null && status != null ? world.chain.named(status.shown().number()) : 0;
+    submit(List.of(terms.first(), terms.second()), new Item.ClaimContract(terms, version, floor));
   }
 
   void claimContract(ContractTerms terms, ContractVersion version) {

@@ -39,7 +39,6 @@ final class Defences {
     world.chain.watchers.add(block -> block.statuses().forEach(this::check));
     world.chain.watchers.add(block -> block.statuses().forEach(this::checkFloor));
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteClaim));
-    world.chain.watchers.add(block -> block.statuses().forEach(this::waive));
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteTerm));
   }
 
@@ -139,15 +138,6 @@ final class Defences {
     }
     Status.Lease status = world.chain.ledger.lease(settled.lease());
     return status != null && status.potPaid() != null && status.potPaid().first() == share;
-  }
-
-  /** An end that claims a contract gives up what reached it after it decided to. */
-  private void waive(Status status) {
-    if (status instanceof Status.Contract contract && contract.window() != null) {
-      of(contract.window().sender(), contract.address())
-          .tailMap(contract.shown().number(), false)
-          .clear();
-    }
   }
 
   /** Promise 2: a lease that backs an honest end's contract is not void. */

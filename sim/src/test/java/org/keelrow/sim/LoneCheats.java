@@ -74,8 +74,10 @@ final class LoneCheats {
   private void proveAll(Status.Channel channel) {
     Cosigned<ChannelVersion> shown = world.chain.ledger.signedChannel(channel.id());
     Hash root = shown == null ? Hash.ZERO : shown.body().root();
+    long named = world.chain.named(world.chain.channel(channel.id()).shown());
     for (int slot : loot.proxies(root).keySet()) {
-      claims.submit(channel.accounts(), new Item.ProveProxy(channel.id(), loot.prove(root, slot)));
+      claims.submit(
+          channel.accounts(), new Item.ProveProxy(channel.id(), loot.prove(root, slot), named));
     }
   }
 }

@@ -83,6 +83,18 @@ class LoneRulesTest {
   }
 
   @Test
+  void aCopyOfAProofDoesNothingUnderAHigherVersion() {
+    handOff();
+    ask(version(5, 0, proxy));
+    Item proof = new Item.ProveProxy(id, new Item.Proven(proxy, List.of()), 5);
+    run(HUB, proof, 0);
+    world.chain.submitNow("keeper", new Answer.OnChannel(version(6, 0, proxy)));
+    world.run(1);
+
+    assertThat(world.chain.submitNow(HUB, proof)).isEqualTo(Refusal.ALREADY_DONE);
+  }
+
+  @Test
   void aStubCountsOnlyForItsReserve() {
     handOff();
     Proxy stub = proxy.repaying(Side.SECOND);
@@ -183,7 +195,12 @@ class LoneRulesTest {
 
   private @Nullable Refusal prove(Proxy leaf) {
     Refusal refusal =
-        world.chain.submitNow(HUB, new Item.ProveProxy(id, new Item.Proven(leaf, List.of())));
+        world.chain.submitNow(
+            HUB,
+            new Item.ProveProxy(
+                id,
+                new Item.Proven(leaf, List.of()),
+                world.chain.named(world.chain.channel(id).shown())));
     world.run(1);
     return refusal;
   }

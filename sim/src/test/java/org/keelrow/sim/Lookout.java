@@ -78,7 +78,10 @@ final class Lookout {
   /** An answer that is waiting already takes no more work, and one reply serves for both. */
   private void submit(List<Answer> answers) {
     for (Answer answer : answers) {
-      if (keepers.watching && !stopped && waiting.add(answer)) {
+      if (keepers.watching
+          && !stopped
+          && !world.chain.wouldUndoItsCheat(keepers.account, answer)
+          && waiting.add(answer)) {
         world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
       } else {
         tower.onReply(answer);

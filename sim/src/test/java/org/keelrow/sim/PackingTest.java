@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -102,6 +103,7 @@ class PackingTest {
   void aPackedContractThatIsClaimedComesBackWithItsTerms() {
     scene.awaitTheEnd();
     ContractView ended = scene.view(ALICE, contract);
+    world.run(9 * LEASE);
     pack(packable());
     Archive.BY_KEY.forEach(kind -> assertThat(live(kind)).as(kind.name()).isEmpty());
 
@@ -113,6 +115,51 @@ class PackingTest {
     alice.archive.hasArrived = false;
     scene.restart(ALICE);
     assertThat(scene.view(ALICE, contract).terms()).isEqualTo(ended.terms());
+  }
+
+  @Test
+  void aClosedLeaseAndItsContractStayWhileAMandateRuns() {
+    long mandated = settleEarly();
+    world.run(mandated - world.height() - 1);
+    pack(packable().stream().filter(one -> one.since() < world.height()).toList());
+    assertThat(live(Records.Kind.LEASE)).hasSize(1);
+    assertThat(live(Records.Kind.CONTRACT)).as("each stays for a whole mandate").hasSize(2);
+
+    pack(packable());
+    assertThat(live(Records.Kind.LEASE)).as("its party refuses to drop it").hasSize(1);
+    world.run(2 * Scene.WINDOW);
+    pack(packable());
+    assertThat(live(Records.Kind.LEASE)).isEmpty();
+  }
+
+  @Test
+  void whatWasPackedTooSoonGoesBackToTheKeepers() {
+    settleEarly();
+    List<List<Write>> groups = packable().stream().map(Packable::records).toList();
+    List<Write> all = groups.stream().flatMap(List::stream).toList();
+    alice.kill();
+    alice.archive.records.apply(all);
+    alice.keepers.disk.apply(all.stream().map(one -> new Write(one.key(), null)).toList());
+    alice.start();
+    world.run(1);
+
+    run("", new Command.Unpack(groups));
+
+    assertThat(live(Records.Kind.LEASE)).hasSize(2);
+    all.forEach(one -> assertThat(alice.keepers.disk.get(one.key())).isEqualTo(one.value()));
+  }
+
+  /** Ends a long contract as well as the first, and gives the last height of its mandate. */
+  private long settleEarly() {
+    Hash early = scene.open(20 * LEASE);
+    long mandated =
+        alice.leases().stream()
+            .mapToLong(lease -> requireNonNull(lease.term()).mandates().getFirst().last())
+            .max()
+            .orElseThrow();
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(early, 0L)));
+    scene.awaitTheEnd();
+    return mandated;
   }
 
   private Reply run(String id, Command command) {

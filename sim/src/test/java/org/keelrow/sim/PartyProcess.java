@@ -286,7 +286,8 @@ final class PartyProcess {
   }
 
   private void submit(Submission submission) {
-    if (host.answers || !(submission instanceof Answer)) {
+    if (!(submission instanceof Answer answer)
+        || (host.answers && !world.chain.wouldUndoItsCheat(host.account, answer))) {
       effect(() -> world.chain.send(host, submission, true));
     }
   }

@@ -290,6 +290,7 @@ class StaleCloseTest {
     Hash torn = openUntilOnlyBobHoldsTheVersion();
     long own = channel(BOB).version().number();
     assertThat(own).isGreaterThan(stands);
+    bobAnswersNothing();
     int id = channel(BOB).status().id();
     assertThat(scene.world.chain.submitNow(BOB, new Item.ClaimChannel(id, null))).isNull();
     scene.world.run(5 * WINDOW);
@@ -329,6 +330,7 @@ class StaleCloseTest {
     scene.open(2 * LEASE);
     scene.world.run(1);
     long answered = channel(BOB).version().number();
+    bobAnswersNothing();
     openUntilOnlyBobHoldsTheVersion();
     int id = channel(BOB).status().id();
     scene.world.host(BOB).kill();
@@ -339,6 +341,11 @@ class StaleCloseTest {
 
     assertThat(channel(BOB).reason())
         .contains("claimed it, and the ledger then showed the stale version " + answered);
+  }
+
+  private void bobAnswersNothing() {
+    scene.world.host(BOB).answers = false;
+    scene.world.host(BOB).keepers.watching = false;
   }
 
   /** Alice's contract, and her crossed proposal of its proxy as her hub could show it. */

@@ -182,7 +182,7 @@ class ThawTest {
     scene.done(scene.pay(ALICE, contract, 7));
     world.run(1);
     world.host(ALICE).kill();
-    world.chain.submitNow(BOB, new Item.ClaimContract(terms, null));
+    world.chain.submitNow(BOB, claimOfTheFloor());
     world.run(WINDOW + 2);
     world.host(ALICE).start();
     world.run(LEASE);
@@ -227,7 +227,7 @@ class ThawTest {
     claimTheLatest();
     awaitTheThaw();
     long first = world.height();
-    world.chain.submitNow(BOB, new Item.ClaimContract(terms, null));
+    world.chain.submitNow(BOB, claimOfTheFloor());
     world.run(2);
     awaitTheThaw();
 
@@ -300,6 +300,10 @@ class ThawTest {
     Thaw thaw = new Thaw(contract, status().claimedAt(), number, world.height() + 9);
     world.wires.deliver(
         new Wires.Letter(BOB, ALICE, new ContractMessage.Thawing(0, thaw, sign(BOB, thaw))));
+  }
+
+  private Item claimOfTheFloor() {
+    return new Item.ClaimContract(terms, null, status().shown().number());
   }
 
   private void claimTheLatest() {

@@ -29,6 +29,7 @@ import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.LedgerQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.StatementQuery;
@@ -45,11 +46,9 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** A desk's history on real processes, whose clock is so fast that it is packed within seconds. */
 class HistoryTest extends OnAMachineTestBase {
@@ -75,6 +74,7 @@ class HistoryTest extends OnAMachineTestBase {
     done("transfer { to: 'bob' amount: 7 }");
     made.replaceAll(
         (request, _) -> calls().execute(request)); // What a repeat says while it is live.
+    awaitTheEndOfMandates();
     await("all of it to leave the live records", this::isPacked);
     List<Object> books = books();
     assertThat(books.toString()).contains(contract, "CONTRACT_ENDED", "transfer");
@@ -92,6 +92,17 @@ class HistoryTest extends OnAMachineTestBase {
         .isEqualTo(books.getFirst());
 
     damagedFilesAreMended(books.getFirst());
+  }
+
+  /** Nothing of the contract is packed sooner. */
+  private void awaitTheEndOfMandates() throws Exception {
+    var calls = calls();
+    Callable<Long> height = () -> calls.getLedger(LedgerQuery.getDefaultInstance()).getHeight();
+    long end = height.call() + new Margins(QUICK).mandate();
+    while (height.call() < end) {
+      long next = Math.min(end, height.call() + QUICK.lease());
+      await("block " + next, () -> height.call() >= next);
+    }
   }
 
   private void eachKeeperIsEmptiedWhileTheNodeIsAwayWithNoDisk() throws Exception {
@@ -206,18 +217,8 @@ class HistoryTest extends OnAMachineTestBase {
 
   /** Only the last record of events, and of the audit trail, stays. */
   private boolean isPacked() {
-    List<Records.Kind> live = new ArrayList<>();
-    try (var options = new Options();
-        var db = RocksDB.openReadOnly(options, home("alice").data().resolve("records").toString());
-        var each = db.newIterator()) {
-      for (each.seekToFirst(); each.isValid(); each.next()) {
-        if (each.key().length > 4 && each.key()[4] < Records.Kind.values().length) {
-          live.add(Records.kind(each.key()));
-        }
-      }
-    } catch (RocksDBException changing) {
-      return false;
-    }
+    List<Records.Kind> live =
+        LiveRecords.keysAt(home("alice")).stream().map(Records::kind).toList();
     return Collections.disjoint(live, Archive.BY_KEY)
         && Collections.frequency(live, Records.Kind.EVENTS) == 1
         && Collections.frequency(live, Records.Kind.AUDIT) == 1;

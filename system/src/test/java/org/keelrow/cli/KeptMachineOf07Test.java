@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
+import org.keelrow.protocol.store.Records;
 
 /** A folder of 0.7.0, with the stored formats that were new in that release. */
 class KeptMachineOf07Test extends KeptMachineTestBase {
@@ -24,6 +26,7 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     start(build);
 
     theHistoryIsAsItWas();
+    whatItPackedTooSoonIsLiveAgain();
     policiesAndTokensHold();
     theIssuersOrdersGoOn();
     theBackupBringsTheSleeperBack();
@@ -56,6 +59,19 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
         .containsSubsequence("open", "settle", "transfer", "revoke", "hand_off");
     assertThat(keelrow("transfer trader-1 99 --request-id paid --as trader-0").failed(1))
         .contains("REQUEST_REUSED");
+  }
+
+  /** The settled contract's mandate still runs, and keepers defend only live records. */
+  private void whatItPackedTooSoonIsLiveAgain() throws Exception {
+    String shown = keelrow("contract show SETTLED --json --as trader-0").done();
+    for (Records.Kind kind : List.of(Records.Kind.CONTRACT, Records.Kind.LEASE)) {
+      await(
+          "its " + kind + " to be put back",
+          () ->
+              LiveRecords.keysAt(home("traders-0")).stream()
+                  .filter(key -> Records.kind(key) == kind)
+                  .anyMatch(key -> shown.contains(HexFormat.of().formatHex(Records.id(key)))));
+    }
   }
 
   private void policiesAndTokensHold() {

@@ -110,7 +110,7 @@ final class EveryItem {
             0,
             In.MAX_CENTS,
             cosigned(new ChannelVersion(0, 4, 0, 0, proxy.locks(closed), proxy.leaf()), HUB)));
-    run(HUB, new Item.ProveProxy(0, new Item.Proven(proxy, List.of())));
+    run(HUB, new Item.ProveProxy(0, new Item.Proven(proxy, List.of()), 4));
     run(
         A,
         new Item.ClaimChannel(
@@ -126,6 +126,7 @@ final class EveryItem {
     run(B, new Item.CollectPot(collected.address()));
     long claimedAt = requireNonNull(ledger.contract(contract.address())).claimedAt();
     run(A, new Item.ThawContract(cosigned(new Thaw(contract.address(), claimedAt, 9, 1000), B)));
+    run(A, new Item.ClaimContract(contract, null, 9));
   }
 
   private void accountsAndChannels() {

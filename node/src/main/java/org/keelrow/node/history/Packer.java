@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.history.Segment;
@@ -74,6 +75,7 @@ public final class Packer {
 
   private volatile @Nullable Problem gap;
   private boolean soughtGaps;
+  private boolean unpacked;
   private long endedDueAt;
   private long readingNanos;
 
@@ -105,6 +107,7 @@ public final class Packer {
     try {
       for (boolean first = true; ; first = false) {
         try {
+          unpacked = unpacked || unpack(host.health().height());
           oldFiles.convert();
           if (!first) {
             pass(host.health().height());
@@ -118,11 +121,36 @@ public final class Packer {
           // The next pass goes on from the records.
         }
         Thread.sleep(
-            Comparators.max(LEAST_REST, window.plusNanos(REST_PER_READING * readingNanos)));
+            unpacked
+                ? Comparators.max(LEAST_REST, window.plusNanos(REST_PER_READING * readingNanos))
+                : LEAST_REST.plusNanos(REST_PER_READING * readingNanos));
       }
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Has parties put back what was packed too soon. Says whether there is none. */
+  private boolean unpack(long height) throws InterruptedException {
+    if (!segments.hasAllRecords()) {
+      return false;
+    }
+    boolean none = true;
+    for (int account : host.accounts()) {
+      for (Records.Kind kind : List.of(Records.Kind.LEASE, Records.Kind.CONTRACT)) {
+        for (byte[] from = Records.prefix(account, kind); ; ) {
+          List<Packable> found =
+              PackedTooSoon.find(history.live, finder, from, height, DROPS_UNDER_WAY);
+          if (found.isEmpty()) {
+            break;
+          }
+          tell(Map.of(account, found), Command.Unpack::new);
+          from = Records.justAfter(found.getLast().key());
+          none = false;
+        }
+      }
+    }
+    return none;
   }
 
   private void pass(long height) throws IOException, InterruptedException {
@@ -239,7 +267,7 @@ public final class Packer {
         }
       }
       history.add(draft);
-      drop(byAccount);
+      tell(byAccount, Command.DropPacked::new);
       if (ofEvents) {
         byAccount.forEach((account, all) -> eventsFrom.put(account, all.getLast().key()));
       }
@@ -270,7 +298,9 @@ public final class Packer {
         : segments.holds(one.account(), events.getFirst().number(), events.getLast().number());
   }
 
-  private void drop(Map<Integer, List<Packable>> byAccount) throws InterruptedException {
+  private void tell(
+      Map<Integer, List<Packable>> byAccount, Function<List<List<Write>>, Command> command)
+      throws InterruptedException {
     Semaphore room = new Semaphore(DROPS_UNDER_WAY);
     AtomicBoolean refused = new AtomicBoolean();
     for (List<Packable> all : byAccount.values()) {
@@ -280,7 +310,7 @@ public final class Packer {
         host.submit(
             some.getFirst().account(),
             "",
-            new Command.DropPacked(some.stream().map(Packable::records).toList()),
+            command.apply(some.stream().map(Packable::records).toList()),
             reply -> {
               refused.compareAndSet(false, !(reply instanceof Reply.Done));
               room.release(count);
@@ -288,7 +318,7 @@ public final class Packer {
       }
     }
     room.acquire(DROPS_UNDER_WAY);
-    Refusal.OVERLOADED.unless(!refused.get(), "a party has not dropped what was packed");
+    Refusal.OVERLOADED.unless(!refused.get(), "a party has not moved its records");
   }
 
   private static long sizeOf(Write record) {

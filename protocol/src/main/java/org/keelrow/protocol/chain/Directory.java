@@ -2,14 +2,13 @@ package org.keelrow.protocol.chain;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -58,8 +57,7 @@ public final class Directory implements Keyring {
 
   private final AtomicInteger unjudgedPots = new AtomicInteger();
 
-  /** The first eight bytes of each claimed contract's address. Guarded by itself. */
-  private final LongSet claimed = new LongOpenHashSet();
+  private final Set<Hash> claimed = ConcurrentHashMap.newKeySet();
 
   private final IntPredicate hosted;
 
@@ -167,20 +165,16 @@ public final class Directory implements Keyring {
   }
 
   public void noteClaim(Status.Contract contract) {
-    synchronized (claimed) {
-      if (contract.thawed()) {
-        claimed.remove(contract.address().w0());
-      } else {
-        claimed.add(contract.address().w0());
-      }
+    if (contract.thawed()) {
+      claimed.remove(contract.address());
+    } else {
+      claimed.add(contract.address());
     }
   }
 
   /** Whether a contract of one of the process's parties has been claimed, and not thawed. */
   public boolean isClaimed(Hash contract) {
-    synchronized (claimed) {
-      return claimed.contains(contract.w0());
-    }
+    return claimed.contains(contract);
   }
 
   public Status.Rules rules() {

@@ -108,6 +108,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 3;
   }
 
+  /** Whether an item acts only on the state that it is for, so that no copy of it acts again. */
+  public boolean itemsActOnce() {
+    return number >= 4;
+  }
+
   /** Whether both ends can have a frozen contract go on. */
   public boolean hasThaws() {
     return number >= 3;

@@ -45,6 +45,7 @@ public sealed interface Item extends Writable {
       case 10 ->
           new ClaimContract(
               ContractTerms.read(in), in.maybe(i -> Cosigned.read(i, ContractVersion::read)));
+      case ClaimContract.AT_A_FLOOR -> new ClaimContract(ContractTerms.read(in), null, named(in));
       case HandOff.TAG -> HandOff.readFull(in);
       case 12 -> new PayProxy(in.id(), Proven.read(in));
       case 13 -> new ReleasePot(Cosigned.read(in, Release::read));
@@ -70,9 +71,17 @@ public sealed interface Item extends Writable {
               in.count(),
               in.cents(),
               in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
-      case ProveProxy.TAG -> new ProveProxy(in.id(), Proven.read(in));
+      case ProveProxy.TAG -> new ProveProxy(in.id(), Proven.read(in), 0);
+      case ProveProxy.IN_A_VERSION -> new ProveProxy(in.id(), Proven.read(in), named(in));
       default -> throw new Malformed("unknown item");
     };
+  }
+
+  /** The number of the version that an item names. One that names none has another layout. */
+  private static long named(In in) {
+    long number = in.count();
+    Malformed.unless(number > 0, "an item in the wrong layout");
+    return number;
   }
 
   /** A proxy and its Merkle proof in the version of its channel that the ledger shows. */
@@ -243,12 +252,30 @@ public sealed interface Item extends Writable {
     }
   }
 
-  /** Starts to freeze a contract; with no version, at version 0. */
-  record ClaimContract(ContractTerms terms, @Nullable Cosigned<ContractVersion> version)
+  /**
+   * Starts to freeze a contract.
+   *
+   * @param floor with no version, what it shows: the number that the last thaw gave, or version 0
+   */
+  record ClaimContract(ContractTerms terms, @Nullable Cosigned<ContractVersion> version, long floor)
       implements Item {
+    static final int AT_A_FLOOR = 22;
+
+    public ClaimContract {
+      Malformed.unless(version == null || floor == 0, "a claim shows a version or a floor");
+    }
+
+    public ClaimContract(ContractTerms terms, @Nullable Cosigned<ContractVersion> version) {
+      this(terms, version, 0);
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(10).put(terms).maybe(version);
+      if (floor > 0) {
+        out.u8(AT_A_FLOOR).put(terms).count(floor);
+      } else {
+        out.u8(10).put(terms).maybe(version);
+      }
     }
   }
 
@@ -473,13 +500,19 @@ public sealed interface Item extends Writable {
 
   /**
    * Lets lone withdrawals from an open channel draw on what a proxy pays by its lease's verdict.
+   *
+   * @param version the number of the version that it is proved in; 0 under edition 3
    */
-  record ProveProxy(int channel, Proven proxy) implements Item {
+  record ProveProxy(int channel, Proven proxy, long version) implements Item {
     static final int TAG = 31;
+    static final int IN_A_VERSION = 32;
 
     @Override
     public void write(Out out) {
-      out.u8(TAG).count(channel).put(proxy);
+      out.u8(version > 0 ? IN_A_VERSION : TAG).count(channel).put(proxy);
+      if (version > 0) {
+        out.count(version);
+      }
     }
   }
 

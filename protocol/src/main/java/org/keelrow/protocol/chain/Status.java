@@ -29,6 +29,16 @@ public sealed interface Status extends Writable
   /** The accounts that it concerns. */
   List<Integer> accounts();
 
+  /** The window in which a higher version can be shown, if one is open. */
+  default @Nullable Window answerWindow() {
+    return switch (this) {
+      case Channel channel -> channel.window != null ? channel.window : channel.lone.window();
+      case Lease lease -> lease.window;
+      case Contract contract -> contract.window;
+      default -> null;
+    };
+  }
+
   /** Whether every follower gets it, to keep its {@link Directory}. */
   default boolean isPublic() {
     return !(this instanceof Balance || this instanceof Lease || this instanceof Contract);
@@ -285,11 +295,6 @@ public sealed interface Status extends Writable
 
     private int tag() {
       return lone.count() > 0 ? WITHDRAWN_ALONE : unjudged > 0 || barred > 0 ? 9 : 3;
-    }
-
-    /** The window in which a higher version can be shown: a claim's, or a lone withdrawal's. */
-    public @Nullable Window answerWindow() {
-      return window != null ? window : lone.window();
     }
 
     /** Whether this party may send no more fast hand-offs from it. */

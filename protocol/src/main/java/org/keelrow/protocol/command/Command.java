@@ -429,6 +429,11 @@ public sealed interface Command {
   record DropPacked(List<List<Write>> groups) implements Command {}
 
   /**
+   * From the party's own node: only its archive holds these records, and keepers still need them.
+   */
+  record Unpack(List<List<Write>> groups) implements Command {}
+
+  /**
    * Answered with a {@link Summary}. Single objects and lists are read through {@code Views}.
    *
    * @param saved whether to wait until all that it shows is saved, so that no restart takes it back

@@ -129,6 +129,7 @@ final class State {
    */
   Plan plan(int sender, Item item, long height) {
     Plan plan = effectOf(sender, item, height);
+    Repeats.refuse(this, item);
     long price = Prices.of(item, params, accounts.directory(), channels.count());
     return plan.at(Math.max(plan.price(), price));
   }

@@ -103,6 +103,7 @@ final class Commands {
           c.requests.atOnce(id, first, () -> new Reply.Done(first.meaning(), c.height(), null));
       case Command.PutNotes put -> putNotes(put.notes());
       case Command.DropPacked packed -> new PackedDrops(c, machines).drop(packed);
+      case Command.Unpack packed -> new PackedDrops(c, machines).putBack(packed);
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
   }

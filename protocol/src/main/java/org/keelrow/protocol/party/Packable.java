@@ -9,6 +9,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.party.contract.EndedContract;
 import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.lease.EndedLeases;
 import org.keelrow.protocol.rules.RuleBook;
@@ -52,11 +53,18 @@ public record Packable(List<Write> records, List<Event> events, long since, long
         case REQUEST -> ofRequest(record, RequestState.decode(0, value));
         case LEASE ->
             ofLease(
-                record, EndedLeases.endOf(Records.account(key), Views.address(key), value, params));
+                record,
+                EndedLeases.horizonOf(Records.account(key), Views.address(key), value, params));
         case CONTRACT ->
             ofContract(
                 record,
-                EndedContract.in(live, Records.account(key), Views.address(key), value, rules));
+                EndedContract.in(
+                    live,
+                    Records.account(key),
+                    Views.address(key),
+                    value,
+                    rules,
+                    new Margins(params)));
         default -> null;
       };
     }
@@ -79,8 +87,14 @@ public record Packable(List<Write> records, List<Event> events, long since, long
           : new Packable(List.of(record), List.of(), since, request.height + params.retention());
     }
 
-    private @Nullable Packable ofLease(Write record, OptionalLong end) {
-      return end.isEmpty() ? null : ended(List.of(record), end.getAsLong(), 0);
+    private @Nullable Packable ofLease(Write record, OptionalLong horizon) {
+      return horizon.isEmpty()
+          ? null
+          : new Packable(
+              List.of(record),
+              List.of(),
+              horizon.getAsLong(),
+              new Margins(params).papersUntil(horizon.getAsLong()));
     }
 
     /** The record of an open stays pending, since its outcome is the contract. */
@@ -94,16 +108,11 @@ public record Packable(List<Write> records, List<Event> events, long since, long
           records.add(new Write(key, value));
         }
       }
-      return ended(records, contract.endedAt(), contract.neededUntil());
+      return new Packable(records, List.of(), contract.horizon(), contract.keptUntil());
     }
 
     private long young() {
       return Math.min(WINDOWS_LIVE * params.window(), params.lease());
-    }
-
-    private Packable ended(List<Write> records, long end, long neededUntil) {
-      long expiry = Math.max(end + params.retention(), neededUntil);
-      return new Packable(records, List.of(), end + params.lease(), expiry);
     }
   }
 }

@@ -45,12 +45,7 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
     if (window == null || key == null) {
       return null;
     }
-    // A keeper is honest to its party, so it does not overturn that party's own claim.
-    int[] defenders =
-        status.accounts().stream()
-            .mapToInt(Integer::intValue)
-            .filter(party -> status instanceof Status.Lease || party != window.sender())
-            .toArray();
+    int[] defenders = status.accounts().stream().mapToInt(Integer::intValue).toArray();
     return new Watched(subjectOf(key), shown, window.end(), height, defenders, NO_ANSWER);
   }
 

@@ -164,6 +164,27 @@ class FastHandOffsTest {
   }
 
   @Test
+  void aCopyOfAClaimFromBeforeItDoesNotClaimIt() {
+    Item earlier = new Item.ClaimLease(lease, m.active(lease, 1, HANDED_AT - 1));
+    m.until(HANDED_AT - 2);
+    m.run(A, earlier);
+    m.run(H1, fast);
+    m.endWindows();
+    assertThat(m.send(A, earlier)).isEqualTo(Refusal.ALREADY_DONE);
+  }
+
+  @Test
+  void aClaimOnItDoesNotFirstActAsAnAnswerInAWindowFromBeforeIt() {
+    Item claim = claim(m.active(lease, 2, 99));
+    m.until(HANDED_AT - 2);
+    m.run(A, new Item.ClaimLease(lease, m.active(lease, 1, HANDED_AT - 1)));
+    m.run(H1, fast);
+    assertThat(m.send(B, claim)).isEqualTo(Refusal.ALREADY_DONE);
+    m.endWindows();
+    m.run(B, claim);
+  }
+
+  @Test
   void aWindowFromBeforeItCanVoidIt() {
     m.until(HANDED_AT - 2);
     m.run(A, new Item.ClaimLease(lease, null));

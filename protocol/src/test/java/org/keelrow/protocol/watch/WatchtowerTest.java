@@ -56,16 +56,15 @@ class WatchtowerTest {
   }
 
   @Test
-  void aClaimIsNotAnsweredWithItsSendersRecords() {
+  void aClaimIsAnsweredWithItsSendersRecordsToo() {
     Status contract =
         new Status.Contract(ADDRESS, CLAIMANT, VICTIM, ContractVersion.initial(ADDRESS), WINDOW);
     ContractVersion later = new ContractVersion(ADDRESS, 3, 2, Hash.ZERO, false, 0, Blob.EMPTY);
     Answer answer = new Answer.OnContract(new Cosigned<>(later, SIGNATURE, SIGNATURE));
-    Write own = hold(CLAIMANT, contract, answer);
+    hold(CLAIMANT, contract, answer);
     hold(CLAIMANT, channel(4, WINDOW), onChannel(9));
-    assertThat(block(100, contract, channel(4, WINDOW))).isEmpty();
-    assertThat(tower.onSave(own)).isEmpty();
-    assertThat(tower.onSave(hold(VICTIM, contract, answer))).hasSize(1);
+    assertThat(block(100, contract, channel(4, WINDOW)))
+        .containsExactlyInAnyOrder(encoded(answer), encoded(onChannel(9)));
   }
 
   @Test

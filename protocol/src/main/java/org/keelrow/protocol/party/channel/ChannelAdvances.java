@@ -223,6 +223,7 @@ final class ChannelAdvances {
     if (shown.number() != status.shown() || lacks <= 0) {
       return;
     }
+    long named = c.directory.edition().itemsActOnce() ? status.shown() : 0;
     MerkleTree tree = channel.inFlight.slots.tree.with(ProxySlots.leaves(changes));
     for (LeaseToChannel.ProxyDecided proxy : decidedAfter(c, channel, debtor, changes)) {
       long share = proxy.shares().of(channel.side);
@@ -230,7 +231,7 @@ final class ChannelAdvances {
       if (share > 0 && !debtor.proved.get(proxy.slot()) && (lacks > 0 || debtor.proofsRepeat)) {
         c.submit(
             new Item.ProveProxy(
-                channel.id(), new Item.Proven(proxy.proxy(), tree.proof(proxy.slot()))));
+                channel.id(), new Item.Proven(proxy.proxy(), tree.proof(proxy.slot())), named));
         debtor.proved.set(proxy.slot());
         lacks -= share;
       }

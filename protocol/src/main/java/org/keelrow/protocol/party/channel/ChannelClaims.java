@@ -9,15 +9,14 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ChannelToLease;
 
 /** A channel on the ledger: making a claim, answering one, and taking in how it ended. */
 final class ChannelClaims {
   private ChannelClaims() {}
 
-  static long waitId(int channel) {
-    return Requests.idOf("close channel", out -> out.count(channel));
+  static Hash waitId(int channel) {
+    return new Hash(0, 0, 0, channel);
   }
 
   static void onStatus(ChannelContext c, Status.Channel status) {
@@ -97,14 +96,8 @@ final class ChannelClaims {
     answer(c, channel);
   }
 
-  /** Rule 8. A party does not answer its own claim: nothing has counted for it since. */
   static void answer(ChannelContext c, ChannelState channel) {
-    Answer answer = channel.answer();
-    Status.Window window = channel.status().answerWindow();
-    if (answer != null
-        && window != null
-        && window.sender() != c.account
-        && answer.beats(channel.status())) {
+    if (channel.answerTo(channel.status()) instanceof Answer answer) {
       c.outbox.answer(answer);
       channel.inFlight.repeatAt = c.height() + 2;
     }

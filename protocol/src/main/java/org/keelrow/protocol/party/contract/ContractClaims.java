@@ -1,17 +1,13 @@
 package org.keelrow.protocol.party.contract;
 
-import static java.util.Objects.requireNonNull;
-
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -20,10 +16,6 @@ final class ContractClaims {
   static final String ALONE = "this end chose to settle alone";
 
   private ContractClaims() {}
-
-  static long waitId(Hash contract) {
-    return Requests.idOf("freeze", contract);
-  }
 
   static void onStatus(ContractContext c, Status.Contract status) {
     ContractState contract = c.contracts.get(status.address());
@@ -54,7 +46,7 @@ final class ContractClaims {
     }
     contract.inFlight.leasesBehind = true;
     c.requests.succeedAll(
-        waitId(contract.address), new Reply.Done(contract.address, status.shown().number(), null));
+        contract.address, new Reply.Done(contract.address, status.shown().number(), null));
     answer(c, contract);
     if (contract.isFrozen()) {
       frozen(c, contract, status.shown());
@@ -73,10 +65,10 @@ final class ContractClaims {
   static void advance(ContractContext c, ContractState contract, boolean repeat) {
     if (contract.dispute() instanceof Dispute.Claiming) {
       if (repeat) {
-        c.submit(new Item.ClaimContract(contract.terms, contract.versions.complete()));
+        c.submit(claimOf(c, contract));
       }
       contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
-    } else if (isBehind(c, contract)) {
+    } else if (contract.answerTo(contract.dispute().status()) != null) {
       if (repeat) {
         answer(c, contract);
       }
@@ -84,22 +76,17 @@ final class ContractClaims {
     }
   }
 
-  /** Rule 8. An end does not answer its own claim: nothing has counted for it since. */
   static void answer(ContractContext c, ContractState contract) {
-    if (isBehind(c, contract)) {
-      c.outbox.answer(requireNonNull(contract.answer()));
+    if (contract.answerTo(contract.dispute().status()) instanceof Answer answer) {
+      c.outbox.answer(answer);
     }
   }
 
-  private static boolean isBehind(ContractContext c, ContractState contract) {
-    Status.Contract status = contract.dispute().status();
-    Status.Window window = status == null ? null : status.window();
-    Answer answer = window == null ? null : contract.answer();
-    return status != null
-        && window != null
-        && window.sender() != c.account
-        && answer != null
-        && answer.beats(status);
+  /** A held version that has no signatures is version 0, or the floor of a thaw. */
+  private static Item claimOf(ContractContext c, ContractState contract) {
+    var signed = contract.versions.complete();
+    long floor = signed == null && c.directory.edition().itemsActOnce() ? contract.heldRank() : 0;
+    return new Item.ClaimContract(contract.terms, signed, floor);
   }
 
   private static void dispute(ContractContext c, ContractState contract, String reason) {

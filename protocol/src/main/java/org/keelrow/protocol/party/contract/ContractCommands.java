@@ -174,7 +174,7 @@ final class ContractCommands {
         contract.isDisputed() || !contract.funding.leases().isEmpty(),
         "the contract holds no money");
     ContractClaims.claim(c, contract, ContractClaims.ALONE);
-    c.requests.follow(ContractClaims.waitId(contract.address), id);
+    c.requests.follow(contract.address, id);
     return null;
   }
 

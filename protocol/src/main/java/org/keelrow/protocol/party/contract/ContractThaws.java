@@ -40,7 +40,7 @@ final class ContractThaws {
       }
     } else {
       long pause = Math.clamp(thaws.expiry() - contract.waits.since(), 0, c.margins.patience());
-      long due = Math.max(thaws.notBefore(), thaws.expiry() + pause);
+      long due = Math.max(notBefore(c, contract), thaws.expiry() + pause);
       if (c.height() < due) {
         contract.wakeBy(due);
         return;
@@ -59,7 +59,7 @@ final class ContractThaws {
     Thaw thaw = offer.thaw();
     Hash digest = thaw.digest(c.network);
     if (!mayThaw(c, contract)
-        || c.height() < contract.thaws.notBefore()
+        || c.height() < notBefore(c, contract)
         || thaw.claimedAt() != claimedAt(contract)
         || thaw.expiry() <= c.height()
         || thaw.expiry() > c.height() + lifetime(c)
@@ -108,6 +108,19 @@ final class ContractThaws {
         && contract.funding.leases().equals(List.of(stood.lease()))
         && !c.lease(stood.lease()).isSpent()
         && !ContractSteps.isMature(c, contract);
+  }
+
+  /**
+   * Edition 3 would take a copy of this end's claim with no version for a claim of the floor, so
+   * that claim must have expired.
+   */
+  private static long notBefore(ContractContext c, ContractState contract) {
+    boolean mayActAgain =
+        contract.dispute().claimedHere()
+            && contract.versions.complete() == null
+            && !c.directory.edition().itemsActOnce();
+    return Math.max(
+        contract.thaws.notBefore(), mayActAgain ? c.margins.expiry(claimedAt(contract)) : 0);
   }
 
   private static void offer(ContractContext c, ContractState contract, long expiry) {

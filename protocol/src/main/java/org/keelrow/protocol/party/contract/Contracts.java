@@ -163,10 +163,7 @@ final class Contracts {
         c.book(Event.Kind.CONTRACT_ENDED, contract, contract.funding.payout(), contract.reason());
       }
     }
-    long forget =
-        Math.max(
-            contract.phase().endedAt().orElseThrow() + c.margins.retention(),
-            EndedContract.neededUntil(contract, c.rulesOf(contract)));
+    long forget = EndedContract.keptUntil(contract, c.rulesOf(contract), c.margins);
     if (c.height() > forget && !contract.isPinned()) {
       c.contracts.delete(contract);
     } else if (forget < In.MAX_CENTS) {

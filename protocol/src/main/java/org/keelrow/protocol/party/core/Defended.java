@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.core;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.store.Unshown;
@@ -26,6 +27,16 @@ public abstract class Defended extends Stored {
 
   /** The best complete version with its signatures, which the party itself claims and answers. */
   public abstract @Nullable Answer answer();
+
+  /** Rule 8: its answer, if an open window shows less, whoever opened that. */
+  public final @Nullable Answer answerTo(@Nullable Status status) {
+    return status != null
+            && status.answerWindow() != null
+            && answer() instanceof Answer answer
+            && answer.beats(status)
+        ? answer
+        : null;
+  }
 
   /** The rank of the highest complete version, even if only the ledger has its signatures. */
   public abstract long heldRank();

@@ -74,6 +74,19 @@ public record Margins(Params params) {
     return 17L * params.lease() / 2;
   }
 
+  /**
+   * A record's horizon: the last height at which anything that its party signed can act, given the
+   * latest deadline that those signatures allow. Keepers must hold the record until then.
+   */
+  public long horizon(long latestDeadline) {
+    return latestDeadline + window();
+  }
+
+  /** Until when a first end keeps a lease with this horizon: a retention from its last deadline. */
+  public long papersUntil(long horizon) {
+    return horizon - window() + retention();
+  }
+
   /** How far past a contract's expected maturity a mandate can reach. */
   public long mandatePastMaturity() {
     return 2L * params.lease();

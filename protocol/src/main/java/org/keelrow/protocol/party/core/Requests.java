@@ -31,7 +31,7 @@ public final class Requests {
   private final Map<Awaited, List<Long>> waiters = new HashMap<>();
 
   /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
-  private final Map<Long, Set<Long>> followers = new HashMap<>();
+  private final Map<Hash, Set<Long>> followers = new HashMap<>();
 
   /** Marks filed since old ones were last swept. */
   public int marksSinceSweep;
@@ -68,7 +68,10 @@ public final class Requests {
     return Domain.REQUEST.address(out -> out.count(account).text(requestId)).w0();
   }
 
-  /** An id for something that is not a client's request, or that many clients may wait for. */
+  /**
+   * An id for something that is not a client's request. Whoever chooses subjects can make two share
+   * one.
+   */
   public static long idOf(String purpose, Writable subject) {
     return Domain.REQUEST.address(out -> out.signed(-1).text(purpose).put(subject)).w1();
   }
@@ -288,12 +291,12 @@ public final class Requests {
     resolve(id, done);
   }
 
-  public void follow(long awaited, long id) {
+  public void follow(Hash awaited, long id) {
     followers.computeIfAbsent(awaited, _ -> new LinkedHashSet<>()).add(id);
   }
 
   /** Ends the requests that {@link #follow} this. */
-  public void succeedAll(long awaited, Reply.Done done) {
+  public void succeedAll(Hash awaited, Reply.Done done) {
     requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
   }
 

@@ -71,8 +71,7 @@ final class LeaseClaims {
 
   /** Rule 8. */
   static void answer(LeaseContext c, LeaseState lease) {
-    Answer answer = lease.window() == null ? null : lease.answer();
-    if (lease.status() != null && answer != null && answer.beats(lease.status())) {
+    if (lease.answerTo(lease.status()) instanceof Answer answer) {
       c.outbox.answer(answer);
       lease.wakeBy(c.height() + 2 - c.height() % 2);
     }

@@ -296,6 +296,13 @@ public final class LeaseMachine extends Machine<LeaseState> {
     c.leases.flush(c.account, batch, writes, this::beforeWrite, c.shelved::shelve);
   }
 
+  /** Whether its keepers need no longer hold the lease. */
+  public boolean mayLeave(Hash address) {
+    return !c.unseen.has(address)
+        && c.leases.get(address) instanceof LeaseState lease
+        && EndedLeases.mayLeave(c, lease);
+  }
+
   public @Nullable LeaseFacts facts(Hash address) {
     LeaseState lease = c.leases.get(address);
     return lease == null ? null : new LeaseReading(lease, c.params, !c.unseen.has(address));

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import java.util.Arrays;
-import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -67,18 +65,13 @@ final class Leases {
       forgetInTime(c, lease);
     }
     Repayments.advance(c, lease, repeat);
-    if (!lease.isSaved() || (!repeat && owesAnAnswer(lease))) {
+    if (!lease.isSaved() || (!repeat && lease.answerTo(lease.status()) != null)) {
       // In case of a restart before the save is heard of, or of an answer that is lost.
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
     boolean justMoved =
         lease.inFlight.repaying || (lease.status() == null && lease.since() == c.height());
     lease.schedule(c, c.agenda, lease.address, justMoved);
-  }
-
-  private static boolean owesAnAnswer(LeaseState lease) {
-    Answer answer = lease.window() == null ? null : lease.answer();
-    return answer != null && lease.status() != null && answer.beats(lease.status());
   }
 
   private static void answerHandOffRequests(LeaseContext c, LeaseState lease) {
@@ -124,36 +117,18 @@ final class Leases {
 
   /** Rule 8: the record stays until no hand-off that it would have to answer can be taken. */
   private static void forgetInTime(LeaseContext c, LeaseState lease) {
-    if (!areProxiesGone(c, lease)
-        || lease.window() != null
-        || lease.isDrawnOn()
-        || LatePots.isUnpaid(lease)
-        || !(lease.isHub() || lease.isCollected())) {
+    if (!areProxiesGone(c, lease) || !EndedLeases.isDecided(lease)) {
       return;
     }
+    long horizon = EndedLeases.horizon(lease, c.margins);
     // The first end paid the interest, so it keeps the papers for as long as its statement.
-    long kept = lease.isFirst() ? c.margins.retention() : c.margins.window();
-    // Hubs can give a term any deadline that an end's mandates allow.
-    long latest = Math.max(lease.round.greatestDeadline(), lease.mandates.signedUntil());
-    long safe = Math.max(lease.terms.armBy(), latest) + kept;
+    long safe = lease.isFirst() ? c.margins.papersUntil(horizon) : horizon;
     if (c.height() <= safe) {
       lease.wakeBy(safe + 1);
-      return;
-    }
-    // A paid proxy's leaf is needed for the proofs of the others in its closed channel.
-    boolean needed =
-        Arrays.stream(lease.hops())
-            .anyMatch(
-                hop ->
-                    c.channelOf(lease, hop).mayChange(lease.address)
-                        // A lone withdrawal may yet be paid by a version that has its proxy.
-                        || c.channelOf(lease, hop).status().lone().window() != null
-                        || (lease.proxies.on(hop) != null
-                            && c.channelOf(lease, hop).proxies() > 0));
-    if (needed) {
-      lease.wakeBy(c.height() + c.margins.patience());
-    } else {
+    } else if (EndedLeases.mayLeave(c, lease)) {
       c.leases.delete(lease);
+    } else {
+      lease.wakeBy(c.height() + c.margins.patience());
     }
   }
 }
