@@ -68,7 +68,7 @@ final class Admissions {
     return open;
   }
 
-  /** How many of a log's accounts the keeper defends. */
+  /** How many accounts a log may have before its node is told to open nothing. */
   int mostAccounts(Fingerprint log) {
     return logsInPlaces.contains(log) ? ACCOUNTS_OF_A_PLACE : Request.Follow.MAX_ACCOUNTS;
   }

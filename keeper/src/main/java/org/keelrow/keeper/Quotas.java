@@ -132,7 +132,12 @@ final class Quotas implements AutoCloseable {
     for (Fingerprint node : now.byLog().keySet()) {
       long held = bytes(node);
       Integer quotaMb = now.quotaMb(node);
-      loop.execute(() -> apply(node, judge(held, quotaMb, free), room(held, quotaMb, free)));
+      Excess ofBytes = judge(held, quotaMb, free);
+      Excess excess =
+          ofBytes == null && vault.excessOfAccounts(node) instanceof String reason
+              ? new Excess(false, reason)
+              : ofBytes;
+      loop.execute(() -> apply(node, excess, room(held, quotaMb, free)));
     }
   }
 

@@ -75,6 +75,11 @@ record StoredLog(Vault vault, SyncLoop loop, Fingerprint log, String node) imple
       }
 
       @Override
+      public boolean defend(List<Entry> after) {
+        return vault.defend(log, copy, after);
+      }
+
+      @Override
       public void install(Position at, Membership members) {
         vault.install(log, copy, at);
       }

@@ -27,7 +27,8 @@ record KeepersCheck(Saver saver, Supplier<List<Endpoint>> wanted) {
 
   private @Nullable Problem quota() {
     return saver.isOverQuota()
-        ? Problem.fault("quota", "is over its quota at its keepers, and opens nothing")
+        ? Problem.fault(
+            "quota", "is over its quota of disk or parties at its keepers, and opens nothing")
         : null;
   }
 

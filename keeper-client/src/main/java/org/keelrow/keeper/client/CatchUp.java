@@ -53,6 +53,11 @@ public final class CatchUp {
     /** Puts it on disk. */
     void finish();
 
+    /** Within a call: takes on the defence of its accounts and the entries', if it can. */
+    default boolean defend(List<Entry> after) {
+      return true;
+    }
+
     /** Within a call: makes these the log's records. The replica has agreed. */
     void install(Position at, Membership members);
 
@@ -172,6 +177,9 @@ public final class CatchUp {
             copy.add(Writes.encode(records));
           });
       copy.finish();
+      if (!disk.call(_ -> copy.defend(after))) {
+        throw new IOException("it has more parties than it may have at this keeper");
+      }
       if (ofHeld.isForked()) {
         disk.keepRecordsAside();
       }

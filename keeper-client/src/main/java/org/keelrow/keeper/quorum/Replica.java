@@ -28,6 +28,16 @@ public final class Replica {
 
     void blank(boolean blank);
 
+    /** Takes on the defence of the accounts that an entry names, or says that it cannot. */
+    default boolean defend(Entry entry) {
+      return true;
+    }
+
+    /** Whether it lately could not. The node then sees no match, and so sends again later. */
+    default boolean hasJustRefused() {
+      return false;
+    }
+
     /** Stores an entry in place of any with this or a later number. */
     void append(Entry entry, long committed);
 
@@ -205,7 +215,7 @@ public final class Replica {
       }
       last = entry.position();
     }
-    return !refusing
+    return !isRefusing()
         && last.epoch() <= promise.epoch()
         && (last.isAfter(head())
             || (mends && (after.isEmpty() ? holds(copy) : last.equals(head()))));
@@ -259,7 +269,11 @@ public final class Replica {
   }
 
   boolean takesEntries() {
-    return !refusing && condition != Condition.DAMAGED;
+    return !isRefusing() && condition != Condition.DAMAGED;
+  }
+
+  private boolean isRefusing() {
+    return refusing || storage.hasJustRefused();
   }
 
   /** Takes entries of the promised epoch, and returns the last that it shares with their sender. */
@@ -276,7 +290,7 @@ public final class Replica {
     if (append.saved() > append.adopted().seq()) {
       commitUpTo(Math.min(append.saved(), matched));
     }
-    return matched;
+    return isRefusing() ? State.NO_MATCH : matched;
   }
 
   /** Only a later log may replace our tail, and a peer's word that its log is later won't do. */
@@ -286,7 +300,8 @@ public final class Replica {
     }
     if (entry.epoch() > promise.epoch()
         || !detour.holds(entry.previous())
-        || !detour.hasRoomFor(entry)) {
+        || !detour.hasRoomFor(entry)
+        || !storage.defend(entry)) {
       return false;
     }
     detour.put(entry);
@@ -298,13 +313,17 @@ public final class Replica {
   }
 
   private void acceptIfRoom(Entry entry) {
-    if (tail.hasRoomFor(entry)) {
+    if (isNext(entry) && tail.hasRoomFor(entry) && storage.defend(entry)) {
       accept(entry);
     }
   }
 
+  private boolean isNext(Entry entry) {
+    return holds(entry.previous()) && !holds(entry.position());
+  }
+
   private boolean accept(Entry entry) {
-    if (!holds(entry.previous()) || holds(entry.position())) {
+    if (!isNext(entry)) {
       return false;
     }
     if (entry.seq() <= head().seq()) {

@@ -11,7 +11,7 @@ import org.keelrow.net.Fingerprint;
  * @param segments how many files are retained
  * @param stageBytes how much is gathered on the heap for one write to the database. Two such are
  *     held. The more it is, the fewer old values and files the database gets
- * @param mostAccounts how many accounts it defends for each log
+ * @param mostAccounts how many accounts each log may have
  */
 public record Limits(
     int segmentBytes, int segments, long stageBytes, ToIntFunction<Fingerprint> mostAccounts) {

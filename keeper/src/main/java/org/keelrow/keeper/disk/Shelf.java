@@ -97,6 +97,16 @@ final class Shelf implements Replica.Storage {
   }
 
   @Override
+  public boolean defend(Entry entry) {
+    return vault.defend(this, entry);
+  }
+
+  @Override
+  public boolean hasJustRefused() {
+    return vault.wasJustRefused(node);
+  }
+
+  @Override
   public void append(Entry entry, long committedSeq) {
     changed = true;
     vault.logEntry(this, new Change.Appended(node, committedSeq, entry));

@@ -26,6 +26,7 @@ import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
@@ -205,6 +206,16 @@ public final class Vault implements AutoCloseable {
   /** Starts to take in a full copy of some node's records. Any thread may call it. */
   public IncomingCopy beginCopy() {
     return new IncomingCopy(database, newSpace(), limits);
+  }
+
+  /** Takes on the accounts of a finished copy and of entries after it, unless they are too many. */
+  public boolean defend(Fingerprint node, IncomingCopy copy, List<Entry> after) {
+    return accounts.admit(shelf(node), copy.accounts(), after);
+  }
+
+  /** What to tell a node that has more accounts than its limit, or null. Any thread may call it. */
+  public @Nullable String excessOfAccounts(Fingerprint node) {
+    return accounts.excess(node);
   }
 
   /** Makes a finished copy the node's records. Its replica has already restarted from there. */
@@ -392,8 +403,15 @@ public final class Vault implements AutoCloseable {
         entry.writes().length);
   }
 
+  boolean defend(Shelf shelf, Entry entry) {
+    return accounts.admit(shelf, List.of(), List.of(entry));
+  }
+
+  boolean wasJustRefused(Fingerprint node) {
+    return accounts.wasJustRefused(node);
+  }
+
   void announce(Shelf shelf, Entry entry) {
-    accounts.note(shelf, entry);
     observers.forEach(observer -> observer.onEntry(entry));
   }
 
@@ -453,7 +471,11 @@ public final class Vault implements AutoCloseable {
         shelf.replica.setCondition(Replica.Condition.UNCHECKED);
       }
       database.accounts(shelf.space()).forEach(account -> accounts.note(shelf, account));
-      shelf.replica.tail().forEach(entry -> accounts.note(shelf, entry));
+      for (Entry entry : shelf.replica.tail()) {
+        for (Writes each = new Writes(entry.writes()); each.next(); ) {
+          accounts.note(shelf, each.account());
+        }
+      }
     }
     for (Fingerprint node : held.all()) {
       if (!shelves.containsKey(node)) {

@@ -222,21 +222,37 @@ class VaultTest {
 
   @Test
   void aNodeCannotFillTheHeapWithMadeUpAccounts() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(takesAccounts(vault, Accounts.MOST_PER_NODE)).isTrue();
+      assertThat(takesAccounts(vault, Accounts.MOST_PER_NODE + 1)).isFalse();
+      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
+    }
+  }
+
+  @Test
+  void aLogThatIsOverItsLimitAtTheStartIsDefendedWholeAndAddsNoAccount() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(takesAccounts(vault, 30)).isTrue();
+    }
+    try (Vault vault = new Vault(folder, TINY.withMostAccounts(_ -> 10))) {
+      assertThat(vault.accounts()).hasSize(30);
+      assertThat(takesAccounts(vault, 30)).isTrue();
+      assertThat(takesAccounts(vault, 31)).isFalse();
+    }
+  }
+
+  private static boolean takesAccounts(Vault vault, int count) {
     List<Write> writes =
-        IntStream.range(0, Accounts.MOST_PER_NODE + 1000)
+        IntStream.range(0, count)
             .mapToObj(id -> new Write(Records.prefix(id * 1000, Records.Kind.PARTY), new byte[0]))
             .toList();
-    try (Vault vault = new Vault(folder, TINY)) {
-      var entry = new Entry(Position.START, 1, Writes.encode(writes));
-      send(vault, 1, Position.START, 1, List.of(entry));
-      vault.sync();
-      append(vault, 1, 2, "later");
-      vault.awaitStored();
-      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
-    }
-    try (Vault vault = new Vault(folder, TINY)) {
-      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
-    }
+    var entry = new Entry(vault.replica(NODE).head(), 1, Writes.encode(writes));
+    send(vault, 1, Position.START, entry.seq(), List.of(entry));
+    vault.sync();
+    return vault.replica(NODE).holds(entry.position());
   }
 
   private static Position copy(Vault vault) throws IOException {
@@ -286,9 +302,11 @@ class VaultTest {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 1, "first");
       Replica replica = vault.replica(NODE);
-      List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(crowd)));
-      send(vault, 1, Position.START, 2, entries);
+      var fitting = new Entry(replica.head(), 1, Writes.encode(crowd.subList(0, most - 1)));
+      send(vault, 1, Position.START, 2, List.of(fitting));
       append(vault, 1, 3, "later");
+      send(
+          vault, 1, Position.START, 4, List.of(new Entry(replica.head(), 1, Writes.encode(crowd))));
       vault.awaitStored();
       assertThat(vault.accounts().size()).isEqualTo(most);
       assertThat(vault.values(KEY)).containsExactly("later".getBytes(UTF_8));
