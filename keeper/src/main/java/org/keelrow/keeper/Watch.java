@@ -3,19 +3,22 @@ package org.keelrow.keeper;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
@@ -30,6 +33,8 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.watch.Watchtower;
+import org.keelrow.protocol.watch.Watchtower.Found;
+import org.keelrow.protocol.watch.Watchtower.Holdings;
 
 /**
  * Runs the {@link Watchtower} on a keeper's records. It never waits for the thread that saves them,
@@ -42,11 +47,13 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   /** More than the cores, since a read may wait for the disk. */
   private static final int READERS = 24;
 
-  /** Beyond this it reads every disputed record again instead. */
+  /** Beyond a log's fair share of this, all its disputed records are read again instead. */
   private static final int MAX_WAITING_BYTES = 16 << 20;
 
   /** The most windows whose further answers a first one can find ahead of it. */
   private static final int FURTHER_AT_ONCE = 2048;
+
+  private record Save(Holdings log, Write write) {}
 
   private final Vault vault;
   private final SyncLoop loop;
@@ -57,10 +64,11 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   /** Writes that beat a dispute. The rest, nearly all, are dropped where they are saved. */
-  private final BlockingQueue<Write> saves = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Save> saves = new LinkedBlockingQueue<>();
 
   private final Semaphore roomForSaves = new Semaphore(MAX_WAITING_BYTES);
-  private final AtomicBoolean missedSaves = new AtomicBoolean();
+  private final Map<Holdings, Integer> waitingBytes = new ConcurrentHashMap<>();
+  private final Set<Holdings> missedSaves = ConcurrentHashMap.newKeySet();
   private final AtomicLong answers = new AtomicLong();
   private final Semaphore news = new Semaphore(0);
   private final ForkJoinPool readers = new ForkJoinPool(READERS);
@@ -94,7 +102,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     loop.execute(
         () -> {
           vault.observe(this);
-          onCopy(); // It has missed what was saved until now.
+          vault.logs().forEach(this::onCopy); // It has missed what was saved until now.
         });
     Thread.ofPlatform().name("watch").start(() -> run(follow));
   }
@@ -115,20 +123,21 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
 
   /** A dispute is open before its records are read, so a save is seen there or here. */
   @Override
-  public void onEntry(Entry entry) {
+  public void onEntry(Holdings log, Entry entry) {
     if (tower.openDisputes() == 0) {
       return;
     }
     boolean any = false;
-    for (Writes each = new Writes(entry.writes()); each.next(); ) {
-      byte[] key = each.key();
-      Write write = tower.isDisputed(key) ? new Write(key, each.value()) : null;
+    for (Writes each = new Writes(entry.writes()); !missedSaves.contains(log) && each.next(); ) {
+      Write write = tower.isDisputed(each.key()) ? new Write(each.key(), each.value()) : null;
       if (write != null && tower.mayAnswer(write)) {
         any = true;
-        if (roomForSaves.tryAcquire(size(write))) {
-          saves.add(write);
+        if (waitingBytes.getOrDefault(log, 0) < roomForSaves.availablePermits()
+            && roomForSaves.tryAcquire(size(write))) {
+          waitingBytes.merge(log, size(write), Integer::sum);
+          saves.add(new Save(log, write));
         } else {
-          missedSaves.set(true);
+          missedSaves.add(log);
         }
       }
     }
@@ -138,8 +147,8 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   }
 
   @Override
-  public void onCopy() {
-    missedSaves.set(true);
+  public void onCopy(Holdings log) {
+    missedSaves.add(log);
     news.release();
   }
 
@@ -190,8 +199,9 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
 
   /** Reviews only some disputes, so that saves and new blocks get their turns. */
   private void work() {
-    if (missedSaves.getAndSet(false)) {
-      tower.onRecordsReplaced();
+    for (Holdings log : List.copyOf(missedSaves)) {
+      missedSaves.remove(log);
+      tower.onRecordsReplaced(log);
     }
     long now = System.nanoTime();
     if (tower.isReviewDue() && now - nextReviewNanos >= 0) {
@@ -200,15 +210,15 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
       var _ = send(tower.review(new ParallelReads()));
     }
     for (int left = saves.size(); left > 0; left--) {
-      Write write = saves.remove();
-      roomForSaves.release(size(write));
-      var _ = send(tower.onSave(write));
+      Save save = saves.remove();
+      roomForSaves.release(size(save.write));
+      waitingBytes.merge(save.log, -size(save.write), Integer::sum);
+      var _ = send(tower.onSave(save.log, save.write));
     }
     if (tower.isFurtherReviewDue() && furtherSent.isDone()) {
       furtherSent = send(tower.reviewFurther(new ParallelReads(), FURTHER_AT_ONCE));
-      var _ = furtherSent.thenRun(news::release);
     }
-    reviewsLeft = tower.isReviewDue();
+    reviewsLeft = tower.isReviewDue() || (tower.isFurtherReviewDue() && furtherSent.isDone());
   }
 
   private static int size(Write write) {
@@ -216,14 +226,19 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   }
 
   /** Completes when the ledger has replied to them all, or could not be reached. */
-  private CompletableFuture<?> send(List<Answer> found) {
+  private CompletableFuture<?> send(List<Found> found) {
     answers.addAndGet(found.size());
-    return CompletableFuture.allOf(
-        found.stream().map(this::send).toArray(CompletableFuture<?>[]::new));
+    var replied =
+        CompletableFuture.allOf(
+            found.stream().map(this::send).toArray(CompletableFuture<?>[]::new));
+    if (!found.isEmpty()) {
+      var _ = replied.thenRun(news::release); // Their logs have room again.
+    }
+    return replied;
   }
 
-  private CompletableFuture<?> send(Answer answer) {
-    return submit.apply(answer).whenComplete((_, _) -> tower.onReply(answer));
+  private CompletableFuture<?> send(Found found) {
+    return submit.apply(found.answer()).whenComplete((_, _) -> tower.onReply(found));
   }
 
   private void locked(Runnable task) {
@@ -237,15 +252,20 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     }
   }
 
-  private final class ParallelReads implements Watchtower.Holdings {
+  private final class ParallelReads implements Holdings {
     @Override
     public List<byte[]> values(byte[] key) {
       return vault.values(key);
     }
 
     @Override
-    public List<List<byte[]>> valuesOfEach(List<byte[]> keys) {
-      return readers.submit(() -> keys.parallelStream().map(this::values).toList()).join();
+    public Collection<? extends Holdings> logsOf(int account) {
+      return vault.logsOf(account);
+    }
+
+    @Override
+    public <T> List<T> readAll(List<Supplier<T>> reads) {
+      return readers.submit(() -> reads.parallelStream().map(Supplier::get).toList()).join();
     }
   }
 }

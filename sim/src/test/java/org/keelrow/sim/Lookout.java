@@ -44,7 +44,7 @@ final class Lookout {
   }
 
   void onSave(List<Write> writes) {
-    writes.forEach(write -> submit(tower.onSave(write)));
+    writes.forEach(write -> submit(tower.onSave(holdings, write)));
     answerFurther();
   }
 
@@ -76,22 +76,23 @@ final class Lookout {
   }
 
   /** An answer that is waiting already takes no more work, and one reply serves for both. */
-  private void submit(List<Answer> answers) {
-    for (Answer answer : answers) {
+  private void submit(List<Watchtower.Found> answers) {
+    for (Watchtower.Found found : answers) {
       if (keepers.watching
           && !stopped
-          && !world.chain.wouldUndoItsCheat(keepers.account, answer)
-          && waiting.add(answer)) {
-        world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
+          && !world.chain.wouldUndoItsCheat(keepers.account, found.answer())
+          && waiting.add(found.answer())) {
+        world.clock.at(work(world.plan.keeperTicks()), () -> send(found));
       } else {
-        tower.onReply(answer);
+        tower.onReply(found);
       }
     }
   }
 
-  private void send(Answer answer) {
+  private void send(Watchtower.Found found) {
+    Answer answer = found.answer();
     waiting.remove(answer);
-    tower.onReply(answer);
+    tower.onReply(found);
     if (!stopped) {
       world.chain.send(name, answer, false);
     }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,8 @@ import org.rocksdb.WriteBatch;
  */
 final class Database implements AutoCloseable {
   static final int CHECKPOINTS = 0;
+  private static final ThreadLocal<byte[]> ANSWER_PARTS =
+      ThreadLocal.withInitial(() -> new byte[Records.ANSWER_PART]);
   private static final byte[] EMPTY = new byte[0];
   private static final String NEW_FILE = ".new";
   private static final int RECORDS_BETWEEN_YIELDS = 4096;
@@ -217,6 +220,15 @@ final class Database implements AutoCloseable {
 
   byte @Nullable [] get(int space, byte[] key) {
     return Rocks.call(() -> db.get(families.get(Family.of(key, 0, key.length)), key(space, key)));
+  }
+
+  /** The rest stays off the heap, since many threads may each meet a value of megabytes. */
+  byte @Nullable [] answerPart(int space, byte[] key) {
+    byte[] part = ANSWER_PARTS.get();
+    int length =
+        Rocks.call(
+            () -> db.get(families.get(Family.of(key, 0, key.length)), key(space, key), part));
+    return length == RocksDB.NOT_FOUND ? null : Arrays.copyOf(part, Math.min(length, part.length));
   }
 
   /** Opens a node's records, if it has a checkpoint. No {@link #commit} comes in between. */

@@ -14,9 +14,11 @@ import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.watch.Watchtower;
 
 /** One node's part of the {@link Vault}: its replica, and what has changed since a checkpoint. */
-final class Shelf implements Replica.Storage {
+final class Shelf implements Replica.Storage, Watchtower.Holdings {
   final Fingerprint node;
   final Replica replica;
   EntryIndex index = new EntryIndex();
@@ -88,6 +90,16 @@ final class Shelf implements Replica.Storage {
       announced = entry.position();
       vault.announce(this, entry);
     }
+  }
+
+  @Override
+  public List<byte[]> values(byte[] key) {
+    List<byte[]> values = new ArrayList<>(tailValues(key));
+    values.replaceAll(Records::answerPart);
+    if (vault.answerPart(space, key) instanceof byte[] committed) {
+      values.add(committed);
+    }
+    return values;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.watch.Watchtower.Holdings;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -40,10 +42,10 @@ public final class Vault implements AutoCloseable {
   /** Hears of new records, on any thread. */
   public interface Observer {
     /** {@link Vault#values} now shows this entry, which may not be saved yet. */
-    void onEntry(Entry entry);
+    void onEntry(Holdings log, Entry entry);
 
     /** A full copy replaced a node's records. */
-    void onCopy();
+    void onCopy(Holdings log);
   }
 
   /** Where a long read lets its thread do more urgent work. */
@@ -223,7 +225,7 @@ public final class Vault implements AutoCloseable {
     Shelf shelf = shelf(node);
     shelf.install(copy.keep(), at);
     copy.accounts().forEach(account -> accounts.note(shelf, account));
-    observers.forEach(Observer::onCopy);
+    observers.forEach(observer -> observer.onCopy(shelf));
     checkpointWanted = true;
   }
 
@@ -258,19 +260,23 @@ public final class Vault implements AutoCloseable {
   }
 
   /**
-   * The committed value of a key and those in the tail, at each node that has it. One that is
-   * missing comes with the next {@link Observer#onEntry}. Any thread may call it.
+   * The committed value of a key and those in the tail, as far as an answer can reach, at each node
+   * that has it. One that is missing comes with the next {@link Observer#onEntry}. Any thread may
+   * call it.
    */
   public List<byte[]> values(byte[] key) {
-    List<byte[]> values = new ArrayList<>(1);
-    for (Shelf shelf : accounts.holdersOf(Records.account(key))) {
-      values.addAll(shelf.tailValues(key));
-      byte[] committed = writeBehind.get(shelf.space(), key);
-      if (committed != null) {
-        values.add(committed);
-      }
-    }
-    return values;
+    return logsOf(Records.account(key)).stream()
+        .flatMap(each -> each.values(key).stream())
+        .toList();
+  }
+
+  /** The same values, log by log. Any thread may call it. */
+  public Collection<? extends Holdings> logsOf(int account) {
+    return accounts.holdersOf(account);
+  }
+
+  public Collection<? extends Holdings> logs() {
+    return shelves.values();
   }
 
   /** One of a node's committed records, as it was a moment ago. Any thread may call it. */
@@ -403,6 +409,10 @@ public final class Vault implements AutoCloseable {
         entry.writes().length);
   }
 
+  byte @Nullable [] answerPart(int space, byte[] key) {
+    return writeBehind.answerPart(space, key);
+  }
+
   boolean defend(Shelf shelf, Entry entry) {
     return accounts.admit(shelf, List.of(), List.of(entry));
   }
@@ -412,7 +422,7 @@ public final class Vault implements AutoCloseable {
   }
 
   void announce(Shelf shelf, Entry entry) {
-    observers.forEach(observer -> observer.onEntry(entry));
+    observers.forEach(observer -> observer.onEntry(shelf, entry));
   }
 
   /** Runs a task on another thread, once {@link #values} shows all that is committed so far. */

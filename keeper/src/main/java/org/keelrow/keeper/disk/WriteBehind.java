@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -57,6 +58,15 @@ final class WriteBehind implements AutoCloseable {
   byte @Nullable [] get(int space, byte[] key) {
     Write staged = find(space, key);
     return staged != null ? staged.value() : database.get(space, key);
+  }
+
+  /** The same, but only as much as {@link Records#answerPart}. */
+  byte @Nullable [] answerPart(int space, byte[] key) {
+    Write staged = find(space, key);
+    if (staged == null) {
+      return database.answerPart(space, key);
+    }
+    return staged.value() instanceof byte[] value ? Records.answerPart(value) : null;
   }
 
   /**

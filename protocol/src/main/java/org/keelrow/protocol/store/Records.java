@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -33,6 +34,9 @@ public final class Records {
 
   /** The longest key. */
   public static final int MAX_KEY = 256;
+
+  /** No answer that the ledger would take reaches further into a value. */
+  public static final int ANSWER_PART = Params.MAX_TX_BYTES + 3;
 
   /** No party has this number. It is for the records of a node's log itself. */
   public static final int LOG_ACCOUNT = Integer.MAX_VALUE - 1;
@@ -162,6 +166,10 @@ public final class Records {
     } catch (Malformed noAnswer) {
       return 0;
     }
+  }
+
+  public static byte[] answerPart(byte[] value) {
+    return value.length > ANSWER_PART ? Arrays.copyOf(value, ANSWER_PART) : value;
   }
 
   /** Starts a value. */

@@ -1,15 +1,23 @@
 package org.keelrow.protocol.watch;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
@@ -29,6 +37,9 @@ import org.keelrow.protocol.store.Write;
  * one. So only a window's first answer is urgent. Further ones wait in turn for {@link
  * #reviewFurther}, and all that are saved meanwhile become one. A repeat would carry the latest of
  * them, so it waits until the caller has told {@link #onReply} of the window's earlier answers.
+ *
+ * <p>Any log may hold forged answers under any account. So each has a {@link LogWatch} of its own,
+ * equal turns at reviews, and a fair share of what may be on its way to the ledger.
  */
 public final class Watchtower {
   /** A keeper's records. */
@@ -37,11 +48,39 @@ public final class Watchtower {
     /** The values that a key has or may have, since a keeper cannot always tell what is saved. */
     List<byte[]> values(byte[] key);
 
-    /** The values of each key. A keeper reads them side by side. */
-    default List<List<byte[]>> valuesOfEach(List<byte[]> keys) {
-      return keys.stream().map(this::values).toList();
+    /** The records of each log that names an account. A log is always the same object. */
+    default Collection<? extends Holdings> logsOf(int account) {
+      return List.of(this);
+    }
+
+    /** Runs some reads. A keeper runs them side by side. */
+    default <T> List<T> readAll(List<Supplier<T>> reads) {
+      return reads.stream().map(Supplier::get).toList();
     }
   }
+
+  /** An answer to submit, its length, and the log that holds it. */
+  public record Found(Holdings log, Answer answer, int bytes) {}
+
+  private record Look(Holdings log, Watched dispute) {}
+
+  /** The most of other logs' that an answer finds ahead of it. Half keeps the ledger busy. */
+  private static final int BYTES_ON_THEIR_WAY = 6 << 20;
+
+  /** About a review's answers. With less room, most of its reads would be in vain. */
+  private static final int BYTES_A_REVIEW = 256 << 10;
+
+  /** The highest of a log's answers to one dispute. They are all of one node, so few will do. */
+  private static final int ANSWERS_A_LOOK = 16;
+
+  /** Any number of logs may name a dispute's accounts. */
+  private static final int LOOKS_A_REVIEW = 2048;
+
+  /** Beyond this a log's reads wait for the next review. A whole review of usual records fits. */
+  private static final int READ_BYTES_A_REVIEW = 2 << 20;
+
+  /** What a value counts for that was cut short, and so may have been of any length. */
+  private static final int LONG_VALUE_BYTES = READ_BYTES_A_REVIEW / 8;
 
   /** Few enough that their answers do not wait long for each other. */
   private static final int DISPUTES_A_REVIEW = 512;
@@ -52,17 +91,12 @@ public final class Watchtower {
   /** By subject. */
   private final Map<Blob, Watched> open = new ConcurrentHashMap<>();
 
-  /** The disputes to look at now, by the end of their window. */
-  private final TreeMap<Long, SequencedSet<Blob>> due = new TreeMap<>();
+  /** The disputes that no log has been read for yet. */
+  private final DueWindows due = new DueWindows();
 
-  /** The answered disputes that may need a further answer, in the order in which they came to. */
-  private final SequencedSet<Blob> further = new LinkedHashSet<>();
-
-  /** By height, the disputes to look at again, each with the highest rank that was answered. */
-  private final TreeMap<Long, Map<Blob, Long>> calendar = new TreeMap<>();
-
-  /** By subject, how many answers the ledger has yet to reply to. */
-  private final Map<Blob, Integer> onTheirWay = new ConcurrentHashMap<>();
+  private final Map<Holdings, LogWatch> logs = new ConcurrentHashMap<>();
+  private final Queue<Holdings> turns = new ArrayDeque<>();
+  private final AtomicLong bytesOnTheirWay = new AtomicLong();
 
   private long height;
 
@@ -95,9 +129,7 @@ public final class Watchtower {
       if (dispute != null) {
         note(dispute);
       } else if (key != null) {
-        Blob subject = Watched.subjectOf(key);
-        open.remove(subject);
-        further.remove(subject);
+        open.remove(Watched.subjectOf(key));
       }
     }
   }
@@ -109,79 +141,99 @@ public final class Watchtower {
     if (block.snapshot()) {
       open.values().removeIf(dispute -> dispute.seenAt() != height);
     }
-    while (!calendar.isEmpty() && calendar.firstKey() <= height) {
-      calendar.pollFirstEntry().getValue().forEach(this::repeatUnlessShown);
-    }
+    logs.values().forEach(watch -> watch.onBlock(height));
   }
 
   /**
    * The ledger has replied to an answer, or could not be reached. Call it once for each that was
    * given to submit. Any thread may.
    */
-  public void onReply(Answer answer) {
-    onTheirWay.computeIfPresent(
-        Watched.subjectOf(answer), (_, count) -> count > 1 ? count - 1 : null);
+  public void onReply(Found sent) {
+    LogWatch watch = Objects.requireNonNull(logs.get(sent.log()));
+    watch.onTheirWay.computeIfPresent(
+        Watched.subjectOf(sent.answer()), (_, count) -> count > 1 ? count - 1 : null);
+    charge(watch, -sent.bytes());
   }
 
-  /** Records have changed without {@link #onSave}, so every dispute needs a {@link #review}. */
-  public void onRecordsReplaced() {
-    open.values().forEach(this::makeDue);
+  /**
+   * A log's records have changed without {@link #onSave}, so every dispute needs a {@link #review}.
+   */
+  public void onRecordsReplaced(Holdings log) {
+    watchOf(log).onRecordsReplaced();
   }
 
   public boolean isReviewDue() {
-    return !due.isEmpty();
+    return !due.isEmpty() || withRoom().anyMatch(LogWatch::isReviewDue);
   }
 
-  /** How many reviews are due, or 0 if one of them is of a window that is half over. */
+  /** How many reviews are due, or 0 if one of them may be of a window that is half over. */
   public int reviewsThatCanWait() {
-    return due.isEmpty() || due.firstKey() - height <= halfWindow
+    List<DueWindows> all =
+        Stream.concat(Stream.of(due), withRoom().map(watch -> watch.due)).toList();
+    return withRoom().anyMatch(LogWatch::isSweeping)
+            || all.stream().anyMatch(some -> some.anyEndsBy(height + halfWindow))
         ? 0
-        : Math.ceilDiv(due.values().stream().mapToInt(Set::size).sum(), DISPUTES_A_REVIEW);
+        : Math.ceilDiv(all.stream().mapToInt(DueWindows::size).sum(), DISPUTES_A_REVIEW);
   }
 
   /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */
-  public List<Answer> review(Holdings holdings) {
-    return review(takeDue(), holdings);
+  public List<Found> review(Holdings holdings) {
+    Set<Look> looks = takeInTurn(DISPUTES_A_REVIEW, LogWatch::isReviewDue, LogWatch::takeDue);
+    for (int taken = 0;
+        taken < DISPUTES_A_REVIEW && looks.size() < LOOKS_A_REVIEW && !due.isEmpty(); ) {
+      if (open.get(due.takeSoonest()) instanceof Watched dispute) {
+        taken++;
+        for (int account : dispute.defenders()) {
+          holdings.logsOf(account).forEach(log -> looks.add(new Look(log, dispute)));
+        }
+      }
+    }
+    return review(List.copyOf(looks), holdings, (watch, dispute) -> watch.due.add(dispute));
   }
 
   public boolean isFurtherReviewDue() {
-    return !further.isEmpty();
+    return withRoom().anyMatch(watch -> !watch.further.isEmpty());
   }
 
   /**
    * Looks at so many answered disputes at most. Call it again only when its answers have reached
    * the ledger, so that no first answer waits behind more than these.
    */
-  public List<Answer> reviewFurther(Holdings holdings, int most) {
-    List<Watched> disputes = new ArrayList<>();
-    while (disputes.size() < most && !further.isEmpty()) {
-      Watched dispute = open.get(further.removeFirst());
-      if (dispute != null) {
-        disputes.add(dispute);
-      }
-    }
-    return review(disputes, holdings);
+  public List<Found> reviewFurther(Holdings holdings, int most) {
+    Set<Look> looks =
+        takeInTurn(most, watch -> !watch.further.isEmpty(), watch -> watch.further.removeFirst());
+    return review(
+        List.copyOf(looks), holdings, (watch, dispute) -> watch.further.add(dispute.subject()));
   }
 
-  private List<Answer> review(List<Watched> disputes, Holdings holdings) {
-    List<byte[]> keys = disputes.stream().flatMap(dispute -> dispute.keys().stream()).toList();
-    Iterator<List<byte[]>> found = holdings.valuesOfEach(keys).iterator();
-    List<Answer> answers = new ArrayList<>();
-    for (Watched dispute : disputes) {
-      List<byte[]> values = new ArrayList<>();
-      for (int _ : dispute.defenders()) {
-        values.addAll(found.next());
+  /** A log that has had its share, of reads or of answers, is looked at again later. */
+  private List<Found> review(
+      List<Look> looks, Holdings holdings, BiConsumer<LogWatch, Watched> later) {
+    Map<Holdings, Integer> bytesRead = new ConcurrentHashMap<>();
+    var results =
+        holdings
+            .readAll(
+                looks.stream()
+                    .<Supplier<Optional<List<Answer>>>>map(look -> () -> read(look, bytesRead))
+                    .toList())
+            .iterator();
+    List<Found> found = new ArrayList<>();
+    for (Look look : looks) {
+      List<Answer> answers = results.next().orElse(null);
+      if (answers == null || (!answers.isEmpty() && !hasRoom(watchOf(look.log), 0))) {
+        later.accept(watchOf(look.log), look.dispute);
+      } else if (!answers.isEmpty()) {
+        found.addAll(answer(look, answers));
       }
-      answers.addAll(answer(dispute, values));
     }
-    return answers;
+    return found;
   }
 
   /**
    * Returns a window's first answer if it is in this write, which must be among the holdings from
    * now on.
    */
-  public List<Answer> onSave(Write write) {
+  public List<Found> onSave(Holdings log, Write write) {
     Watched dispute = open.get(Watched.subjectOf(write.key()));
     byte[] value = write.value();
     if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
@@ -189,10 +241,14 @@ public final class Watchtower {
     }
     Answer answer = dispute.answerIn(value);
     if (answer != null) {
-      if (dispute.isFirst(answer.rank())) {
-        return answer(dispute, List.of(value));
+      LogWatch watch = watchOf(log);
+      if (!watch.own(dispute).isFirst(answer.rank())) {
+        watch.further.add(dispute.subject());
+      } else if (hasRoom(watch, 0)) {
+        return answer(new Look(log, dispute), List.of(answer));
+      } else {
+        watch.due.add(dispute);
       }
-      further.add(dispute.subject());
     }
     return List.of();
   }
@@ -200,12 +256,35 @@ public final class Watchtower {
   /** What the holdings have against one status, for a caller that keeps its own calendar. */
   public static List<Answer> against(Status status, Holdings holdings) {
     Watched dispute = Watched.of(status, 0);
-    if (dispute == null) {
-      return List.of();
+    return dispute == null ? List.of() : best(dispute, valuesOf(dispute, holdings));
+  }
+
+  /** Empty if the log has had its share of this review's reads. */
+  private static Optional<List<Answer>> read(Look look, Map<Holdings, Integer> bytesRead) {
+    if (bytesRead.getOrDefault(look.log, 0) >= READ_BYTES_A_REVIEW) {
+      return Optional.empty();
     }
+    List<byte[]> values = valuesOf(look.dispute, look.log);
+    for (byte[] value : values) {
+      bytesRead.merge(
+          look.log,
+          value.length < Records.ANSWER_PART ? value.length : LONG_VALUE_BYTES,
+          Integer::sum);
+    }
+    return Optional.of(best(look.dispute, values));
+  }
+
+  private static List<byte[]> valuesOf(Watched dispute, Holdings log) {
     List<byte[]> values = new ArrayList<>();
-    dispute.keys().forEach(key -> values.addAll(holdings.values(key)));
-    return dispute.answersIn(values);
+    dispute.keys().forEach(key -> values.addAll(log.values(key)));
+    return values;
+  }
+
+  private static List<Answer> best(Watched dispute, List<byte[]> values) {
+    return dispute.answersIn(values).stream()
+        .sorted(Comparator.comparingLong(Answer::rank).reversed())
+        .limit(ANSWERS_A_LOOK)
+        .toList();
   }
 
   private void note(Watched seen) {
@@ -215,60 +294,62 @@ public final class Watchtower {
     // What is shown in a window only rises, so a record that did not beat it still does not. It can
     // seem to fall when the statuses of a snapshot were taken and its replica was then lost.
     if (before == null || before.end() != dispute.end() || before.shown() > dispute.shown()) {
-      makeDue(dispute);
+      due.add(dispute);
     }
   }
 
-  private void repeatUnlessShown(Blob subject, long answered) {
-    Watched dispute = open.get(subject);
-    if (dispute == null || dispute.shown() >= answered) {
-      return;
-    }
-    if (onTheirWay.containsKey(subject)) {
-      repeatAt(height + 1, subject, answered);
-    } else {
-      makeDue(dispute);
-    }
+  private LogWatch watchOf(Holdings log) {
+    return logs.computeIfAbsent(
+        log,
+        _ -> {
+          turns.add(log);
+          return new LogWatch(open);
+        });
   }
 
-  private void repeatAt(long block, Blob subject, long answered) {
-    calendar.computeIfAbsent(block, _ -> new LinkedHashMap<>()).merge(subject, answered, Math::max);
+  /** A log may have as much on its way as stays free, and always one answer. */
+  private boolean hasRoom(LogWatch watch, int bytes) {
+    long own = watch.bytesOnTheirWay.get();
+    return own == 0 || own + bytes < BYTES_ON_THEIR_WAY - bytesOnTheirWay.get();
   }
 
-  private void makeDue(Watched dispute) {
-    if (dispute.showsFirstAnswer()) {
-      further.add(dispute.subject());
-    } else {
-      due.computeIfAbsent(dispute.end(), _ -> new LinkedHashSet<>()).add(dispute.subject());
-    }
+  private Stream<LogWatch> withRoom() {
+    return logs.values().stream().filter(watch -> hasRoom(watch, BYTES_A_REVIEW));
   }
 
-  private List<Watched> takeDue() {
-    Map<Blob, Watched> taken = new LinkedHashMap<>();
-    while (taken.size() < DISPUTES_A_REVIEW && !due.isEmpty()) {
-      SequencedSet<Blob> soonest = due.firstEntry().getValue();
-      Watched dispute = open.get(soonest.removeFirst());
-      if (dispute != null) {
-        taken.put(dispute.subject(), dispute);
+  private void charge(LogWatch watch, int bytes) {
+    watch.bytesOnTheirWay.addAndGet(bytes);
+    bytesOnTheirWay.addAndGet(bytes);
+  }
+
+  private Set<Look> takeInTurn(
+      int most, Predicate<LogWatch> hasMore, Function<LogWatch, Blob> next) {
+    Set<Look> looks = new LinkedHashSet<>();
+    for (int idle = 0; looks.size() < most && idle < turns.size(); ) {
+      Holdings log = turns.remove();
+      turns.add(log);
+      LogWatch watch = watchOf(log);
+      idle = hasMore.test(watch) && hasRoom(watch, BYTES_A_REVIEW) ? 0 : idle + 1;
+      if (idle == 0 && open.get(next.apply(watch)) instanceof Watched dispute) {
+        looks.add(new Look(log, dispute));
       }
-      if (soonest.isEmpty()) {
-        due.pollFirstEntry();
-      }
     }
-    return List.copyOf(taken.values());
+    return looks;
   }
 
-  private List<Answer> answer(Watched dispute, List<byte[]> values) {
-    List<Answer> answers = dispute.answersIn(values);
-    if (!answers.isEmpty()) {
-      boolean endIsNear = dispute.end() - height <= 2L * repeatBlocks;
-      long highest = answers.stream().mapToLong(Answer::rank).max().orElseThrow();
-      if (dispute.isFirst(highest)) {
-        open.put(dispute.subject(), dispute.firstAnsweredWith(highest));
+  private List<Found> answer(Look look, List<Answer> answers) {
+    LogWatch watch = watchOf(look.log);
+    boolean endIsNear = look.dispute.end() - height <= 2L * repeatBlocks;
+    long highest = answers.stream().mapToLong(Answer::rank).max().orElseThrow();
+    watch.onAnswered(look.dispute, highest, height + (endIsNear ? 1 : repeatBlocks));
+    List<Found> sent = new ArrayList<>();
+    for (Answer answer : answers) {
+      if (hasRoom(watch, 0)) {
+        sent.add(new Found(look.log, answer, answer.encode().length));
+        charge(watch, sent.getLast().bytes);
       }
-      onTheirWay.merge(dispute.subject(), answers.size(), Integer::sum);
-      repeatAt(height + (endIsNear ? 1 : repeatBlocks), dispute.subject(), highest);
     }
-    return answers;
+    watch.onTheirWay.merge(look.dispute.subject(), sent.size(), Integer::sum);
+    return sent;
   }
 }

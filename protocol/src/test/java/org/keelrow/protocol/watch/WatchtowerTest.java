@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Answer;
@@ -14,6 +18,7 @@ import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
@@ -36,6 +41,7 @@ class WatchtowerTest {
 
   private final Watchtower tower = new Watchtower(Params.DEFAULT);
   private final Map<Blob, List<byte[]>> records = new HashMap<>();
+  private final Watchtower.Holdings log = this::values;
 
   @Test
   void aStaleClaimIsAnsweredAtOnceAndUntilTheLedgerShowsTheAnswer() {
@@ -70,8 +76,9 @@ class WatchtowerTest {
   @Test
   void aSaveDuringADisputeIsShownAndRepeated() {
     assertThat(block(100, channel(4, WINDOW))).isEmpty();
-    assertThat(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(4)))).isEmpty();
-    assertThat(submit(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(5))))).hasSize(1);
+    assertThat(tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(4)))).isEmpty();
+    assertThat(submit(tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(5)))))
+        .hasSize(1);
     assertThat(heightsAnswered(101, 104)).containsExactly(103L);
   }
 
@@ -80,7 +87,7 @@ class WatchtowerTest {
     hold(HUB, handOff(null), onLease(active(1)));
     assertThat(block(100, handOff(null))).hasSize(1);
     for (int number = 2; number <= 50; number++) {
-      assertThat(tower.onSave(hold(HUB, handOff(null), onLease(active(number))))).isEmpty();
+      assertThat(tower.onSave(log, hold(HUB, handOff(null), onLease(active(number))))).isEmpty();
     }
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
 
@@ -95,9 +102,9 @@ class WatchtowerTest {
   @Test
   void anAnswerOnItsWayIsNotRepeatedWithEachNewVersion() {
     block(100, handOff(null));
-    List<Answer> first = tower.onSave(hold(HUB, handOff(null), onLease(active(1))));
+    var first = tower.onSave(log, hold(HUB, handOff(null), onLease(active(1))));
     for (int number = 2; number <= 20; number++) {
-      tower.onSave(hold(HUB, handOff(null), onLease(active(number))));
+      tower.onSave(log, hold(HUB, handOff(null), onLease(active(number))));
       assertThat(block(99 + number)).isEmpty();
     }
 
@@ -110,8 +117,8 @@ class WatchtowerTest {
   void closedWaitsForNoTurn() {
     hold(HUB, handOff(null), onLease(active(1)));
     assertThat(block(100, handOff(null))).hasSize(1);
-    assertThat(tower.onSave(hold(HUB, handOff(null), onLease(CLOSED)))).hasSize(1);
-    assertThat(tower.onSave(hold(HUB, handOff(null), onLease(CLOSED)))).isEmpty();
+    assertThat(tower.onSave(log, hold(HUB, handOff(null), onLease(CLOSED)))).hasSize(1);
+    assertThat(tower.onSave(log, hold(HUB, handOff(null), onLease(CLOSED)))).isEmpty();
   }
 
   @Test
@@ -119,11 +126,11 @@ class WatchtowerTest {
     hold(HUB, handOff(null), onLease(active(1)));
     hold(VICTIM, channel(4, WINDOW), onChannel(5));
     assertThat(block(100, handOff(null), channel(4, WINDOW))).hasSize(2);
-    tower.onSave(hold(HUB, handOff(null), onLease(active(2))));
-    tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(6)));
+    tower.onSave(log, hold(HUB, handOff(null), onLease(active(2))));
+    tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(6)));
 
     assertThat(further(1)).containsExactly(encoded(onLease(active(2))));
-    tower.onSave(hold(HUB, handOff(null), onLease(active(3))));
+    tower.onSave(log, hold(HUB, handOff(null), onLease(active(3))));
     assertThat(further(1)).containsExactly(encoded(onChannel(6)));
   }
 
@@ -153,7 +160,7 @@ class WatchtowerTest {
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
     block(100, channel(4, WINDOW));
     tower.onBlock(new Block(200, true, List.of(), List.of()));
-    assertThat(tower.review(this::values)).isEmpty();
+    assertThat(tower.review(log)).isEmpty();
     assertThat(tower.openDisputes()).isZero();
   }
 
@@ -181,8 +188,8 @@ class WatchtowerTest {
   void recordsThatArriveByAFullCopyAreReviewed() {
     block(100, channel(4, WINDOW));
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
-    tower.onRecordsReplaced();
-    assertThat(tower.review(this::values)).hasSize(1);
+    tower.onRecordsReplaced(log);
+    assertThat(tower.review(log)).hasSize(1);
   }
 
   @Test
@@ -225,6 +232,81 @@ class WatchtowerTest {
     assertThat(tower.reviewsThatCanWait()).isZero();
   }
 
+  @Test
+  void aForgersAnswersHoldUpNoOtherLogsFirstAnswerOrRepeat() {
+    Watchtower.Holdings forger = _ -> List.of();
+    block(100, channel(4, WINDOW));
+    assertThat(tower.onSave(forger, hold(VICTIM, channel(4, WINDOW), onChannel(999)))).hasSize(1);
+
+    assertThat(submit(tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(9)))))
+        .hasSize(1);
+    assertThat(heightsAnswered(101, 107)).containsExactly(103L, 106L);
+  }
+
+  @Test
+  void aForgerWithAnswersToEveryWindowGetsOnlyItsShareUntilTheLedgerReplies() {
+    Watchtower.Holdings forger =
+        key ->
+            IntStream.range(1, 40)
+                .mapToObj(
+                    number ->
+                        Records.begin(
+                                new Answer.OnLease(
+                                    In.decode(Records.id(key), Hash::read),
+                                    new SignedLease(
+                                        active(number), List.of(SIGNATURE, SIGNATURE, SIGNATURE)),
+                                    List.of()))
+                            .toBytes())
+                .toList();
+    List<Status> decoys = decoys(3000);
+    block(100, channel(4, WINDOW));
+    tower.onBlock(new Block(101, false, List.of(), decoys));
+
+    List<Watchtower.Found> sent = reviewAll(forger);
+    assertThat(sent.stream().mapToInt(Watchtower.Found::bytes).sum()).isLessThan(4 << 20);
+    assertThat(tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(9)))).hasSize(1);
+
+    Set<Hash> answered = new HashSet<>();
+    for (; !sent.isEmpty(); sent = reviewAll(forger)) {
+      sent.forEach(found -> answered.add(((Answer.OnLease) found.answer()).lease()));
+      sent.forEach(tower::onReply);
+    }
+    assertThat(answered).as("what had to wait is not lost").hasSameSizeAs(decoys);
+  }
+
+  @Test
+  void aLogOfHugeRecordsIsReadOnlyAFewAtATime() {
+    AtomicInteger reads = new AtomicInteger();
+    Watchtower.Holdings huge =
+        _ -> {
+          reads.incrementAndGet();
+          return List.of(new byte[Records.ANSWER_PART]);
+        };
+    tower.onBlock(new Block(100, false, List.of(), decoys(100)));
+
+    assertThat(tower.review(huge)).isEmpty();
+    assertThat(reads).hasValueLessThan(10);
+    assertThat(reviewAll(huge)).isEmpty();
+    assertThat(reads).hasValue(100);
+  }
+
+  private static List<Status> decoys(int count) {
+    return IntStream.range(0, count)
+        .<Status>mapToObj(
+            i ->
+                new Status.Lease(
+                    new Hash(i, 0, 0, 0), List.of(CLAIMANT), null, WINDOW, null, null, null, 0))
+        .toList();
+  }
+
+  private List<Watchtower.Found> reviewAll(Watchtower.Holdings holdings) {
+    List<Watchtower.Found> found = new ArrayList<>();
+    while (tower.isReviewDue()) {
+      found.addAll(tower.review(holdings));
+    }
+    return found;
+  }
+
   private List<Long> heightsAnswered(long first, long last) {
     List<Long> heights = new ArrayList<>();
     for (long height = first; height <= last; height++) {
@@ -238,16 +320,16 @@ class WatchtowerTest {
   private List<Blob> block(long height, Status... statuses) {
     Block block = new Block(height, false, List.of(), List.of(statuses));
     tower.onBlock(block);
-    return submit(tower.review(this::values));
+    return submit(tower.review(log));
   }
 
   private List<Blob> further(int most) {
-    return submit(tower.reviewFurther(this::values, most));
+    return submit(tower.reviewFurther(log, most));
   }
 
-  private List<Blob> submit(List<Answer> answers) {
+  private List<Blob> submit(List<Watchtower.Found> answers) {
     answers.forEach(tower::onReply);
-    return answers.stream().map(WatchtowerTest::encoded).toList();
+    return answers.stream().map(Watchtower.Found::answer).map(WatchtowerTest::encoded).toList();
   }
 
   private List<byte[]> values(byte[] key) {
