@@ -314,8 +314,7 @@ final class ReplicatedLog implements KeeperLog {
       wait(TICK_MILLIS);
     }
     hasNews = false;
-    if (fenced) {
-      throw new IllegalStateException("a newer copy of this node has started");
+    if (stopIfFenced()) { throw new IllegalStateException("a newer copy of this node has started");
     }
     return writer.phase() != Writer.Phase.WRITING;
   }
@@ -381,12 +380,7 @@ final class ReplicatedLog implements KeeperLog {
     }
     Membership before = writer.members();
     writer.onState(keeper, state);
-    if (writer.phase() == Writer.Phase.FENCED) {
-      stop();
-      fenced = true;
-      listener.onFenced();
-      return;
-    }
+    if (stopIfFenced()) { return; }
     if (!writer.members().equals(before) && !writer.members().isJoint()) {
       LOG.info("This node's keepers are now {}", writer.members().keepers());
     }
@@ -394,7 +388,9 @@ final class ReplicatedLog implements KeeperLog {
     goOnWithRollCalls();
   }
 
-  private void confirm() {
+  private boolean stopIfFenced() { if (!fenced && writer.phase() == Writer.Phase.FENCED) { stop(); fenced = true; listener.onFenced(); } return fenced; }
+
+private void confirm() {
     List<Unsaved> done = new ArrayList<>();
     while (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
       done.add(unsaved.remove());

@@ -193,8 +193,7 @@ final class SimNode implements Start.Host {
         + writer.keepers();
   }
 
-  private boolean tick() {
-    if (!alive) {
+  private boolean tick() { if (!alive || stopIfFenced()) {
       return false;
     }
     writer.want(world.configFor(cache));
@@ -244,13 +243,7 @@ final class SimNode implements Start.Host {
       writer.onLate();
     }
     writer.onState(keeper, state);
-    if (writer.phase() == Writer.Phase.FENCED) {
-      SavedLog.check(
-          world.log.promises.stream().anyMatch(signed -> signed.epoch() > writer.epoch()),
-          "no progress: a forged epoch fenced the node");
-      var _ = crash();
-      return;
-    }
+if (stopIfFenced()) { return; }
     if (writer.phase() == Writer.Phase.WRITING) {
       world.onSaved(writer.saved());
     }
@@ -275,7 +268,11 @@ final class SimNode implements Start.Host {
     }
   }
 
-  private void goOnStarting() {
+  private boolean stopIfFenced() { if (writer.phase() != Writer.Phase.FENCED) { return false; }
+SavedLog.check(world.log.promises.stream().anyMatch(signed -> signed.epoch() > writer.epoch()), "no progress: a forged epoch fenced the node");
+var _ = crash(); return true; }
+
+private void goOnStarting() {
     if (stepping) {
       return;
     }

@@ -48,7 +48,10 @@ class SimulationTest {
   }
 
   @Test
-  void aSeedReplays() {
+void aCopyThatReadsItsRivalsFirstEntryYieldsToIt() { assertThat(new StandbySimulation(89).run()).isGreaterThan(100); }
+
+@Test
+void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());
   }
