@@ -99,6 +99,7 @@ final class SyncLoop implements AutoCloseable {
       enqueue(() -> stopOnFailure(this::sync)); // Behind the other requests that have been read.
     }
     stopOnFailure(task);
+    stopOnFailure(vault::syncIfFull);
   }
 
   private void sync() {

@@ -314,7 +314,8 @@ final class ReplicatedLog implements KeeperLog {
       wait(TICK_MILLIS);
     }
     hasNews = false;
-    if (stopIfFenced()) { throw new IllegalStateException("a newer copy of this node has started");
+    if (stopIfFenced()) {
+      throw new IllegalStateException("a newer copy of this node has started");
     }
     return writer.phase() != Writer.Phase.WRITING;
   }
@@ -380,7 +381,9 @@ final class ReplicatedLog implements KeeperLog {
     }
     Membership before = writer.members();
     writer.onState(keeper, state);
-    if (stopIfFenced()) { return; }
+    if (stopIfFenced()) {
+      return;
+    }
     if (!writer.members().equals(before) && !writer.members().isJoint()) {
       LOG.info("This node's keepers are now {}", writer.members().keepers());
     }
@@ -388,9 +391,16 @@ final class ReplicatedLog implements KeeperLog {
     goOnWithRollCalls();
   }
 
-  private boolean stopIfFenced() { if (!fenced && writer.phase() == Writer.Phase.FENCED) { stop(); fenced = true; listener.onFenced(); } return fenced; }
+  private boolean stopIfFenced() {
+    if (!fenced && writer.phase() == Writer.Phase.FENCED) {
+      stop();
+      fenced = true;
+      listener.onFenced();
+    }
+    return fenced;
+  }
 
-private void confirm() {
+  private void confirm() {
     List<Unsaved> done = new ArrayList<>();
     while (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
       done.add(unsaved.remove());

@@ -121,7 +121,10 @@ public final class Start {
         writer.toRefill().forEach(keeper -> host.inBackground(keeper, () -> refill(keeper, state)));
         return false;
       }
-      writer.onRestored(restored(writer.adoption().wanted())); if (writer.phase() == Writer.Phase.FENCED) { return true; }
+      writer.onRestored(restored(writer.adoption().wanted()));
+      if (writer.phase() == Writer.Phase.FENCED) {
+        return true;
+      }
       if (!Unsealed.isLog(restore.reached()) && adoptIfDue()) {
         return true;
       }

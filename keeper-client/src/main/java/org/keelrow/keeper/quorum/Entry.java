@@ -1,5 +1,7 @@
 package org.keelrow.keeper.quorum;
 
+import org.keelrow.keeper.wire.Writes;
+
 /**
  * One group commit. Each epoch starts with an entry of no records, which adopts the log before it.
  */
@@ -8,9 +10,12 @@ public record Entry(Position previous, long epoch, byte[] writes) {
   /** The entry, its position, its array's header and its place in a list. */
   private static final int OVERHEAD_BYTES = 96;
 
-  /** About how much heap it takes, so that empty entries are bounded too. */
+  /** The most that a keeper's tables take for a write, beside its bytes. */
+  private static final int BYTES_A_WRITE = 48;
+
+  /** About how much heap it takes at a keeper, so that small entries and writes are bounded too. */
   public long heapBytes() {
-    return (long) writes.length + OVERHEAD_BYTES;
+    return OVERHEAD_BYTES + writes.length + (long) BYTES_A_WRITE * Writes.count(writes);
   }
 
   public long seq() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An unbroken run of entries after a position. */
 final class Tail {
-  /** Twice what an honest node leaves unsaved at a keeper: its window and one largest entry. */
+  /** More than an honest node leaves unsaved at a keeper: its window and one largest entry. */
   static final long MOST_BYTES = 36 << 20;
 
   private final List<Entry> entries = new ArrayList<>();

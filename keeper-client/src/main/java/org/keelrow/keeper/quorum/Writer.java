@@ -143,7 +143,9 @@ public final class Writer {
     adoption.update(disk, adoption.wanted());
     members = disk.members();
     findFollowers();
-    if (yields && disk.end().epoch() > epoch()) { phase = Phase.FENCED; } else if (disk.end().epoch() >= epoch()) {
+    if (yields && disk.end().epoch() > epoch()) {
+      phase = Phase.FENCED;
+    } else if (disk.end().epoch() >= epoch()) {
       fenceAbove(disk.end().epoch());
     }
   }

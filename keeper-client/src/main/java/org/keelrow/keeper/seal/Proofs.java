@@ -25,10 +25,13 @@ import org.keelrow.protocol.store.Write;
 
 /** Checks what a node's {@link Notary} signed. It needs no secret, so keepers use it too. */
 public final class Proofs implements Witness {
-  /** Takes the sealed records of each part of a copy, before the whole is proven. */
+  /** Takes the sealed records of a copy, some at a time, before the whole is proven. */
   public interface RecordSink {
     void accept(List<Write> records) throws IOException, InterruptedException;
   }
+
+  /** A small record takes far more heap than it has bytes. */
+  private static final int RECORDS_AT_ONCE = 1 << 14;
 
   private final List<Fingerprint> named;
   private final Signatures signatures;
@@ -89,10 +92,13 @@ public final class Proofs implements Witness {
   /** The entry's seal, or null unless the node wrote exactly this entry at this position. */
   public @Nullable Seal sealOf(Entry entry) {
     try {
-      List<Write> writes = Writes.decode(entry.writes());
-      Malformed.unless(!writes.isEmpty(), "a seal is missing");
-      Seal seal = Seal.of(writes.getLast());
-      int before = entry.writes().length - (int) Writes.size(List.of(writes.getLast()));
+      Writes last = new Writes(entry.writes());
+      Malformed.unless(last.next(), "a seal is missing");
+      while (last.next()) {
+        // It stays on the last write.
+      }
+      Seal seal = Seal.of(new Write(last.key(), last.value()));
+      int before = last.keyAt() - Writes.HEADER;
       boolean genuine =
           seal.previous().equals(entry.previous())
               && seal.epoch() == entry.epoch()
@@ -135,17 +141,19 @@ public final class Proofs implements Witness {
     from.readCopy(
         first,
         run -> {
-          List<Write> records = Writes.decode(run);
-          for (Write record : records) {
-            if (!atStart[0]) {
-              found.add(record);
+          Writes part = new Writes(run);
+          for (List<Write> records; !(records = part.take(RECORDS_AT_ONCE)).isEmpty(); ) {
+            for (Write record : records) {
+              if (!atStart[0]) {
+                found.add(record);
+              }
+              atStart[0] = false;
             }
-            atStart[0] = false;
+            if (found.bytes() > signed.bytes()) {
+              throw new IOException("a copy is longer than the node's records");
+            }
+            sink.accept(records);
           }
-          if (found.bytes() > signed.bytes()) {
-            throw new IOException("a copy is longer than the node's records");
-          }
-          sink.accept(records);
         });
     if (!found.total().equals(signed)) {
       throw new IOException("a copy is not one whole state that the node wrote");

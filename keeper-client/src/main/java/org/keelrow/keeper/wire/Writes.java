@@ -21,6 +21,7 @@ public final class Writes {
   public static final int HEADER = Short.BYTES + Integer.BYTES;
 
   private static final int DELETE = -1;
+  private static final int SIGNATURE_BYTES = 64;
 
   /** An account and a kind. */
   private static final int MIN_KEY = 5;
@@ -32,6 +33,14 @@ public final class Writes {
 
   public Writes(byte[] run) {
     this.bytes = ByteBuffer.wrap(run);
+  }
+
+  /** A reader that stands on the write whose {@link #keyAt} this is. */
+  public static Writes withKeyAt(byte[] run, int keyAt) {
+    Writes write = new Writes(run);
+    write.keyAt = keyAt - HEADER;
+    var _ = write.next();
+    return write;
   }
 
   public static long size(List<Write> writes) {
@@ -60,20 +69,31 @@ public final class Writes {
   }
 
   public static List<Write> decode(byte[] run) {
-    List<Write> writes = new ArrayList<>();
+    return new Writes(run).take(Integer.MAX_VALUE);
+  }
+
+  /** How many writes a run has. It throws {@link Malformed} unless all are whole. */
+  public static int count(byte[] run) {
+    int count = 0;
     for (Writes each = new Writes(run); each.next(); ) {
-      writes.add(new Write(each.key(), each.value()));
+      count++;
     }
-    return writes;
+    return count;
   }
 
   /** Returns its argument, or throws {@link Malformed}. */
   static byte[] checked(byte[] run) {
-    Writes each = new Writes(run);
-    while (each.next()) {
-      // Stepping over a write checks it.
-    }
+    var _ = count(run);
     return run;
+  }
+
+  /** Decodes the next writes, but no more than so many. */
+  public List<Write> take(int most) {
+    List<Write> writes = new ArrayList<>();
+    while (writes.size() < most && next()) {
+      writes.add(new Write(key(), value()));
+    }
+    return writes;
   }
 
   /** Moves to the next write, if there is one. */
@@ -113,6 +133,11 @@ public final class Writes {
   /** Negative for a deletion. */
   public int valueLength() {
     return valueLength;
+  }
+
+  /** Whether the value is long enough for an answer, which has a signature. */
+  public boolean mayHoldAnswer() {
+    return valueLength >= SIGNATURE_BYTES;
   }
 
   public int account() {

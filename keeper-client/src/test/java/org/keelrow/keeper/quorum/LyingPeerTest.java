@@ -16,9 +16,11 @@ import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.store.Write;
 
 /** A keeper that has just started. Its first peer lies. */
 class LyingPeerTest implements Replica.Storage, Acceptor.Host {
@@ -171,7 +173,7 @@ class LyingPeerTest implements Replica.Storage, Acceptor.Host {
 
   @Test
   void aNodeThatNeverSaysWhatIsSavedCannotFillTheHeap() {
-    byte[] megabyte = new byte[1 << 20];
+    byte[] megabyte = Writes.encode(List.of(new Write(new byte[5], new byte[1 << 20])));
     for (int i = 0; i < 100; i++) {
       Entry next = new Entry(replica.head(), EPOCH, megabyte);
       acceptor.onAppend(new Append(1, EPOCH, FIRST.position(), 2, 0, false, List.of(next)));

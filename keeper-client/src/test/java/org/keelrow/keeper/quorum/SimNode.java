@@ -193,7 +193,8 @@ final class SimNode implements Start.Host {
         + writer.keepers();
   }
 
-  private boolean tick() { if (!alive || stopIfFenced()) {
+  private boolean tick() {
+    if (!alive || stopIfFenced()) {
       return false;
     }
     writer.want(world.configFor(cache));
@@ -243,7 +244,9 @@ final class SimNode implements Start.Host {
       writer.onLate();
     }
     writer.onState(keeper, state);
-if (stopIfFenced()) { return; }
+    if (stopIfFenced()) {
+      return;
+    }
     if (writer.phase() == Writer.Phase.WRITING) {
       world.onSaved(writer.saved());
     }
@@ -268,11 +271,18 @@ if (stopIfFenced()) { return; }
     }
   }
 
-  private boolean stopIfFenced() { if (writer.phase() != Writer.Phase.FENCED) { return false; }
-SavedLog.check(world.log.promises.stream().anyMatch(signed -> signed.epoch() > writer.epoch()), "no progress: a forged epoch fenced the node");
-var _ = crash(); return true; }
+  private boolean stopIfFenced() {
+    if (writer.phase() != Writer.Phase.FENCED) {
+      return false;
+    }
+    SavedLog.check(
+        world.log.promises.stream().anyMatch(signed -> signed.epoch() > writer.epoch()),
+        "no progress: a forged epoch fenced the node");
+    var _ = crash();
+    return true;
+  }
 
-private void goOnStarting() {
+  private void goOnStarting() {
     if (stepping) {
       return;
     }

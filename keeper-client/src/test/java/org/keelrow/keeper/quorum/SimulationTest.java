@@ -48,10 +48,12 @@ class SimulationTest {
   }
 
   @Test
-void aCopyThatReadsItsRivalsFirstEntryYieldsToIt() { assertThat(new StandbySimulation(89).run()).isGreaterThan(100); }
+  void aCopyThatReadsItsRivalsFirstEntryYieldsToIt() {
+    assertThat(new StandbySimulation(89).run()).isGreaterThan(100);
+  }
 
-@Test
-void aSeedReplays() {
+  @Test
+  void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());
   }

@@ -1,9 +1,7 @@
 package org.keelrow.keeper.disk;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Membership;
@@ -11,9 +9,7 @@ import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
-import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.watch.Watchtower;
 
@@ -30,7 +26,8 @@ final class Shelf implements Replica.Storage, Watchtower.Holdings {
   private Position headAtLastTick = Position.START;
   private Position announced = Position.START; // On the intake's thread.
   private List<Entry> published = List.of();
-  private volatile Map<Blob, List<byte[]>> tailValues = Map.of();
+  private volatile TailIndex tailValues = TailIndex.EMPTY;
+  private volatile boolean publishing;
   private volatile int space;
 
   Shelf(Vault vault, Checkpoint start, boolean blank) {
@@ -51,9 +48,9 @@ final class Shelf implements Replica.Storage, Watchtower.Holdings {
     return asCopied;
   }
 
-  /** Every value of a key in the tail, since any may be the last that is saved. From any thread. */
+  /** A key's values in the tail, since any may be the last that is saved. From any thread. */
   List<byte[]> tailValues(byte[] key) {
-    return tailValues.isEmpty() ? List.of() : tailValues.getOrDefault(new Blob(key), List.of());
+    return tailValues.values(key);
   }
 
   /**
@@ -64,24 +61,17 @@ final class Shelf implements Replica.Storage, Watchtower.Holdings {
     List<Entry> lingering =
         replica.tail().stream().filter(entry -> !entry.position().isAfter(headAtLastTick)).toList();
     headAtLastTick = replica.head();
-    if (!lingering.equals(published)) {
+    if (!publishing && !lingering.equals(published)) {
+      publishing = true;
       published = lingering;
       vault.afterCommits(() -> publish(lingering));
     }
   }
 
   private void publish(List<Entry> tail) {
-    Map<Blob, List<byte[]>> values = new HashMap<>();
-    for (Entry entry : tail) {
-      for (Writes each = new Writes(entry.writes()); each.next(); ) {
-        byte[] value = each.value();
-        if (value != null) {
-          values.computeIfAbsent(new Blob(each.key()), _ -> new ArrayList<>(1)).add(value);
-        }
-      }
-    }
-    tailValues = values;
+    tailValues = new TailIndex(tail);
     tail.forEach(this::announce);
+    publishing = false;
   }
 
   /** Only once, though it is both published and committed, or it would be answered from twice. */
@@ -157,7 +147,7 @@ final class Shelf implements Replica.Storage, Watchtower.Holdings {
     space = newSpace;
     if (!published.isEmpty() && !published.getLast().position().isAfter(position)) {
       published = List.of();
-      tailValues = Map.of();
+      tailValues = TailIndex.EMPTY;
       vault.afterCommits(() -> publish(List.of())); // The old tail may still be on its way.
     }
     vault.afterCommits(() -> announced = position);

@@ -59,6 +59,9 @@ final class Stage {
   /** A place of this many grains or more is not used again. */
   private static final int SIZES = 4096;
 
+  /** A table that has just grown has four slots for each record. */
+  private static final int SLOT_BYTES = 4 * Long.BYTES;
+
   private static final int NONE = -1;
 
   /** Nodes choose the keys, so they must not know which ones collide. */
@@ -82,7 +85,7 @@ final class Stage {
     clear();
   }
 
-  /** How much it holds, counting vacant places. From any thread. */
+  /** How much it holds, counting its table and vacant places. From any thread. */
   long bytes() {
     return bytes;
   }
@@ -91,7 +94,7 @@ final class Stage {
     for (Writes each = new Writes(run); each.next(); ) {
       put(space, run, each.keyAt(), each.keyLength(), each.valueLength());
     }
-    bytes = taken;
+    bytes = taken + (long) SLOT_BYTES * records;
   }
 
   /** The last write of a key, if there is one here. */

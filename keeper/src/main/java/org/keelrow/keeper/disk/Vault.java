@@ -172,6 +172,13 @@ public final class Vault implements AutoCloseable {
     keepForReaders();
   }
 
+  /** To be called between requests, since one round of them can commit more than the heap holds. */
+  public void syncIfFull() {
+    if (isStageFull()) {
+      sync();
+    }
+  }
+
   /** Puts all changes so far on disk. */
   public void sync() {
     advanced.forEach(shelf -> log(new Change.Committed(shelf.node, shelf.replica.committed())));
@@ -196,7 +203,7 @@ public final class Vault implements AutoCloseable {
   public boolean hasRoomFor(Fingerprint node, List<Entry> entries) {
     long more = 0;
     for (Entry entry : entries) {
-      more += entry.writes().length;
+      more += entry.heapBytes();
     }
     long free = limits.unsavedBytes() - more;
     for (Shelf shelf : shelves.values()) {
@@ -406,7 +413,7 @@ public final class Vault implements AutoCloseable {
           writeBehind.add(space, entry.writes());
           shelf.announce(entry);
         },
-        entry.writes().length);
+        (int) entry.heapBytes());
   }
 
   byte @Nullable [] answerPart(int space, byte[] key) {
