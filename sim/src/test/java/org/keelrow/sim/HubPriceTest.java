@@ -205,6 +205,9 @@ class HubPriceTest {
   @Test
   void norCanTheOtherEnd() {
     Clients.Request move = scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY));
+    scene.world.run(2);
+    long ask = scene.view(ALICE, contract).asks().getFirst().step().id();
+    scene.done(scene.clients.ask(ALICE, new Command.Decide(contract, ask, true)));
     assertThat(scene.ended(move).outcome)
         .isInstanceOfSatisfying(
             Reply.Failed.class,

@@ -118,6 +118,36 @@ class StepCostsTest {
   }
 
   @Test
+  void theSecondEndMovesALiveLeaseOnlyAsOftenAsTrustHasRoomFor() {
+    trust(PLENTY);
+    scene.done(scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)));
+    world.run(WINDOW);
+    trust(scene.summary(ALICE).trustUsed());
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY));
+    world.run(WINDOW);
+    assertThat(scene.view(ALICE, contract).leases()).containsExactly(lease);
+    assertThat(scene.view(ALICE, contract).asks())
+        .map(Ask::stage)
+        .containsExactly(Ask.Stage.WAITING);
+  }
+
+  @Test
+  void anUnwindCountsTheSecondLeaseThatItCauses() {
+    trust(PLENTY);
+    long twoLeases = interestToCome() * WINDOW / LIFE;
+    Clients.Request own = byToken(unwind());
+    world.run(2);
+    approveAll(BOB);
+    scene.done(own);
+    assertThat(countedByToken()).isGreaterThan(twoLeases);
+    world.run(WINDOW);
+    long used = scene.summary(ALICE).trustUsed();
+    scene.done(scene.clients.ask(BOB, unwind()));
+    assertThat(scene.summary(ALICE).trustUsed() - used).isGreaterThan(twoLeases);
+  }
+
+  @Test
   void evenThenItTiesUpOnlyOneMoreStake() {
     trust(PLENTY);
     world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Releasing));

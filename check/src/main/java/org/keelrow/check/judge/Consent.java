@@ -94,7 +94,7 @@ final class Consent {
     Operation operation = request.getUpdate().getOperation();
     return switch (request.getCommandCase()) {
       case OPEN, SETTLE -> true;
-      case REROUTE -> !byFirstEnd && request.getReroute().getRoute().getViaCount() > 0;
+      case REROUTE -> !byFirstEnd;
       case UPDATE ->
           operation.hasMark()
               ? operation.getMark() > FAR_PRICE && order.sentAt() > published

@@ -39,13 +39,9 @@ final class ContractAsks {
         < MOST_PER_END;
   }
 
-  /**
-   * The first end pays the hubs, so the second may not choose them or the term unapproved, nor
-   * start their interest again.
-   */
-  static boolean needsApproval(ContractState contract, Ask ask) {
-    return isMoreThanAnyPath(contract, ask)
-        || (ask.step().by() == Side.SECOND && Consents.coverARestart(contract, ask.step()));
+  /** The first end pays for both leases while a move lasts, so only its own moves are free. */
+  static boolean needsApproval(ContractState contract, Step step) {
+    return step.by() == Side.SECOND || !ContractSteps.isPlainMove(contract, step);
   }
 
   /** Whether it changes the contract's state, or is the second end's choice of hubs or term. */
@@ -62,7 +58,7 @@ final class ContractAsks {
       ContractContext c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     Refusal.OVERLOADED.unless(
         hasRoom(contract, contract.side), "too many requests wait for the other end");
-    boolean free = contract.side == Side.FIRST && ContractSteps.isPlainMove(contract, step);
+    boolean free = !needsApproval(contract, step);
     // A change of path alone gives nobody an option.
     long lifetimeMs = free && scope.lifetimeMs() == 0 ? Long.MAX_VALUE : scope.lifetimeMs();
     Ask ask =
@@ -348,7 +344,7 @@ final class ContractAsks {
     }
     if (step.by() != contract.side) {
       if (ask.stage() == Ask.Stage.WAITING
-          || (failed.code() == Refusal.REJECTED && needsApproval(contract, ask))) {
+          || (failed.code() == Refusal.REJECTED && needsApproval(contract, step))) {
         // 0.4.0 kept no record of what it showed, and trust would approve a repeat of a withdrawn
         // ask.
         AskBases.shown(c, contract, step.id());
@@ -464,7 +460,7 @@ final class ContractAsks {
     AskBases.requireUnused(c, contract, step.id());
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
-    boolean free = !needsApproval(contract, asked) && !Consents.restarts(c, contract, step);
+    boolean free = !needsApproval(contract, step);
     if (!free) {
       c.askLimits.admit(c, contract);
     }
@@ -503,7 +499,7 @@ final class ContractAsks {
     long expiry = ask.expiry();
     if (ask.step().by() != contract.side) {
       References.claim(c, contract);
-      if (needsApproval(contract, ask)) {
+      if (needsApproval(contract, ask.step())) {
         boolean slow = ask.step().kind() == Step.Kind.MOVE || contract.isFrozen();
         expiry = c.margins.approvalExpiry(c.height(), slow);
       }

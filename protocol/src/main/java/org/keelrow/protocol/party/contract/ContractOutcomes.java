@@ -62,7 +62,7 @@ final class ContractOutcomes {
     StepId id = StepId.of(step);
     // A repeat could not revive a failed open, and would ask for any other approval all over again.
     Ask ask = contract.asks.get(id);
-    boolean approved = ask != null && ContractAsks.needsApproval(contract, ask);
+    boolean approved = ask != null && ContractAsks.needsApproval(contract, ask.step());
     Reply.Failed failed =
         approved && cause.code().isTransient()
             ? new Reply.Failed(Refusal.NO_CAPACITY, cause.detail())

@@ -39,6 +39,9 @@ public record StepCost(long staked, long exposed, long conceded, long interest) 
           dearer
               + interest(lent - effect.stakesBefore().total(), loan.nextPpm(), life, params)
               + interestOfSleepersSpare(Math.max(lent, loan.lent()), loan.nextPpm(), life, params);
+    } else if (!effect.stakes().equals(effect.stakesBefore())) {
+      // The node then moves to a lease of the new size, and both earn until the old one closes.
+      interest = interestOfSleepersSpare(lent, loan.nextPpm(), life, params);
     }
     long staked = effect.staked(deal.side());
     return new StepCost(
