@@ -206,8 +206,11 @@ public final class ContractMachine extends Machine<ContractState> {
       case LeaseToContract.Offered e -> ContractMoves.onOffered(c, contract, e.terms());
       case LeaseToContract.Begun e -> ContractMoves.onBegun(contract, e.lease());
       case LeaseToContract.Progressed _ -> contract.markReady();
-      case LeaseToContract.RenewalDeclined e ->
+      case LeaseToContract.RenewalDeclined e -> {
+        if (!e.again() || c.height() >= contract.resize.notBefore()) {
           ContractMoves.leave(c, contract, e.lease(), e.hub());
+        }
+      }
       case LeaseToContract.RenewalAffordable _ -> HubPrices.onAffordable(c, contract);
       case LeaseToContract.RenewalTooDear e ->
           HubPrices.onTooDear(c, contract, e.lease(), e.askedPpm());

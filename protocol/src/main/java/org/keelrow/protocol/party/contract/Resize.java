@@ -32,6 +32,7 @@ final class Resize extends Stored.Part {
     return failures;
   }
 
+  /** When the node may try again a move that it began by itself, also one away from a hub. */
   long notBefore() {
     return notBefore;
   }

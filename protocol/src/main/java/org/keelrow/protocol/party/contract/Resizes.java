@@ -59,19 +59,33 @@ final class Resizes {
   /** A move that the node began by itself has failed. The owner hears of the first such. */
   static void onFailed(ContractContext c, ContractState contract, Reply.Failed cause) {
     Resize resize = contract.resize;
+    long pause = pauseBeforeHandOff(c, contract);
     if (!isWanted(c, contract)) {
+      if (pause < Long.MAX_VALUE) {
+        resize.failed(c.height() + pause);
+      }
       return;
     }
     if (resize.failures() == 0) {
       long excess = contract.funding.stakes().first() - needed(c, contract).first();
       c.book(Event.Kind.RESIZE_DELAYED, contract, excess, cause.code() + ": " + cause.detail());
     }
-    long pause =
+    pause =
         Math.min(
             (long) c.margins.window() << Math.min(resize.failures(), MOST_DOUBLINGS),
-            c.margins.patience() / 2);
+            Math.min(pause, c.margins.patience() / 2));
     // A whole month's strips fail together.
     resize.failed(c.height() + pause - contract.address.spread(pause / 2 + 1));
+  }
+
+  /** Tries to leave a lease come closer together as its hand-off nears, if one is planned. */
+  private static long pauseBeforeHandOff(ContractContext c, ContractState contract) {
+    LeaseFacts backing = c.backing(contract);
+    if (backing == null || backing.isHandedOff() || backing.handOffSlot().isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long apart = Math.abs(backing.handOffSlot().getAsLong() - c.height());
+    return Math.clamp(apart / 2, c.margins.window(), c.margins.wakingWait());
   }
 
   private static boolean isWanted(ContractContext c, ContractState contract) {

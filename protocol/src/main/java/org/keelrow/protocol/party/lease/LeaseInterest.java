@@ -105,7 +105,8 @@ final class LeaseInterest {
 
   /**
    * A hub wants all that it is owed, and the first end pays no more than it owes. Others only pass
-   * the money on, and bound what they could be made to put up for it.
+   * the money on, and bound what they could be made to put up for it. The last end cannot know the
+   * least, since hubs renew without it.
    */
   private static boolean areWithinBounds(
       LeaseContext c,
@@ -125,7 +126,7 @@ final class LeaseInterest {
           lease.isFirst()
               ? owed
               : Math.max(owed, term.loans().get(hub).accrued() + atTheHighestRate);
-      if (amounts.get(hub) < least / unit || amounts.get(hub) > most / unit) {
+      if ((!lease.isLast() && amounts.get(hub) < least / unit) || amounts.get(hub) > most / unit) {
         return false;
       }
     }

@@ -84,7 +84,15 @@ final class LeaseRounds {
 
   static void onComplete(LeaseContext c, LeaseState lease, SignedLease signed) {
     List<Signature> all = signed.signatures();
-    if (signed.version().rank() <= lease.heldRank() || all.size() != lease.terms.parties().size()) {
+    if (all.size() != lease.terms.parties().size()) {
+      return;
+    }
+    if (signed.version().rank() <= lease.heldRank()) {
+      if (lease.best() == null
+          && signed.version().equals(lease.active())
+          && signed.isSigned(c.network, c.directory, lease.terms, all.size())) {
+        lease.addSignatures(signed);
+      }
       return;
     }
     if (!lease.isHub()
@@ -159,6 +167,7 @@ final class LeaseRounds {
     if (lease.incomplete() != null && !lease.ending.hasSeenAPot()) {
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
+    Reminders.advance(c, lease, repeat);
   }
 
   /** A hub that has no signatures to repeat asks whether the lease has armed. */
@@ -341,13 +350,18 @@ final class LeaseRounds {
       lease.ending.failed(c.height());
       c.credit.ended(Credit.Subject.lease(lease.address));
       c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason());
-      if (lease.isFirst() && by > 0 && by <= lease.terms.hubs() && !lease.isCollected()) {
-        c.port.send(
-            new LeaseToContract.RenewalDeclined(
-                lease.terms.contract(), lease.address, lease.partyAt(by)));
-      }
+      tellContractOfDecline(c, lease, false);
     }
     return true;
+  }
+
+  static void tellContractOfDecline(LeaseContext c, LeaseState lease, boolean again) {
+    int by = lease.round.declinedBy().orElseThrow();
+    if (lease.isFirst() && by > 0 && by <= lease.terms.hubs() && !lease.isCollected()) {
+      c.port.send(
+          new LeaseToContract.RenewalDeclined(
+              lease.terms.contract(), lease.address, lease.partyAt(by), again));
+    }
   }
 
   /** Only the code travels along the path, so a hub's limits stay its own. */
@@ -432,7 +446,7 @@ final class LeaseRounds {
         lease.partyAt(lease.position - 1), new LeaseMessage.Signatures(lease.terms, signed));
   }
 
-  private static void sendDecline(LeaseContext c, LeaseState lease, long rank, int to) {
+  static void sendDecline(LeaseContext c, LeaseState lease, long rank, int to) {
     if (to >= 0 && to < lease.terms.parties().size()) {
       int by = lease.round.declinedBy().orElse(lease.position);
       c.outbox.send(

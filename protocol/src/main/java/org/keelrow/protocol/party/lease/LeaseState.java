@@ -299,6 +299,12 @@ final class LeaseState extends Defended {
     save();
   }
 
+  /** The held term, which came from the ledger, has now come with its signatures. */
+  void addSignatures(SignedLease term) {
+    agreement = agreement.holding(term);
+    changed();
+  }
+
   /** Holds the complete CLOSED version. */
   void close(SignedLease closed) {
     agreement = agreement.closedBy(closed);
