@@ -44,7 +44,11 @@ class VerdictTest {
   void aRecordOfAnEarlierReleaseLacksOnlyTheNewerPromises() {
     Verdict verdict = Verdict.of(new History(Lies.read("record-0.4.0.jsonl.gz")));
     assertThat(Stream.of(Promise.values()).filter(promise -> !verdict.broken(promise).isEmpty()))
-        .containsExactly(Promise.TRUST, Promise.QUOTE, Promise.ROWS, Promise.BOOKS);
+        .containsExactly(
+            Promise.CONSENT, Promise.TRUST, Promise.QUOTE, Promise.ROWS, Promise.BOOKS);
+    assertThat(verdict.broken(Promise.CONSENT))
+        .as("a second end's re-route needed no approval then, unless it named hubs")
+        .containsExactly("ann's r-89 (REROUTE) was done with no approval");
   }
 
   @Test

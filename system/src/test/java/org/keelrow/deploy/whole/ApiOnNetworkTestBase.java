@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
@@ -27,6 +28,9 @@ import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.deploy.Folders;
 import org.keelrow.node.api.ApiServer;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.party.core.Margins;
 
 /** A real network for each class of tests, reached through the client API alone. */
 @Timeout(180)
@@ -128,5 +132,15 @@ abstract class ApiOnNetworkTestBase {
 
   static URI address(String node) {
     return URI.create("http://" + network.home(node).config().nodeSettings().api());
+  }
+
+  /** What Alice's unwind counts for a second lease, of the collateral that it leaves. */
+  long spareLeaseInterest(String id, long cents) {
+    Params params = network.node("alice").network().params();
+    Margins margins = new Margins(params);
+    long ratePpm =
+        calls("alice").getContract(ObjectQuery.newBuilder().setId(id).build()).getAcceptedRatePpm();
+    long blocks = Math.max(margins.mandate(), 2 * margins.stakeWait());
+    return Interest.cents(cents, ratePpm, blocks, params.blockMs());
   }
 }

@@ -51,7 +51,7 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     }
     Request dear = request("alice", UNWIND.formatted(id, 10, 1_400_000));
     assertThat(run(dear).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-    assertThat(atRisk()).isZero();
+    assertThat(atRisk()).isEqualTo(16 * spareLeaseInterest(id, 290_000_00));
 
     limit(9_999_99);
     long ask = contract("alice", id).getAsks(0).getId();
@@ -116,7 +116,9 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(offered.getDetail()).contains("approval");
 
     assertThat(run(unwind).getOutcome()).isEqualTo(Outcome.PENDING);
-    assertThat(atRisk()).isEqualTo(10_000_00);
+    assertThat(atRisk())
+        .isEqualTo(
+            10_000_00 + spareLeaseInterest(id, 200_000_00) + spareLeaseInterest(id, 290_000_00));
     Request.Builder renamed = byId.toBuilder();
     renamed.getUpdateBuilder().setContract("T1");
     assertThat(run(renamed.build()).getOutcome()).isEqualTo(Outcome.PENDING);

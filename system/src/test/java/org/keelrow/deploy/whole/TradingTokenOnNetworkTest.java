@@ -1,8 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.doc.Interest;
-import org.keelrow.protocol.party.core.Margins;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
@@ -63,12 +60,7 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
 
     // Ten lots at $1,000 under the contract's price, which stands in for a published one.
     assertThat(run(UNWIND.formatted(id, 1_400_000)).getOutcome()).isEqualTo(Result.Outcome.DONE);
-    // With them goes a second lease of $200,000, for as long as it could stand unused.
-    Params params = network.node("alice").network().params();
-    long ratePpm =
-        calls("alice").getContract(ObjectQuery.newBuilder().setId(id).build()).getAcceptedRatePpm();
-    long interest =
-        Interest.cents(200_000_00, ratePpm, Math.max(new Margins(params).mandate(), 2 * new Margins(params).stakeWait()), params.blockMs());
+    long interest = spareLeaseInterest(id, 200_000_00);
     assertThat(atRisk()).isEqualTo(10_000_00 + interest);
     assertForbidden("open { peer: 'bob' confirm: true " + FORWARD.formatted("LIMIT") + " }");
 

@@ -17,7 +17,8 @@ public sealed interface LeaseToContract {
   record Progressed(Hash contract) implements LeaseToContract {}
 
   /** A hub will not renew the lease. */
-  record RenewalDeclined(Hash contract, Hash lease, int hub, boolean again) implements LeaseToContract {}
+  record RenewalDeclined(Hash contract, Hash lease, int hub, boolean again)
+      implements LeaseToContract {}
 
   /** The backing lease is due to be renewed, at a price that the owner has accepted. */
   record RenewalAffordable(Hash contract) implements LeaseToContract {}
