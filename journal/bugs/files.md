@@ -49,7 +49,7 @@ node does not refuse such a price, since the API settles at a gain and programs 
 | A brokerage in `GBP`, a `Block` trade and a fixing's `Month = 12` were refused, though 0.6.0 ignored them. | They pass. |
 | `bulk approve` did not ask about a far price. | It asks. An ask has only a gain, and the first try compared that with the gains at the range's ends. A real network then approved 2.455 for 24.55, since the collateral ran out inside the range. Taking a whole collateral is now far unless the mark or the index does so too (`SettlingTest`). |
 
-The guards are lists of words, so a wording that is on none of them still passes.
+The guards are lists of words, so a wording that is on none of them still passes. [Doubts](../file-doubts.md) later replaced the rules for remarks and captions.
 
 ## Measured
 

@@ -59,6 +59,11 @@ function base64(file) {
   });
 }
 
+function readLines(text) {
+  if (!/^\d{1,7}((, | )\d{1,7})*$/.test(text)) throw new Error('is not a list of line numbers, such as 1, 14');
+  return text.split(/,? /);
+}
+
 async function importFile(party) {
   const send = (dry_run) => async (read, output) => {
     const receipt = await call('ImportBlotter', {
@@ -68,6 +73,7 @@ async function importFile(party) {
       skip_bad_rows: read('skip'),
       lifetime_ms: read('lifetime') ? read('lifetime', readSpan) : 0,
       decimal_mark: MARKS[read('mark')],
+      accept_lines: read('accept') ? read('accept', readLines) : [],
       dry_run,
     }, IMPORT_LIMIT_MS);
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
@@ -89,6 +95,7 @@ async function importFile(party) {
       { name: 'publisher', label: 'Publisher', hint: 'for rows that name none', optional: true, choices: (await suggestions()).publishers },
       { name: 'lifetime', label: 'Rows expire in', hint: '24h; give it to renew earlier rows', optional: true },
       { name: 'mark', label: 'Decimal mark', options: Object.keys(MARKS) },
+      { name: 'accept', label: 'Accept lines', hint: 'as --accept-line, such as 1, 14', optional: true },
       { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
     ],
     steps: { 'Dry run': send(true), Import: send(false) },

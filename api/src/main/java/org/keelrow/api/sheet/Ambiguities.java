@@ -44,11 +44,17 @@ final class Ambiguities {
   /** Those who write a date so put its day first. */
   private static final Pattern DOTTED = Pattern.compile("\\d\\d?\\. ?\\d\\d?\\. ?\\d{4}");
 
+  /** As in 24-Mar-30, which is how a spreadsheet writes a date with its day first. */
+  private static final Pattern NAMED = Pattern.compile("\\d\\d?[-/., ]*\\p{L}{3}");
+
+  private static final Pattern NUMBERED = Pattern.compile("\\d+[-/., ]+\\d");
+
   private final List<Row> rows;
   private final Notation stated;
   private final Mark bySeparator;
   private final Supplier<Evidence<Mark>> marks;
   private final Map<String, Evidence<Dates.Order>> orders = new HashMap<>();
+  private final Map<String, Boolean> yearsFirst = new HashMap<>();
   private final Map<List<String>, LocalDate> dates = new HashMap<>();
 
   /** The rows may be added later, before any is read. */
@@ -96,15 +102,21 @@ final class Ambiguities {
   }
 
   private LocalDate readDate(String column, String text) {
-    List<LocalDate> readings =
-        Dates.readings(text, stated.order().map(Set::of).orElse(EnumSet.allOf(Dates.Order.class)));
+    boolean named = NAMED.matcher(text).lookingAt();
+    Set<Dates.Order> possible =
+        named && !yearsFirst.computeIfAbsent(column, this::seemsYearFirst)
+            ? Set.of(Dates.Order.DAY_FIRST)
+            : EnumSet.allOf(Dates.Order.class);
+    List<LocalDate> readings = Dates.readings(text, stated.order().map(Set::of).orElse(possible));
     if (readings.size() == 1) {
       return readings.getFirst();
     }
-    var others = orders.computeIfAbsent(column, _ -> evidence(List.of(column), Dates::ordersOf));
+    var others =
+        orders.computeIfAbsent(
+            column, _ -> evidence(List.of(column), Ambiguities::ordersOfNumbers));
     for (Dates.Order order : Dates.Order.values()) {
       boolean customary = order == Dates.Order.DAY_FIRST && DOTTED.matcher(text).lookingAt();
-      if (Dates.ordersOf(text).contains(order)
+      if (ordersOfNumbers(text).contains(order)
           && (customary ? others.allows(order) : others.proves(order))) {
         return Dates.readings(text, Set.of(order)).getFirst();
       }
@@ -112,6 +124,31 @@ final class Ambiguities {
     throw new SheetException(
         "is ambiguous: it could be %s or %s%s; correct the file, or give its order (--date-order)"
             .formatted(readings.get(0), readings.get(1), others.examples()));
+  }
+
+  /** A date with a month's name says nothing about the order of those with three numbers. */
+  private static Set<Dates.Order> ordersOfNumbers(String text) {
+    return NUMBERED.matcher(text).lookingAt() ? Dates.ordersOf(text) : Set.of();
+  }
+
+  /** Whether a column's dates like 25-Dec-01 lie closer together if their years come first. */
+  private boolean seemsYearFirst(String column) {
+    List<String> cells =
+        rows.stream()
+            .map(row -> row.optional(column))
+            .distinct()
+            .filter(text -> NAMED.matcher(text).lookingAt() && Dates.ordersOf(text).size() > 1)
+            .toList();
+    return !cells.isEmpty()
+        && span(cells, Dates.Order.YEAR_FIRST) < span(cells, Dates.Order.DAY_FIRST);
+  }
+
+  private static long span(List<String> cells, Dates.Order order) {
+    var days =
+        cells.stream()
+            .mapToLong(text -> Dates.readings(text, Set.of(order)).getFirst().toEpochDay())
+            .summaryStatistics();
+    return days.getMax() - days.getMin();
   }
 
   private <W> Evidence<W> evidence(List<String> columns, Function<String, Set<W>> waysToRead) {

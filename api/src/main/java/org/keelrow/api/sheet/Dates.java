@@ -25,7 +25,7 @@ public final class Dates {
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
   private static final Pattern COMPACT = Pattern.compile("^((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)?$");
   private static final List<DateTimeFormatter> PLAIN_DATES =
-      formats("uuuu M d", "d MMM uuuu", "d MMM uu", "MMM d uuuu", "dMMMuuuu", "dMMMuu");
+      formats("uuuu M d", "uuuu MMM d", "d MMM uuuu", "MMM d uuuu", "dMMMuuuu");
 
   /** A spreadsheet turns a month into its first day. */
   private static final List<DateTimeFormatter> MONTHS =
@@ -45,11 +45,11 @@ public final class Dates {
 
   private static final List<DateTimeFormatter> BARE_MONTHS = formats("M", "MMM");
 
-  /** How a date of three numbers is meant, when it does not start with a whole year. */
+  /** How a date is meant, when neither a whole year nor a month's name makes that clear. */
   public enum Order {
-    DAY_FIRST("d M uuuu", "d M uu"),
-    MONTH_FIRST("M d uuuu", "M d uu"),
-    YEAR_FIRST("uu M d");
+    DAY_FIRST("d M uuuu", "d M uu", "d MMM uu", "dMMMuu"),
+    MONTH_FIRST("M d uuuu", "M d uu", "MMM d uu"),
+    YEAR_FIRST("uu M d", "uu MMM d", "uuMMMd");
 
     @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
     private final List<DateTimeFormatter> formats;

@@ -1,11 +1,14 @@
 package org.keelrow.api.sheet;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The line of a {@link Sheet} that names its columns. */
@@ -50,6 +53,24 @@ final class Header {
 
   String nameAt(int place) {
     return names.get(place).isEmpty() ? "column " + (place + 1) : names.get(place);
+  }
+
+  /** Throws a {@link SheetException} for a heading that no column has. */
+  List<Integer> placesCalled(Set<String> wanted) {
+    Map<String, List<Integer>> all =
+        IntStream.range(0, named)
+            .boxed()
+            .collect(Collectors.groupingBy(place -> Sheet.columnName(nameAt(place))));
+    List<Integer> found = new ArrayList<>();
+    for (String name : wanted.stream().map(Sheet::columnName).distinct().toList()) {
+      List<Integer> some = all.get(name);
+      if (some == null) {
+        throw new SheetException(
+            "the header has no column %s to accept".formatted(Row.quoted(name)));
+      }
+      found.addAll(some);
+    }
+    return found;
   }
 
   String headingAt(int place) {

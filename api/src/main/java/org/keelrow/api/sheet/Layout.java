@@ -6,9 +6,18 @@ import java.util.List;
  * The columns that one kind of file is read by. Any others can only cancel or refuse their row.
  *
  * @param numeric those of the columns that hold amounts
+ * @param labels those of the optional columns in which a desk may have noted a cancellation
  */
 public record Layout(
-    Kind kind, List<String> required, List<String> optional, List<String> numeric) {
+    Kind kind,
+    List<String> required,
+    List<String> optional,
+    List<String> numeric,
+    List<String> labels) {
+  public Layout(Kind kind, List<String> required, List<String> optional, List<String> numeric) {
+    this(kind, required, optional, numeric, List.of());
+  }
+
   /** What each row is. */
   public enum Kind {
     /** A trade, which may be cancelled. */

@@ -3,6 +3,7 @@ package org.keelrow.api.sheet;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.keelrow.api.v1.Forward;
 
@@ -12,9 +13,9 @@ import org.keelrow.api.v1.Forward;
  * @param lots each count that is right for it: a strip's may be given for a month or for all
  */
 public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
-  private static final BigDecimal TONNES_A_LOT = BigDecimal.valueOf(1000);
-  private static final Pattern UNIT_OF_SIZE =
-      Pattern.compile("(?i)(?<=\\d)\\h?(lots?|d|days?|[km]?t|tonnes?|feu|containers?)$");
+  private static final Pattern UNIT_IN_CELL =
+      Pattern.compile("(?i)(?<=\\d)\\h?(" + SizeUnit.ANY + ")$");
+  private static final Pattern UNIT_IN_HEADING = Pattern.compile("(" + SizeUnit.ANY + ")$");
 
   public static boolean isBuy(String side) {
     return switch (side.toLowerCase(Locale.ROOT)) {
@@ -29,24 +30,34 @@ public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
     Forward.Unit quoted = Lots.quoted(unit);
     row.mustFit(Term.SIDE, () -> buying ? "a purchase" : "a sale", text -> isBuy(text) == buying);
     Units.check(row, quoted);
-    row.mustFit(
+    row.mustFitUnder(
         Term.LOTS,
         () ->
             "a %s of %s lots"
                 .formatted(buying ? "purchase" : "sale", sizeOf(lots.getFirst()).toPlainString()),
-        text ->
-            isSize(row.size(UNIT_OF_SIZE.matcher(text).replaceFirst("")))
-                && !(buying && Numbers.isNegative(text)));
+        (heading, text) -> isSize(row, heading, text) && !(buying && Numbers.isNegative(text)));
   }
 
-  private boolean isSize(BigDecimal given) {
+  /** The unit that is stated nearest to the figure counts. With none, it may be lots or tonnes. */
+  private boolean isSize(Row row, String heading, String text) {
+    BigDecimal given = row.size(UNIT_IN_CELL.matcher(text).replaceFirst(""));
+    List<SizeUnit> possible =
+        unitIn(UNIT_IN_CELL, text)
+            .or(() -> unitIn(UNIT_IN_HEADING, heading))
+            .or(() -> SizeUnit.called(row.stated(Term.SIZE_UNIT)))
+            .map(List::of)
+            .orElse(List.of(SizeUnit.LOTS, SizeUnit.TONNES));
     return lots.stream()
-        .map(this::sizeOf)
         .anyMatch(
-            size ->
-                size.compareTo(given) == 0
-                    || (unit == Forward.Unit.TONNE
-                        && size.multiply(TONNES_A_LOT).compareTo(given) == 0));
+            count -> possible.stream().anyMatch(in -> in.measures(given, new Lots(count, unit))));
+  }
+
+  private static Optional<SizeUnit> unitIn(Pattern place, String text) {
+    return place
+        .matcher(text)
+        .results()
+        .findFirst()
+        .flatMap(word -> SizeUnit.called(word.group(1)));
   }
 
   private BigDecimal sizeOf(long count) {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ public final class Row {
   private final long line;
   private final List<String> cells;
   private final Header header;
-  private final Section section;
+  private final List<Section> sections;
   private final RowKind kind;
   private final Ambiguities ambiguities;
   private boolean sound;
@@ -27,13 +28,13 @@ public final class Row {
       long line,
       List<String> cells,
       Header header,
-      Section section,
+      List<Section> sections,
       RowKind kind,
       Ambiguities ambiguities) {
     this.line = line;
     this.cells = cells;
     this.header = header;
-    this.section = section;
+    this.sections = sections;
     this.kind = kind;
     this.ambiguities = ambiguities;
   }
@@ -107,9 +108,14 @@ public final class Row {
    * the term's own name, or where it plainly stands in for that column.
    */
   public void mustFit(Term term, Supplier<String> actual, Predicate<String> fits) {
+    mustFitUnder(term, actual, (_, cell) -> fits.test(cell));
+  }
+
+  /** The same, for a test that takes the {@link Wording#heading} and then the cell. */
+  void mustFitUnder(Term term, Supplier<String> actual, BiPredicate<String, String> fits) {
     for (int place : header.placesOf(term)) {
       try {
-        if (Wording.isBlank(cellAt(place)) || fits.test(cellAt(place))) {
+        if (Wording.isBlank(cellAt(place)) || fits.test(header.headingAt(place), cellAt(place))) {
           continue;
         }
       } catch (SheetException unreadable) {
@@ -122,6 +128,15 @@ public final class Row {
       }
       throw problemAt(place, "does not fit, since this is " + actual.get());
     }
+  }
+
+  /** The first cell that states the term, or nothing. */
+  String stated(Term term) {
+    return header.placesOf(term).stream()
+        .map(this::cellAt)
+        .filter(cell -> !Wording.isBlank(cell))
+        .findFirst()
+        .orElse("");
   }
 
   String cellAt(int place) {
@@ -147,10 +162,10 @@ public final class Row {
           "line %d has %d cells, and the header names %d"
               .formatted(line, cells.size(), header.named()));
     }
-    if (!section.equals(Section.PLAIN)) {
-      Optional<String> objection = section.objection(isCancelled());
+    for (Section section : sections) {
+      Optional<String> objection = section.objection(this);
       if (objection.isPresent()) {
-        throw new SheetException("line %d is under %s".formatted(line, objection.get()));
+        throw new SheetException("line %d %s".formatted(line, objection.get()));
       }
     }
     kind.check(this);

@@ -1,26 +1,22 @@
 package org.keelrow.api.sheet;
 
-import static org.keelrow.api.sheet.Wording.CALLED_OFF;
 import static org.keelrow.api.sheet.Wording.DEAD;
-import static org.keelrow.api.sheet.Wording.OTHER_CURRENCY;
 import static org.keelrow.api.sheet.Wording.SAYS_DEAD;
 import static org.keelrow.api.sheet.Wording.TICK;
 import static org.keelrow.api.sheet.Wording.like;
 import static org.keelrow.api.sheet.Wording.words;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * What a row's other columns say about it. An export has options, other currencies and dead trades
  * beside its dollar forwards, and only those may be acted on. Under a heading that is known here, a
- * word that is not known refuses the row. Under any other, a word that is known to be wrong does.
+ * word that is not known refuses the row. Under any other, one that raises a {@link Doubt} does.
  */
 final class RowKind {
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
@@ -45,7 +41,7 @@ final class RowKind {
   private static final Predicate<String> STATUS =
       like(
           "(current|latest)?(trade|deal|order|contract|booking|row|lifecycle|confirm(ation)?)?"
-              + "(status|state|action)(code|flag|name|text|desc(ription)?)?");
+              + "(status|state|action|estado|stato|statut)(code|flag|name|text|desc(ription)?)?");
 
   /** What a broker's or a trade repository's report does to its trade. */
   private static final Predicate<String> EVENT =
@@ -53,17 +49,12 @@ final class RowKind {
 
   private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")" + FLAG);
   private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + TICK + "|" + DEAD);
-  private static final Predicate<String> MENTIONS_DEAD = like(".*\\b(" + DEAD + ")\\b.*");
 
-  /** A currency's code under such a heading is not that of the price or the collateral. */
+  /** A currency under such a heading is not that of the price or the collateral. */
   private static final Predicate<String> NOT_OF_THE_PRICE =
-      like(".*(broker|commission|fee|reporting|region|desk|trader|initials).*");
+      like(".*(broker|commission|fee|reporting|region|route|vessel|desk|trader|initials).*")
+          .and(like(".*(comment|note|remark|memo|text|message|recap|info|feedback).*").negate());
 
-  private static final Predicate<String> MAY_CALL_OFF = Pattern.compile(CALLED_OFF).asPredicate();
-  private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[,;:.!(/]|\\h\\p{Pd}|\\p{Pd}\\h");
-
-  private static final String UNSURE =
-      "may mean that the row is cancelled; say so in a column called status, or clear this cell";
   private static final String NOT_LIVE =
       "is not a live trade's status, such as live or confirmed, nor cancelled";
   private static final String NOT_DOLLARS = "is not USD, the only currency here";
@@ -72,32 +63,27 @@ final class RowKind {
   /** In a column with such a name, a cell must be empty or one of the usual ones. */
   private record Rule(Predicate<String> column, Predicate<String> usual, String complaint) {}
 
-  private static final Rule NOT_CALLED_OFF =
-      new Rule(
-          _ -> true,
-          like("((this|trade|deal|order|row|is|was|now|has been|to be|please|pls) ){0,4}("
-                  + CALLED_OFF
-                  + ")( (trade|deal|order|this|dup(e|licate)?|by|on|at|per|as|in|due|see|\\d+)\\b.*)?")
-              .negate(),
-          UNSURE);
+  /** In a column with such a name, such a cell may cancel its row, though it has no word for it. */
+  private record Sign(Predicate<String> column, Predicate<String> cell) {}
+
+  private static final List<Sign> SIGNS =
+      List.of(
+          new Sign(
+              like(".*(status|state|action|trans|event|exectype|m(essage|sg)type).*"),
+              like("c|x|can|del|term|etrm")),
+          new Sign(
+              like(
+                  ".*(cancell?ed|voided|deleted|(cancel(lation)?|canc|cxl|void|delet(e|ion))"
+                      + "(status|state|date|time|reason|ind|by)).*"
+                      + "|(is)?(reversed|terminated|annulled|storniert)"
+                      + FLAG),
+              like(NO).negate()));
 
   private static List<Rule> rules(String alsoUsual) {
     return List.of(
         new Rule(STATUS, like(LIVE + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(EVENT, onlyWords(LIVE + DEALT + FORWARD + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
-        new Rule(
-            like(".*(status|state|action|trans|event|exectype|m(essage|sg)type).*"),
-            MENTIONS_DEAD.or(like("c|x|can|del|error|term|etrm")).negate(),
-            UNSURE),
-        new Rule(
-            like(".*(cancell?ed|voided|deleted|(cancel(lation)?|canc|cxl|void|delet(e|ion))"
-                    + "(status|state|date|time|reason|ind|by)).*"
-                    + "|(is)?(reversed|terminated|annulled|storniert)"
-                    + FLAG)
-                .and(DEAD_FLAG.negate()),
-            like(NO),
-            UNSURE),
         new Rule(
             like("(is)?(live|active)" + FLAG),
             like("y|yes|true|1|x|" + TICK),
@@ -124,36 +110,63 @@ final class RowKind {
         new Rule(
             like("(is)?option(type|style)?|putcall|callput|cp|pc|strike(price)?|premium"),
             like(NO + "|0 0+"),
-            "makes it an option, not a forward"),
-        new Rule(
-            NOT_OF_THE_PRICE.negate(),
-            like("(" + OTHER_CURRENCY + ")( (per )?(mt|t|tonne|day|feu))?").negate(),
-            NOT_DOLLARS),
-        new Rule(_ -> true, like("put|((call|put|asian) )?option|swaption").negate(), OPTION),
-        NOT_CALLED_OFF);
+            "makes it an option, not a forward"));
   }
 
   /**
-   * A column's rules, and the cells that have passed them. Most columns have few different ones.
+   * A column's rules, the doubts that it can raise, and the cells that have passed both. Most
+   * columns have few different ones.
    */
-  private record Guard(List<Rule> rules, Set<String> passed) {}
+  private record Guard(
+      int place,
+      String name,
+      List<Rule> rules,
+      List<Sign> signs,
+      Set<Doubt> doubts,
+      Set<String> passed) {
+    /** A yes or a tick says what its heading says. */
+    List<Doubt> raisedBy(String cell, String words) {
+      List<Doubt> raised = new ArrayList<>(Doubt.raisedBy(cell));
+      if (SAYS_YES.test(words)) {
+        raised.addAll(Doubt.raisedBy(name));
+      }
+      if (signs.stream().anyMatch(sign -> sign.cell.test(words))) {
+        raised.add(Doubt.CANCELLED);
+      }
+      raised.retainAll(doubts);
+      return raised;
+    }
+  }
 
-  private final Map<Integer, Guard> guards = new TreeMap<>();
+  private final List<Guard> guards = new ArrayList<>();
   private final List<Integer> statuses;
   private final List<Integer> deadFlags;
   private final boolean mayCancel;
+  private final Set<Long> acceptedLines;
 
-  RowKind(Header header, Layout layout) {
+  RowKind(Header header, Layout layout, Accepted accepted) {
     mayCancel = layout.kind() == Layout.Kind.TRADES;
-    for (Rule rule : rules(mayCancel ? "" : OF_A_PRICE)) {
-      for (int place : header.placesOf(rule.column)) {
-        String name = header.nameAt(place);
-        if (rule.equals(NOT_CALLED_OFF) ? !layout.required().contains(name) : !layout.reads(name)) {
-          guards
-              .computeIfAbsent(place, _ -> new Guard(new ArrayList<>(), new HashSet<>()))
-              .rules
-              .add(rule);
-        }
+    acceptedLines = accepted.lines();
+    List<Rule> all = rules(mayCancel ? "" : OF_A_PRICE);
+    // Others choose the names of parties and indexes, so no word in those may stop a file.
+    Set<Integer> harmless = new HashSet<>(header.placesOf(Term.COUNTERPARTY));
+    harmless.addAll(header.placesOf(Term.INDEX));
+    harmless.addAll(header.placesCalled(accepted.columns()));
+    for (int place = 0; place < header.named(); place++) {
+      String name = header.nameAt(place);
+      String heading = header.headingAt(place);
+      Set<Doubt> doubts = EnumSet.allOf(Doubt.class);
+      if (harmless.contains(place)) {
+        doubts.clear();
+      } else if (layout.labels().contains(name)) {
+        doubts.retainAll(Set.of(Doubt.CANCELLED));
+      } else if (NOT_OF_THE_PRICE.test(heading)) {
+        doubts.remove(Doubt.CURRENCY);
+      }
+      if (!layout.reads(name) || layout.labels().contains(name)) {
+        List<Rule> rules = all.stream().filter(rule -> rule.column.test(heading)).toList();
+        List<Sign> signs = SIGNS.stream().filter(sign -> sign.column.test(heading)).toList();
+        guards.add(new Guard(place, name, rules, signs, doubts, new HashSet<>()));
       }
     }
     statuses = header.placesOf(STATUS.or(EVENT));
@@ -168,30 +181,30 @@ final class RowKind {
     if (cancelledAt >= 0 && !mayCancel) {
       throw row.problemAt(cancelledAt, "says that the row is cancelled; delete the row");
     }
-    guards.forEach(
-        (place, guard) -> {
-          String cell = row.cellAt(place);
-          if (Wording.isBlank(cell) || guard.passed.contains(cell)) {
-            return;
-          }
-          String words = words(cell);
-          for (Rule rule : guard.rules) {
-            if (breaks(rule, cell, words) && !(cancelledAt >= 0 && rule.complaint.equals(UNSURE))) {
-              throw row.problemAt(place, rule.complaint);
-            }
-          }
-          if (cancelledAt < 0) {
-            guard.passed.add(cell);
-          }
-        });
-  }
-
-  /** A remark may cancel in any of its clauses, as in "Booked in error; voided". */
-  private static boolean breaks(Rule rule, String cell, String words) {
-    return !rule.usual.test(words)
-        || (rule.equals(NOT_CALLED_OFF)
-            && MAY_CALL_OFF.test(words)
-            && !BETWEEN_CLAUSES.splitAsStream(cell).map(Wording::words).allMatch(rule.usual));
+    boolean beyondDoubt = cancelledAt >= 0 || acceptedLines.contains(row.line());
+    for (Guard guard : guards) {
+      String cell = row.cellAt(guard.place);
+      if (Wording.isBlank(cell) || guard.passed.contains(cell)) {
+        continue;
+      }
+      String words = words(cell);
+      for (Rule rule : guard.rules) {
+        if (!rule.usual.test(words)) {
+          throw row.problemAt(guard.place, rule.complaint);
+        }
+      }
+      if (beyondDoubt) {
+        continue;
+      }
+      List<Doubt> raised = guard.raisedBy(cell, words);
+      if (!raised.isEmpty()) {
+        throw row.problemAt(
+            guard.place,
+            "means that the row %s; correct the row, or if it is right give --accept-line %d or --accept-column '%s'"
+                .formatted(raised.getFirst().meaning, row.line(), guard.name));
+      }
+      guard.passed.add(cell);
+    }
   }
 
   /**

@@ -1,51 +1,53 @@
 package org.keelrow.api.sheet;
 
-import static org.keelrow.api.sheet.Wording.CALLED_OFF;
-import static org.keelrow.api.sheet.Wording.OTHER_CURRENCY;
-import static org.keelrow.api.sheet.Wording.like;
+import static java.util.stream.Collectors.joining;
 
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /**
- * What the titles, captions and headers above a row have against it. Each part names its line, or
- * is empty.
+ * What the titles, captions and headers around a row have against it.
+ *
+ * @param doubts each with the text that raised it, and its line
+ * @param acceptAt the line by which the user can lift them all
+ * @param otherHeader the line of a header that differs from the first, or 0
  */
-record Section(String cancelled, String currency, String otherHeader) {
-  static final Section PLAIN = new Section("", "", "");
+record Section(Map<Doubt, String> doubts, long acceptAt, long otherHeader) {
+  static final Section PLAIN = new Section(Map.of(), 0, 0);
 
-  private static final String STATUS = "((trade )?status )?";
-  private static final Predicate<String> OF_DEAD_ROWS =
-      like(STATUS + "(" + CALLED_OFF + "|cancellations|cancels)\\b.*")
-          .and(like(".*\\b(excluded|included|omitted|removed|hidden|not|none)\\b.*").negate());
-  private static final Predicate<String> OF_LIVE_ROWS =
-      like(STATUS + "(" + RowKind.LIVE + ")( (trades?|deals?|orders?|positions?|\\d+)\\b.*)?")
-          .and(like("(buy|sell)\\b.*").negate());
-  private static final Predicate<String> IN_OTHER_CURRENCY =
-      like("(.* )?(in|currency|ccy|prices|amounts|values) (" + OTHER_CURRENCY + ")( .*)?");
-  private static final Predicate<String> IN_DOLLARS = like(".*(\\busd\\b|us\\$|us dollars).*");
-
-  Section underCaption(long line, String text) {
-    String words = Wording.words(text);
-    String caption = "%s on line %d".formatted(Row.quoted(text), line);
-    String dead = OF_DEAD_ROWS.test(words) ? caption + ", so it may be cancelled" : cancelled;
-    String foreign = IN_OTHER_CURRENCY.test(words) ? caption + ", so it is not in USD" : currency;
-    return new Section(
-        OF_LIVE_ROWS.test(words) ? "" : dead, IN_DOLLARS.test(words) ? "" : foreign, otherHeader);
+  Section withCaption(long line, String text, Accepted accepted) {
+    if (accepted.lines().contains(line)) {
+      return new Section(Map.of(), 0, otherHeader);
+    }
+    Map<Doubt, String> all = new TreeMap<>(doubts);
+    for (Doubt doubt : Doubt.raisedBy(text)) {
+      all.put(doubt, "%s on line %d".formatted(Row.quoted(text), line));
+    }
+    return new Section(all, line, otherHeader);
   }
 
-  Section underHeader(long line, boolean likeTheFirst) {
-    return new Section(
-        cancelled,
-        currency,
-        likeTheFirst ? "" : "another header, on line %d; give it its own file".formatted(line));
+  Section withHeader(long line, boolean likeTheFirst) {
+    return new Section(doubts, acceptAt, likeTheFirst ? 0 : line);
   }
 
-  /** A row that says itself that it is cancelled agrees with a caption that says so. */
-  Optional<String> objection(boolean rowIsCancelled) {
-    return Stream.of(otherHeader, currency, rowIsCancelled ? "" : cancelled)
-        .filter(part -> !part.isEmpty())
-        .findFirst();
+  /** A row that says itself that it is cancelled opens nothing, so no doubt stands in its way. */
+  Optional<String> objection(Row row) {
+    if (otherHeader != 0) {
+      return Optional.of(
+          "is under another header, on line %d; give it its own file".formatted(otherHeader));
+    }
+    if (doubts.isEmpty() || row.isCancelled()) {
+      return Optional.empty();
+    }
+    String side = acceptAt < row.line() ? "under" : "above";
+    return Optional.of(
+        doubts.entrySet().stream()
+                .map(
+                    one ->
+                        "is %s %s, so it %s".formatted(side, one.getValue(), one.getKey().meaning))
+                .collect(joining(", and "))
+            + "; correct the file, or give --accept-line %d if that is true of no row %s line %d"
+                .formatted(acceptAt, side, acceptAt));
   }
 }

@@ -1,21 +1,17 @@
 package org.keelrow.api.sheet;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,18 +26,33 @@ public final class Sheet {
 
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
   private static final Pattern BETWEEN_CELLS = Pattern.compile("[,;\\t\"]");
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   private static final int MOST_TITLE_LINES = 20;
   private static final int MOST_ROWS = 150_000;
   private static final int MOST_COLUMNS = 16_384;
   private static final int MOST_CELLS = 1_500_000;
 
-  private record Line(long number, List<String> cells) {
+  /**
+   * @param broken its cells that have line breaks, run together with all their padding
+   */
+  private record Line(long number, List<String> cells, String broken) {
     String text() {
       return String.join(" ", cells).strip();
     }
 
-    boolean isCaption() {
+    /** Whether it has at least half of the cells that a row needs. */
+    boolean mayBeARow(Header header, List<String> required) {
+      long filled =
+          required.stream()
+              .map(header::placeOf)
+              .filter(place -> place < cells.size() && !cells.get(place).isEmpty())
+              .count();
+      return !isOneCell() && 2 * filled >= required.size();
+    }
+
+    boolean isOneCell() {
       return Collections.frequency(cells, "") == cells.size() - 1;
     }
 
@@ -68,11 +79,11 @@ public final class Sheet {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
     List<String> required = layout.required();
-    String text = decode(file);
+    String text = Encodings.decode(file);
     Matcher hint = SEPARATOR_HINT.matcher(text);
     boolean hinted = hint.lookingAt();
     char separator = hinted ? hint.group(1).charAt(0) : separator(text, required);
-    List<Line> records = records(hinted ? text.substring(hint.end()) : text, separator, required);
+    List<Line> records = records(hinted ? text.substring(hint.end()) : text, separator);
     if (records.isEmpty()) {
       throw new SheetException("the file is empty");
     }
@@ -84,41 +95,48 @@ public final class Sheet {
     }
     List<String> columns = records.get(header).columns();
     Header names = new Header(columns, layout);
-    RowKind kind = new RowKind(names, layout);
+    Accepted accepted = notation.accepted();
+    records.stream()
+        .filter(line -> !accepted.lines().contains(line.number))
+        .forEach(line -> refuseSwallowedRows(line, separator, names));
+    RowKind kind = new RowKind(names, layout, accepted);
     List<Row> rows = new ArrayList<>();
     Ambiguities ambiguities = new Ambiguities(rows, layout, separator, notation);
-    Section section = Section.PLAIN;
-    for (Line title : records.subList(0, header)) {
-      section = section.underCaption(title.number, title.text());
-    }
-    for (Line line : records.subList(header + 1, records.size())) {
-      rows.add(new Row(line.number, line.cells, names, section, kind, ambiguities));
-      if (line.isCaption()) {
-        section = section.underCaption(line.number, line.text());
-      } else if (line.names(required)) {
-        section = section.underHeader(line.number, line.columns().equals(columns));
+    BiFunction<Line, List<Section>, Row> asRow =
+        (line, sections) -> new Row(line.number, line.cells, names, sections, kind, ambiguities);
+    // A cancellation needs only its id, and speaks for no other row.
+    Predicate<Line> isCaption =
+        line ->
+            line.isOneCell()
+                || !(line.mayBeARow(names, required) || asRow.apply(line, List.of()).isCancelled());
+    List<Line> body = records.subList(header + 1, records.size());
+    // Captions with no row under them can only be about the rows above.
+    Section footer =
+        captions(body.reversed().stream().takeWhile(isCaption).toList().reversed(), accepted);
+    Section section = captions(records.subList(0, header), accepted);
+    for (Line line : body) {
+      if (!(line.isOneCell() && accepted.lines().contains(line.number))) {
+        rows.add(asRow.apply(line, List.of(section, footer)));
+      }
+      if (line.names(required)) {
+        section = section.withHeader(line.number, line.columns().equals(columns));
+      } else if (isCaption.test(line)) {
+        section = section.withCaption(line.number, line.text(), accepted);
       }
     }
     return rows;
   }
 
-  private static String decode(byte[] file) {
-    int start = file.length < 2 ? 0 : ByteBuffer.wrap(file).getChar();
-    if (start == 0xFEFF || start == 0xFFFE) {
-      return new String(file, UTF_16);
+  private static Section captions(List<Line> lines, Accepted accepted) {
+    Section section = Section.PLAIN;
+    for (Line line : lines) {
+      section = section.withCaption(line.number, line.text(), accepted);
     }
-    if (start == ('P' << 8 | 'K') && file.length > 2 && file[2] == 3) {
-      throw new SheetException("the file is a workbook; save it as CSV");
-    }
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(file)).toString().replace("\uFEFF", "");
-    } catch (CharacterCodingException notUtf8) {
-      return new String(file, Charset.forName("windows-1252"));
-    }
+    return section;
   }
 
   /** Rows of any length come through, since titles and totals are short. A {@link Row} checks. */
-  private static List<Line> records(String text, char separator, List<String> required) {
+  private static List<Line> records(String text, char separator) {
     List<Line> lines = new ArrayList<>();
     long cellsKept = 0;
     try {
@@ -129,9 +147,13 @@ public final class Sheet {
               .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
               .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
               .ofCsvRecord(text)) {
-        Line line = new Line(record.getStartingLineNumber(), cells(record));
+        Line line =
+            new Line(
+                record.getStartingLineNumber(),
+                cells(record),
+                String.join(
+                    "", record.getFields().stream().filter(LINE_BREAK::matchesAnyOf).toList()));
         if (line.cells.stream().anyMatch(cell -> !cell.isEmpty())) {
-          refuseSwallowedRows(line, separator, required.size());
           lines.add(line);
           cellsKept += line.cells.size();
         }
@@ -147,15 +169,18 @@ public final class Sheet {
     }
   }
 
-  /** Two stray quotes make one cell of all the rows between them, which is valid CSV. */
-  private static void refuseSwallowedRows(Line line, char separator, int columns) {
-    long least = Math.max(columns, line.cells.size()) - 1L;
-    for (String cell : line.cells) {
-      if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
-          && cell.lines().anyMatch(part -> count(separator, part) >= least)) {
-        throw new SheetException(
-            "line %d has a quote that is not closed until a later row".formatted(line.number));
-      }
+  /**
+   * Two stray quotes make one cell of all that is between them, which is valid CSV. Then either the
+   * cells with line breaks have a row's separators, or the line has enough for two rows in all.
+   */
+  private static void refuseSwallowedRows(Line line, char separator, Header header) {
+    long inside = count(separator, line.broken);
+    if (!line.broken.isEmpty()
+        && (inside >= header.named() - 1
+            || inside + line.cells.size() - 1 >= 2L * (header.width() - 1))) {
+      throw new SheetException(
+          "line %d has a quote that is not closed until a later row; correct the file, or give --accept-line %d if all of that is one cell"
+              .formatted(line.number, line.number));
     }
   }
 
@@ -166,7 +191,7 @@ public final class Sheet {
   /**
    * The place of the first of the top lines that names most of the columns. A title may mention
    * them, so a name counts only as a whole cell, by any separator. It may even list them all, so a
-   * later line that names as many is preferred if nothing between the two could be a row.
+   * later line that names as many is preferred if neither it nor a line between could be a row.
    */
   private static int headerAmong(Stream<String> lines, List<String> required) {
     List<String> top = lines.limit(MOST_TITLE_LINES).toList();
@@ -177,6 +202,7 @@ public final class Sheet {
     int header = named.indexOf(most);
     for (int next = header + 1; next < top.size(); next++) {
       if (named.get(next) == most
+          && !hasFigures(names.get(next), names.get(header), required)
           && (next == header + 1 || !top.get(next).equals(top.get(header)))) {
         header = next;
       } else if (names.get(next).stream().filter(name -> !name.isEmpty()).count() > 1) {
@@ -184,6 +210,14 @@ public final class Sheet {
       }
     }
     return header;
+  }
+
+  /** Every kind of row has a figure in some required column, whatever its remarks say. */
+  private static boolean hasFigures(List<String> line, List<String> header, List<String> required) {
+    return required.stream()
+        .map(header::indexOf)
+        .anyMatch(
+            place -> place >= 0 && place < line.size() && DIGIT.matchesAnyOf(line.get(place)));
   }
 
   private static List<String> namesIn(String line) {
@@ -198,7 +232,7 @@ public final class Sheet {
     return CharMatcher.whitespace().trimFrom(cell);
   }
 
-  private static String columnName(String heading) {
+  static String columnName(String heading) {
     return heading.toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
   }
 

@@ -6,7 +6,11 @@ import java.util.Locale;
 public enum Term {
   SIDE(
       "(trade|our)?(side|direction)|buy(or)?sell|bs|longshort|(trade|deal|transaction)?(action|type)"),
-  LOTS("(no|number|total|open)?(of)?(lots?|quantity|qty|volume|size)(lots|days|mt|tonnes)?"),
+  LOTS(
+      "(no|number|total|open)?(of)?(lots?|quantity|qty|volume|size)((in)?("
+          + SizeUnit.ANY
+          + "))?|tonnes"),
+  SIZE_UNIT("(quantity|qty|volume|size)(units?|uom)"),
   UNIT("(price|quote|quantity)?(units?|uom)|unitofmeasure"),
   MONTH("(contract|delivery|settlement|pricing)?(month|period|tenor)"),
   INDEX("index"),
@@ -28,7 +32,7 @@ public enum Term {
       case LOTS -> !heading.endsWith("size") && !heading.endsWith("volume");
       case UNIT -> !heading.equals("units") && !heading.startsWith("quantity");
       case MONTH -> cell.chars().anyMatch(Character::isDigit);
-      case SIDE, INDEX, COUNTERPARTY -> false;
+      case SIDE, SIZE_UNIT, INDEX, COUNTERPARTY -> false;
     };
   }
 }

@@ -11,10 +11,11 @@ final class Wording {
   static final String TICK = "[✓✔☑✅]";
   static final String DEAD =
       "cancel(l?ed|lation)?|canc|cncl|cxl|cxld|eror|void(ed)?|deleted?|rejected|bust(ed)?|withdrawn|dead";
-  static final String CALLED_OFF =
-      DEAD + "|reversed|reversal|terminated|annul(led|ée?|ee?)|storn(o|iert)";
   static final String OTHER_CURRENCY =
-      "euros?|eur|gbp|jpy|cny|cnh|rmb|sgd|hkd|chf|nok|dkk|sek|aud|cad|inr|krw|aed|[\\p{Sc}&&[^$]]";
+      "(usd)?(eur|gbp|jpy|cny|cnh|rmb|sgd|hkd|chf|nok|dkk|sek|aud|cad|inr|krw|aed|brl|zar|nzd|mxn"
+          + "|pln|twd|myr|idr|thb)(usd)?|euros?|sterling|pounds?|yen|yuan|renminbi|francs?|kron(er?|or|a)"
+          + "|rupees?|(singapore|hong kong|australian|canadian) dollars?|(not|non) (in )?usd"
+          + "|\\p{L}*[\\p{Sc}&&[^$]]\\p{L}*|(?<!u )(s|sg|hk|a|au|c|ca|nz|r)\\$";
   static final Predicate<String> SAYS_DEAD = like(DEAD);
 
   /** A symbol, such as a tick or a currency's sign, can change what a cell says, so it is kept. */
@@ -35,6 +36,12 @@ final class Wording {
 
   private static final Pattern NOT_IN_HEADING = Pattern.compile("[ \\p{So}\\p{Sc}]");
 
+  private static final Pattern NOT_IN_WORDS = Pattern.compile("[^\\p{L}\\p{N}\\p{Sc}]+");
+  private static final Pattern HUMP = Pattern.compile("(?<=\\p{Ll}{2})(?=\\p{Lu})");
+
+  /** A hash or a UUID spells "dead" or "cad" by chance. */
+  private static final Pattern HEX_ID = Pattern.compile("\\b\\p{XDigit}{8}[\\p{XDigit}-]*+\\b");
+
   private Wording() {}
 
   /** Its words, run together. */
@@ -54,6 +61,15 @@ final class Wording {
     String bare = SYMBOLS.matcher(kept).replaceAll(" ").strip();
     String plain = SAYS_DEAD.test(bare) ? bare : HARMLESS.matcher(kept).replaceAll(" ").strip();
     return plain.isEmpty() ? kept : plain;
+  }
+
+  /** All of a text's words however long it is, with those that a capital joins taken apart too. */
+  static String allWords(String text) {
+    String composed =
+        HEX_ID.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC)).replaceAll(" ");
+    String apart = HUMP.matcher(composed).replaceAll(" ");
+    String both = apart.equals(composed) ? composed : composed + " " + apart;
+    return NOT_IN_WORDS.matcher(both.toLowerCase(Locale.ROOT)).replaceAll(" ").strip();
   }
 
   /** Empty, or only a dash. */

@@ -159,7 +159,8 @@ class SheetTest {
   @Test
   void aNotationThatIsStatedHoldsForEveryCell() {
     var notation =
-        new Notation(Optional.of(Numbers.Mark.POINT), Optional.of(Dates.Order.DAY_FIRST));
+        new Notation(
+            Optional.of(Numbers.Mark.POINT), Optional.of(Dates.Order.DAY_FIRST), Accepted.NOTHING);
     List<Row> rows =
         read("trade_date;value\n03/04/27;21.250\n3/24/27;2,20\n".getBytes(UTF_8), notation);
     assertThat(rows.get(0).date("trade_date")).isEqualTo("2027-04-03");

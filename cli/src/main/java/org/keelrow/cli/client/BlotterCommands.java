@@ -84,6 +84,8 @@ public final class BlotterCommands {
             .setPublisher(publisher)
             .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
+            .addAllAcceptLines(written.notation().accepted().lines())
+            .addAllAcceptColumns(written.notation().accepted().columns())
             .setSkipBadRows(skipBadRows);
     written
         .notation()

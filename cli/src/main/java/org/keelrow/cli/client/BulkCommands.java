@@ -10,9 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.keelrow.api.sheet.Layout;
-import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -142,11 +142,12 @@ public final class BulkCommands {
               paramLabel = "FILE",
               description = "From 'bulk waiting', without the rows that you do not approve")
           Path file,
+      @Mixin DoubtOptions doubts,
       @Mixin Confirmation confirmation,
       @Mixin Order order) {
     order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
-    new SheetFile(file, ASKS, Notation.UNSTATED)
+    new SheetFile(file, ASKS, doubts.notation(Optional.empty(), Optional.empty()))
         .read(
             Order.NOTHING_SENT,
             row -> {

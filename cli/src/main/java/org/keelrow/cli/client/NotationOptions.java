@@ -15,8 +15,10 @@ final class NotationOptions {
       description = "point or comma, if the file leaves it unclear what 1,250 means")
   private Optional<Numbers.Mark> mark;
 
+  @Mixin private DoubtOptions doubts;
+
   Notation notation() {
-    return new Notation(mark, Optional.empty());
+    return doubts.notation(mark, Optional.empty());
   }
 
   /** The same for a file that has dates too. */
@@ -30,7 +32,7 @@ final class NotationOptions {
     private Optional<Dates.Order> order;
 
     Notation notation() {
-      return new Notation(numbers.mark, order);
+      return numbers.doubts.notation(numbers.mark, order);
     }
   }
 }

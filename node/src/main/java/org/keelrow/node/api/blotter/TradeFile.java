@@ -1,9 +1,11 @@
 package org.keelrow.node.api.blotter;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.keelrow.api.sheet.Accepted;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Notation;
@@ -48,7 +50,12 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           "their_collateral");
 
   private static final Layout LAYOUT =
-      new Layout(Layout.Kind.TRADES, REQUIRED, List.of("publisher", "book", "trade_time"), NUMERIC);
+      new Layout(
+          Layout.Kind.TRADES,
+          REQUIRED,
+          List.of("publisher", "book", "trade_time"),
+          NUMERIC,
+          List.of("book", "trade_time"));
 
   private static final List<String> NAMING =
       List.of("trade_id", "counterparty", "side", "index", "month", "unit");
@@ -64,9 +71,13 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           case COMMA -> Optional.of(Numbers.Mark.COMMA);
           case UNRECOGNIZED -> throw ApiError.invalid("decimal_mark must be POINT or COMMA");
         };
+    var accepted =
+        new Accepted(
+            new HashSet<>(upload.getAcceptLinesList()),
+            new HashSet<>(upload.getAcceptColumnsList()));
     try {
       return Sheet.read(
-          upload.getCsv().toByteArray(), LAYOUT, new Notation(mark, Optional.empty()));
+          upload.getCsv().toByteArray(), LAYOUT, new Notation(mark, Optional.empty(), accepted));
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }

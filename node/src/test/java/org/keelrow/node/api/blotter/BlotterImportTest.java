@@ -254,6 +254,16 @@ class BlotterImportTest extends ScriptedApiTestBase {
         .isEqualTo(BlotterRow.State.CANCELLED);
   }
 
+  @Test
+  void aRemarkStopsItsRowUntilTheImportAcceptsIt() {
+    for (String column : List.of("Comments", "book")) {
+      var file = withColumn(column, "Replaces the cancelled T0").setDryRun(true);
+      assertThat(send(file).getProblems(0).getDetail()).contains("--accept-line 2");
+      assertThat(send(file.clone().addAcceptLines(2)).getAdded()).isEqualTo(1);
+      assertThat(send(file.clone().addAcceptColumns(column)).getAdded()).isEqualTo(1);
+    }
+  }
+
   private static BlotterUpload.Builder withColumn(String name, String cell) {
     String value = cell == null ? "" : cell;
     return upload(HEADER.strip() + "," + name + "\n" + GOOD.strip() + "," + value + "\n");
