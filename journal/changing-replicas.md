@@ -58,11 +58,9 @@ A script took a network of four machine folders from three replicas to five and 
 block. All processes shared 3 cores with a build. `admit` took 8 s, with a founder killed as it began, and the slowest transfer meanwhile took 2.5 s.
 `remove` took 8 s, and the slowest transfer 1.7 s. It is one run.
 
-## What is left
+## What came later
 
-- A newcomer counts once it has the log, and may still be copying `data/finished`. If the majority needs it then, blocks wait for that copy.
-- Ratis lets no leaver stand, so a leader that is to leave resigns first. If all machines lose power in the milliseconds of a removal, and only leavers
-  have synced its last entry, no election succeeds. That is by reading, and has no test. Emptying one leaver's `data` should end it.
+A newcomer now [counts only once it has its whole state](bugs/chain-1.md), and [no leaver gets ahead of those that stay](bugs/chain-6.md).
 
 ## The details in 0.7.0
 

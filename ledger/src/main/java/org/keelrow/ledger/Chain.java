@@ -308,6 +308,11 @@ final class Chain implements Machine<Chain.Applied> {
   }
 
   @Override
+  public boolean isWhole() {
+    return cold.isOpen();
+  }
+
+  @Override
   public Frozen freeze() {
     Image image = locked(Ledger::image);
     Consumer<Consumer<byte[]>> posted = locked(_ -> beforeArchive.freeze());

@@ -130,7 +130,7 @@ public final class LedgerServer implements AutoCloseable {
             cold,
             feed,
             new Upgrades(links, log, chain, approvals, hold),
-            new SeatChanges(membership, links, log, approvals, archive::isWhole));
+            new SeatChanges(membership, links, log, approvals, archive::isWhole, chain::editions));
     var admission = new Admission(transport.capacity(), chain.listedNodes::contains);
     var figures = new Figures(chain, intake, archive);
     problems

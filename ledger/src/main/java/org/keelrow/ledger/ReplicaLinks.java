@@ -78,15 +78,10 @@ final class ReplicaLinks implements Peers {
         "only replicas may send this");
   }
 
-  /** The seat that a card's holder takes for its own. Asking gives it no rights. */
-  CompletableFuture<Integer> seatClaimedBy(Endpoint card) {
+  /** Asks the holder of a card, which gives it no rights. */
+  <T> CompletableFuture<T> askStranger(Endpoint card, Request request, Function<In, T> reader) {
     var stranger = new Caller(transport, card, network, false);
-    return stranger
-        .call(
-            new Request.Greet(),
-            in -> ReplicatedLog.seatClaimedIn(in.bytes(Frames.MAX_BYTES)),
-            CALL_LIMIT)
-        .whenComplete((_, _) -> stranger.close());
+    return stranger.call(request, reader, CALL_LIMIT).whenComplete((_, _) -> stranger.close());
   }
 
   /** Whoever holds this replica's own key runs it. */

@@ -1,5 +1,9 @@
 package org.keelrow.ledger;
 
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.ledger.client.Editions;
+import org.keelrow.ledger.wire.Frames;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +28,8 @@ record SeatChanges(
     ReplicaLinks links,
     ReplicatedLog<?> log,
     Approvals approvals,
-    BooleanSupplier isWhole) {
+    BooleanSupplier isWhole,
+ Supplier<Editions> editions) {
   /**
    * Completes once the leader has been asked. It refuses with {@code NOT_READY} until it can be.
    */
@@ -38,7 +43,7 @@ record SeatChanges(
       if (now.numbers().contains(seat.number())) {
         staying.add(seat);
       } else {
-        checks.add(requireWaiting(seat));
+        checks.add(requireWaiting(seat).thenCompose(_ -> requireRules(seat.holder())));
       }
     }
     if (staying.size() < now.seats().size()) {
@@ -64,7 +69,7 @@ record SeatChanges(
 
   private CompletableFuture<Integer> requireWaiting(Seats.Seat newcomer) {
     return links
-        .seatClaimedBy(newcomer.holder())
+        .askStranger(newcomer.holder(), new Request.Greet(), in -> ReplicatedLog.seatClaimedIn(in.bytes(Frames.MAX_BYTES)))
         .handle(
             (claimed, _) -> {
               Refusal.NOT_READY.unless(
@@ -76,6 +81,18 @@ record SeatChanges(
                       + " was made for another seat. Make one with 'keelrow replica add', without --replaces");
               return claimed;
             });
+  }
+
+  private CompletableFuture<Void> requireRules(Endpoint newcomer) {
+    Edition inForce = editions.get().inForce();
+    return links
+        .askStranger(newcomer, new Request.AskEditions(), Editions::read)
+        .thenAccept(
+            theirs ->
+                Refusal.WRONG_STATE.unless(
+                    theirs.supported().includes(inForce),
+                    "the newcomer at %s has only %s, and the ledger follows %s. Give it the other replicas' release and rules folder, and start it again"
+                        .formatted(newcomer.address(), theirs.supported(), inForce)));
   }
 
   /** Or the ledger would stop in mid-change, or its history would leave with the leavers. */

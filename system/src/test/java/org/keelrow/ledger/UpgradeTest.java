@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.client.SeatChange;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +117,23 @@ class UpgradeTest {
       assertThat(proved.submissions()).isEqualTo(1);
       assertThatThrownBy(() -> net.prove(34L, null))
           .hasMessageContaining("begins at block " + proved.first());
+    }
+  }
+
+  @Test
+  void aNewcomerThatLacksTheRulesInForceIsRefused() throws Exception {
+    try (var net = new TestNetwork(folder, 3, 2, TestNetwork.params(100, 60))) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      upgrade(net);
+      var growth = SeatChange.admitting(List.of(net.addNewcomer()));
+      start(net, 3, LACKING);
+      try (var operators = net.operatorOf(0, 1)) {
+        assertThatThrownBy(() -> growth.carryOut(operators, _ -> {}))
+            .hasMessageContaining("has only " + LACKING.latest() + ", and the ledger follows " + FULL.latest());
+      }
     }
   }
 

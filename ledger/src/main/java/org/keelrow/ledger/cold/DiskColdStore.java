@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.IOUtils;
@@ -98,6 +99,11 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
   public void open(List<Hash> segments) {
     opened = writer.open(segments);
     listed = segments;
+  }
+
+  /** Whether it has every segment that it was opened with. */
+  public boolean isOpen() {
+    return opened.state() == Future.State.SUCCESS;
   }
 
   /** Waits until it has every segment that it was opened with. */

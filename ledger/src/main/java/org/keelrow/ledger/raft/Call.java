@@ -19,7 +19,9 @@ public enum Call {
   /** The same, for a piece of the cold store. */
   FINISHED,
   /** Seats for the leader to move to; the reply is empty, and does not wait for that. */
-  CHANGE;
+  CHANGE,
+  /** No body; the reply is a {@link Progress}. */
+  PROGRESS;
 
   public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);

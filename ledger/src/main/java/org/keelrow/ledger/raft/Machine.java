@@ -44,6 +44,11 @@ public interface Machine<R> {
    */
   default void agreed(R result) {}
 
+  /** False while it copies parts of its state that a snapshot only names. Any thread may ask. */
+  default boolean isWhole() {
+    return true;
+  }
+
   Frozen freeze();
 
   /** Replaces the whole state with one that was frozen. */

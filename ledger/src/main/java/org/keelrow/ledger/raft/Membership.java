@@ -138,7 +138,7 @@ public final class Membership {
     Map<Integer, Endpoint> entitled =
         switch (call) {
           case TERM, DIGEST, ARCHIVE, FINISHED -> dialled();
-          case VOTE, APPEND, SNAPSHOT -> contacts();
+          case VOTE, APPEND, SNAPSHOT, PROGRESS -> contacts();
           case PROPOSE, CHANGE -> cardsIn(Stream.of(settled()));
         };
     return entitled.values().stream().anyMatch(card -> card.fingerprint().equals(peer));
@@ -183,9 +183,14 @@ public final class Membership {
     }
   }
 
+  /** The seats of the latest change in this replica's log, which may not be committed. */
+  List<Seats> inOwnLog() {
+    return logged.getOrDefault(self, List.of());
+  }
+
   Greeting greeting(long term) {
     // In this order, since a change is settled before a later one takes its place in the log.
-    List<Seats> change = logged.getOrDefault(self, List.of());
+    List<Seats> change = inOwnLog();
     return new Greeting(term, self, knowsSeats() ? settled() : null, change);
   }
 

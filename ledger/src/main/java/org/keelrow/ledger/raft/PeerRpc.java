@@ -1,5 +1,9 @@
 package org.keelrow.ledger.raft;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.keelrow.ledger.client.Seats;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -36,12 +40,21 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   /** Ratis retries a failed snapshot with no pause of its own. */
   private static final long PAUSE_AFTER_FAILURE_MS = 100;
 
+  /** Ratis sends again what has had to wait so many milliseconds. */
+  private static final int LONGEST_HOLD_MS = 200;
+
   private final Peers peers;
   private final Standing standing;
   private final Delays delays;
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
+  
+  /** By follower, the entry that its latest append reached. */
+  private final Map<Integer, Long> sent = new ConcurrentHashMap<>();
+
   private final Membership membership;
   private @Nullable Ballot ballot;
+  private volatile List<Newcomer> newcomers = List.of();
+  private volatile @Nullable Candidacy candidacy;
   private volatile RaftServer.@Nullable Division division;
 
   PeerRpc(Peers peers, Standing standing, Delays delays, Membership membership) {
@@ -53,6 +66,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
 
   /** Ratis has read its log. */
   void started(RaftServer.Division started) {
+    candidacy = new Candidacy(started);
     division = started;
     addRaftPeers(List.of());
   }
@@ -63,7 +77,46 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     RaftServer.Division started = division;
     if (started != null) {
       membership.noteLogged(peers.self(), Groups.seatsIn(started.getRaftConf()));
+      requireNonNull(candidacy).followGroup();
     }
+  }
+
+  /** These are now the only replicas outside the group that are sent the log. */
+  void prepare(List<Newcomer> next) {
+    List<Newcomer> earlier = newcomers;
+    newcomers = next;
+    earlier.forEach(Newcomer::dismiss);
+  }
+
+  /**
+   * Has Ratis look at a newcomer, which it would do only when one answers. It gives the change up if
+   * that one has not been well for a few seconds.
+   */
+  void review(int seat, boolean well) {
+    LogAppender appender = appenders.get(seat);
+    if (appender != null && isNewcomer(seat)) {
+      if (well) {
+        appender.getFollower().updateLastRpcResponseTime();
+        // That puts off the heartbeat which a quiet log needs.
+        if (appender.getFollower().getNextIndex() >= appender.getRaftLog().getNextIndex()) {
+          appender.triggerHeartbeat();
+        }
+      }
+      appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
+    }
+  }
+
+  private @Nullable Newcomer newcomerIn(int seat) throws IOException {
+    if (!isNewcomer(seat)) {
+      return null;
+    }
+    for (Newcomer newcomer : newcomers) {
+      if (newcomer.seat.number() == seat) {
+        return newcomer;
+      }
+    }
+    pause(PAUSE_AFTER_FAILURE_MS);
+    throw new IOException("the change of replicas has ended");
   }
 
   boolean feedsEveryFollower() {
@@ -129,13 +182,25 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     standing.checkMayGoOnLeading();
     int follower = target(request.getServerRequest());
     LogAppender appender = appenders.get(follower);
+    sent.put(follower, request.getPreviousLog().getIndex() + request.getEntriesCount());
+Newcomer newcomer = newcomerIn(follower);
+for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
+      if (waited == LONGEST_HOLD_MS) {
+        throw new IOException("the replicas that stay have yet to store these entries");
+      }
+      pause(1);
+    }
     var reply =
         AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
+    if (newcomer != null && reply.getResult() == AppendResult.SUCCESS) {
+      newcomer.awaitApplied(reply.getFollowerCommit());
+    }
     // Ratis learns what a newcomer holds only from new entries. On a quiet log, it would wait for
     // ever for one that an earlier try had already given everything.
     if (appender != null
         && reply.getResult() == AppendResult.SUCCESS
         && request.hasPreviousLog()
+&& request.getPreviousLog().getIndex() >= request.getLeaderCommit()
         && isNewcomer(follower)) {
       appender.getFollower().updateMatchIndex(request.getPreviousLog().getIndex());
     }
@@ -152,6 +217,43 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     return reply;
   }
 
+  /**
+   * Until a change is committed, no leaver or newcomer gets an entry before most of those that stay
+   * have it. If the leader died, it would refuse its vote to their shorter logs, and could not win
+   * theirs.
+   */
+  private boolean wouldOutrunThoseThatStay(int follower, AppendEntriesRequestProto request)
+      throws IOException {
+    RaftServer.Division started = division;
+    if (started == null || request.getEntriesCount() == 0) {
+      return false;
+    }
+    Seats settled = membership.settled();
+    // Ratis may send the entry of a change just before it goes by that.
+    List<Integer> staying =
+        Stream.concat(
+                request.getEntriesList().stream()
+                    .filter(LogEntryProto::hasConfigurationEntry)
+                    .flatMap(entry -> Groups.seatsOf(entry.getConfigurationEntry()).stream()),
+                membership.inOwnLog().stream())
+            .filter(next -> next.version() > settled.version())
+            .limit(1)
+            .flatMap(next -> next.numbers().stream().filter(settled.numbers()::contains))
+            .toList();
+    if (staying.isEmpty() || staying.contains(follower)) {
+      return false;
+    }
+    long last = request.getEntriesList().getLast().getIndex();
+    long own = started.getRaftLog().getFlushIndex();
+    return staying.stream().filter(seat -> (seat == peers.self() ? own : heldBy(seat)) >= last).count()
+        <= staying.size() / 2;
+  }
+
+  private long heldBy(int follower) {
+    LogAppender appender = appenders.get(follower);
+    return appender == null ? -1 : appender.getFollower().getMatchIndex();
+  }
+
   private boolean isNewcomer(int seat) {
     RaftServer.Division started = division;
     return started != null && started.getRaftConf().getPeer(id(seat)) == null;
@@ -164,17 +266,27 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     withSeats
         .getLastRaftConfigurationLogEntryProtoBuilder()
         .setConfigurationEntry(Groups.entryOf(membership.settled()));
-    return InstallSnapshotReplyProto.parseFrom(
-        call(
-            target(request.getServerRequest()),
-            Call.SNAPSHOT.with(withSeats.build().toByteArray())));
+    int follower = target(request.getServerRequest());
+    Newcomer newcomer = newcomerIn(follower);
+    var reply =
+        InstallSnapshotReplyProto.parseFrom(
+            call(follower, Call.SNAPSHOT.with(withSeats.build().toByteArray())));
+    boolean hasIt =
+        reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED
+            || (reply.getResult() == InstallSnapshotResult.SUCCESS && request.getSnapshotChunk().getDone());
+    if (newcomer != null && hasIt) {
+      // Ratis would seat it for a recent snapshot alone. This way it only goes on with the log.
+      requireNonNull(appenders.get(follower)).getFollower().setNextIndex(request.getSnapshotChunk().getTermIndex().getIndex() + 1);
+      return reply.toBuilder().setServerReply(reply.getServerReply().toBuilder().setSuccess(false)).build();
+    }
+    return reply;
   }
 
   /** Followers must apply an entry before it is agreed, so they hear of its commit at once. */
   void announceCommit(long index) {
     for (LogAppender appender : appenders.values()) {
-      // A later entry carries the news by itself, and a heartbeat would hold it up.
-      if (appender.isRunning() && index == appender.getRaftLog().getNextIndex() - 1) {
+      // An entry that has yet to be sent carries the news, and a heartbeat would take its turn.
+      if (appender.isRunning() && index == appender.getRaftLog().getNextIndex() - 1 && index <= sent.getOrDefault(number(appender.getFollowerId()), -1L)) {
         appender.triggerHeartbeat();
       }
     }
@@ -188,12 +300,19 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
 
   private byte[] call(int peer, byte[] request) throws IOException {
     try {
-      try {
-        return delays.timed(peers, peer, request).get();
-      } catch (ExecutionException e) {
-        Thread.sleep(PAUSE_AFTER_FAILURE_MS);
-        throw new IOException("replica " + peer + " did not answer", e);
-      }
+      return delays.timed(peers, peer, request).get();
+    } catch (ExecutionException e) {
+      pause(PAUSE_AFTER_FAILURE_MS);
+      throw new IOException("replica " + peer + " did not answer", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static void pause(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

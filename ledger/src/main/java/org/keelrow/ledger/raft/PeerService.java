@@ -72,7 +72,7 @@ final class PeerService {
       case SNAPSHOT ->
           inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
-      case DIGEST, ARCHIVE, FINISHED, CHANGE ->
+      case DIGEST, ARCHIVE, FINISHED, CHANGE, PROGRESS ->
           throw new IllegalArgumentException("that is no business of Ratis");
     };
   }
@@ -105,7 +105,7 @@ final class PeerService {
     return Call.prefixed(disk.ordinal(), reply.build().toByteArray());
   }
 
-  /** Ratis began in a group without this replica, and no leader has told it of another since. */
+  /** Ratis's latest group lacks this replica. */
   private boolean isOutsider() {
     return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
   }
@@ -143,7 +143,7 @@ final class PeerService {
     long term = standing.floor();
     if (request.getLeaderTerm() >= term) {
       AppendEntriesReplyProto reply =
-          server.appendEntries(timingOnlyAMember(committingOnlyWhatItChecks(request)));
+          server.appendEntries(leavingTheTimer(committingOnlyWhatItChecks(request)));
       // Ratis checks the term before it adds the entries, and a vote in between overlooks them.
       term = division.getInfo().getCurrentTerm();
       if (request.getLeaderTerm() >= term) {
@@ -156,18 +156,9 @@ final class PeerService {
         .build();
   }
 
-  /**
-   * Ratis starts its election timer when the leader says so, and shuts down if that ends while its
-   * group lacks it. A leader never says so to a follower that has lost its disk.
-   */
-  private AppendEntriesRequestProto timingOnlyAMember(AppendEntriesRequestProto request) {
-    return isOutsider()
-        ? request.toBuilder()
-            .setInitializing(
-                division.getRaftConf().getCurrentPeers().stream()
-                    .noneMatch(peer -> peer.getId().equals(division.getId())))
-            .build()
-        : request;
+  /** Ratis starts its election timer when the leader says so, but that is for {@link Candidacy}. */
+  private static AppendEntriesRequestProto leavingTheTimer(AppendEntriesRequestProto request) {
+    return request.toBuilder().setInitializing(true).build();
   }
 
   /** With no previous entry, Ratis commits one entry more than it has compared with the leader. */

@@ -45,6 +45,8 @@ final class RatisSettings {
         settings, millis(ELECTION_MAX_MS));
     // A newcomer starts in no group, so however many there are, they elect nobody.
     RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(settings, true);
+    // Ratis takes a newcomer to have been silent for an election timeout before it is first called.
+    RaftServerConfigKeys.setStagingTimeout(settings, millis(ElectionTimeout.LONGEST.toMillis() + ELECTION_MAX_MS));
     // Nothing is ever retried under the same id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
 

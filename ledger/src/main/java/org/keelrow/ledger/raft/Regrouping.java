@@ -12,21 +12,20 @@ import org.keelrow.ledger.client.Seats;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps Ratis's group and the {@link Membership} in step, and has a leader change both. */
+/** Keeps Ratis's group and the {@link Membership} in step. */
 final class Regrouping {
   private static final Logger LOG = LoggerFactory.getLogger(Regrouping.class);
 
   private final RaftServer.Division division;
   private final Membership membership;
   private final Standing standing;
-  private final PeerRpc rpc;
-  private final AtomicBoolean changing = new AtomicBoolean();
+  
 
-  Regrouping(RaftServer.Division division, Membership membership, Standing standing, PeerRpc rpc) {
+  Regrouping(RaftServer.Division division, Membership membership, Standing standing) {
     this.division = division;
     this.membership = membership;
     this.standing = standing;
-    this.rpc = rpc;
+    
   }
 
   /** Takes what another replica knows of the seats. */
@@ -59,6 +58,8 @@ final class Regrouping {
       if (!membership.knowsSeats()
           || !division.getInfo().isAlive()
           || division.getInfo().isLeader()
+          // Ratis would shut a candidate down that its group lacks.
+          || (division.getInfo().isCandidate() && !membership.isSeated())
           || Groups.isUpToDate(conf, settled)) {
         return;
       }
@@ -82,56 +83,4 @@ final class Regrouping {
     }
   }
 
-  /** Moves the log to these seats if it leads and they come next. Newcomers first copy the log. */
-  boolean change(Seats next) {
-    if (!changing.compareAndSet(false, true)) {
-      return false;
-    }
-    try {
-      Seats settled = membership.settled();
-      if (!division.getInfo().isLeaderReady() || next.version() != settled.version() + 1) {
-        return false;
-      }
-      if (!next.numbers().contains(membership.self())) {
-        // Ratis lets no leaver stand, so the longest log must be at one that stays.
-        standing.resign("it is to be removed");
-        return false;
-      }
-      membership.invite(next);
-      return ask(settled, next);
-    } finally {
-      membership.invite(null);
-      changing.set(false);
-    }
-  }
-
-  private boolean ask(Seats settled, Seats next) {
-    var arguments =
-        SetConfigurationRequest.Arguments.newBuilder()
-            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-            .setServersInCurrentConf(Groups.peersOf(settled))
-            .setServersInNewConf(Groups.peersOf(next))
-            .build();
-    try {
-      return division
-          .getRaftServer()
-          .setConfiguration(
-              new SetConfigurationRequest(
-                  ClientId.randomId(),
-                  division.getId(),
-                  division.getMemberId().getGroupId(),
-                  0,
-                  arguments))
-          .isSuccess();
-    } catch (IOException e) {
-      LOG.warn("The change of replicas has failed: {}", e.getMessage());
-      return false;
-    } finally {
-      // With a newcomer that fails, Ratis also drops each follower whose appender it once
-      // restarted.
-      if (division.getInfo().isLeader() && !rpc.feedsEveryFollower()) {
-        standing.resign("it no longer sends its log to every replica");
-      }
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -46,6 +47,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final Peers peers;
   private final Membership membership;
   private final Regrouping regrouping;
+  private final GroupChanges changes;
+  private final Machine<R> machine;
   private final SeatCount seats;
   private final LogFolder data;
   private final Standing standing;
@@ -80,6 +83,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       throws IOException {
     long started = System.nanoTime();
     this.peers = peers;
+    this.machine = machine;
     this.membership = membership;
     this.seats = new SeatCount(folder, network, membership);
     this.data = new LogFolder(folder, network, peers.others().isEmpty());
@@ -132,33 +136,17 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     this.info = division.getInfo();
     rpc.started(division);
-    this.regrouping = new Regrouping(division, membership, standing, rpc);
+    this.regrouping = new Regrouping(division, membership, standing);
+    this.changes = new GroupChanges(division, membership, standing, rpc, peers, threads);
     this.service = new PeerService(division, standing, membership, regrouping);
     Background.call(threads, () -> learnTerms(started));
     var watch = new Watch(division, standing, peers, delays, data.storage());
     var scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
-    loops.repeat("disk", whileOpen(watch::glance));
-    loops.repeat("pulse", whileOpen(watch::takePulse));
-    loops.repeat("scrub", whileOpen(scrubber::scrub));
+    loops.repeat("disk", watch::glance);
+    loops.repeat("pulse", watch::takePulse);
+    loops.repeat("scrub", scrubber::scrub);
     loops.repeat("greetings", this::greetAll);
-  }
-
-  /** Ratis closes the log of a replica that has been removed, and that replica stays up. */
-  private Loops.Step whileOpen(Loops.Step step) {
-    return () -> {
-      try {
-        if (info.isAlive()) {
-          step.run();
-        } else {
-          Thread.sleep(Watch.PULSE);
-        }
-      } catch (IllegalStateException | IllegalArgumentException e) {
-        if (info.isAlive()) {
-          throw e;
-        }
-      }
-    };
   }
 
   /** Times a round trip to each replica, and hears of any change that this one has missed. */
@@ -191,6 +179,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       Thread.sleep(RETRY_MS);
     }
     if (!standing.isDamaged()) {
+      data.mended();
       data.noLongerBlank();
     }
     return true;
@@ -325,15 +314,26 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** Answers another replica's {@link Peers#call}. */
   public CompletableFuture<byte[]> serve(byte[] request) {
-    if (Call.of(request) == Call.DIGEST) {
-      return digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
-    }
-    if (Call.of(request) == Call.CHANGE) {
-      Seats next = In.decode(Call.body(request), Seats::read);
-      var _ = Background.call(threads, () -> regrouping.change(next));
-      return CompletableFuture.completedFuture(new byte[0]);
-    }
-    return Background.call(threads, () -> service.serve(request));
+    return switch (Call.of(request)) {
+      case DIGEST -> digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
+      case CHANGE ->
+          Background.call(
+              threads,
+              () -> {
+                changes.request(In.decode(Call.body(request), Seats::read));
+                return new byte[0];
+              });
+      case PROGRESS -> Background.call(threads, () -> progress().encode());
+      default -> Background.call(threads, () -> service.serve(request));
+    };
+  }
+
+  /** While its folder is marked as blank, a restart would take its vote away. */
+  private Progress progress() {
+    // In this order, since an entry counts as applied even if the replica halts at it.
+    long applied = applier.getLastAppliedTermIndex().getIndex();
+    boolean whole = machine.isWhole() && !data.isBlank() && !data.isMending();
+    return new Progress(whole ? applied : -1, Objects.requireNonNullElse(standing.halted(), ""));
   }
 
   /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */
@@ -373,12 +373,13 @@ public final class ReplicatedLog<R> implements AutoCloseable {
           Seats.NO_SEAT,
           "was removed from the ledger, and only tells clients who its replicas are now");
     }
-    if (!membership.isSeated() && standing.knowsTerms()) {
-      return Problem.warning(Seats.NO_SEAT, "waits for 'keelrow replica admit' to give it a seat");
-    }
     if (standing.halted() != null) {
       return Problem.fault("halted", "has halted, since " + standing.halted());
     }
+    if (!membership.isSeated() && standing.knowsTerms()) {
+      return Problem.warning(Seats.NO_SEAT, "waits for 'keelrow replica admit' to give it a seat");
+    }
+    
     if (standing.isDiskStalled()) {
       return Problem.fault("disk_stalled", "has waited too long for its disk to sync the log");
     }
@@ -409,7 +410,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** False once the disk has failed, or Ratis has shut itself down after another error. */
   public boolean alive() {
-    return (info.isAlive() || !membership.isSeated()) && !standing.hasDiskFailed();
+    return info.isAlive() && !standing.hasDiskFailed();
   }
 
   @Override

@@ -90,6 +90,7 @@ final class Standing {
       List<List<Integer>> all = groups.get();
       knowsTerms = all.stream().allMatch(this::hasHeard);
       newcomer = knowsTerms && all.stream().noneMatch(group -> group.contains(self));
+      damaged = damaged && !newcomer;
     }
     return knowsTerms;
   }

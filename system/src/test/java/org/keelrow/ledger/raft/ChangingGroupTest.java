@@ -104,7 +104,7 @@ class ChangingGroupTest {
     }
   }
 
-  private static boolean hasJointEntry(byte[] request) {
+  static boolean hasJointEntry(byte[] request) {
     try {
       return Call.of(request) == Call.APPEND
           && AppendEntriesRequestProto.parseFrom(Call.body(request)).getEntriesList().stream()

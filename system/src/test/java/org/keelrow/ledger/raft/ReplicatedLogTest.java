@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -270,6 +272,25 @@ class ReplicatedLogTest {
       group.start(1);
 
       assertThat(group.answers(2) || group.answers(1)).isTrue();
+    }
+  }
+
+  @Test
+  void aDistantFollowerKeepsUpWhileTheOthersCommitWithoutIt() throws Exception {
+    try (var group = new LogGroup(folder, 3, 100_000);
+        var load = new Loops()) {
+      int leader = group.settle();
+      int far = (leader + 1) % 3;
+      group.tap(
+          (to, request) -> {
+            if (to == far && Call.of(request) == Call.APPEND) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            }
+          });
+      load.repeat("load", () -> group.answers(leader));
+      for (String word : List.of("a", "b", "c")) {
+        assertThat(group.write(far, word)).contains(word);
+      }
     }
   }
 }

@@ -1,0 +1,177 @@
+package org.keelrow.ledger.raft;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.keelrow.ledger.Await;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.parallel.Execution;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.ledger.client.Seats;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+/** No change of replicas stops the log, and one that cannot finish is given up. */
+@Execution(CONCURRENT)
+@Timeout(240)
+class FaultsInAChangeTest {
+  private static final Seats FOUR = LogGroup.seats(1, 0, 1, 2, 3);
+  private static final Seats SIX = LogGroup.seats(1, 0, 1, 2, 3, 4, 5);
+
+  @TempDir Path folder;
+
+  @Test
+  void newcomersThatRestartAsSoonAsTheyHaveSeatsStillVote() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000)) {
+      group.write(group.settle(), "a");
+      group.start(3, 4, 5);
+      group.change(0, SIX);
+      group.stop(0, 1, 2, 3, 4, 5);
+      group.start(0, 1, 2, 3, 4, 5);
+      assertThat(group.write(5, "b")).contains("a", "b");
+    }
+  }
+
+  @Test
+  void aNewcomerThatHaltsGetsNoSeatAndTheOperatorIsToldWhy() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000)) {
+      group.write(group.settle(), "a");
+      group.start(
+          3,
+          new Words() {
+            @Override
+            public List<String> apply(byte[] entry) {
+              if (new String(entry, UTF_8).equals("a")) {
+                throw new IllegalStateException("it lacks that word");
+              }
+              return super.apply(entry);
+            }
+          });
+      assertThat(refusalOf(group, FOUR)).contains("127.0.0.1:4 has halted", "it lacks that word");
+      assertThat(group.write(0, "b")).contains("a", "b");
+    }
+  }
+
+  @Test
+  void aChangeWhoseNewcomerDiesIsGivenUpOnABusyLog() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000);
+        var load = new Loops()) {
+      group.settle();
+      load.repeat("load", () -> group.answers(0));
+      assertThat(refusalOf(group, FOUR)).contains("127.0.0.1:4 does not answer the leader");
+      group.start(4);
+      group.change(0, LogGroup.seats(1, 0, 1, 2, 4));
+    }
+  }
+
+  @Test
+  void aNewcomerThatNeverGetsItsWholeStateHasNoSeatAndGivesWayToAnother() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000)) {
+      group.write(group.settle(), "a");
+      var asked = new AtomicInteger();
+      group.start(
+          3,
+          new Words() {
+            @Override
+            public boolean isWhole() {
+              asked.incrementAndGet();
+              return false;
+            }
+          });
+      Await.until(
+          "a long wait for it",
+          () -> {
+            var _ = group.log(0).propose(FOUR);
+            assertThat(group.seatsAt(0).version()).isZero();
+            return asked.get() > 40;
+          });
+      group.start(4);
+      group.change(0, LogGroup.seats(1, 0, 1, 2, 4));
+    }
+  }
+
+  /**
+   * @param told how many of the followers that stay get the change, where all others get what they
+   *     are sent
+   * @param stopped the leader stays dead, and anyone else starts again
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 3, 0, leader", "5, 3, 1, leader", "5, 3, 2, leader", "4, 3, 2, leader",
+    "5, 3, 0, all", "5, 3, 1, all", "5, 3, 2, movers",
+    "3, 6, 0, leader", "3, 6, 1, leader", "3, 6, 1, all", "3, 6, 2, all", "3, 6, 2, movers"
+  })
+  void theLogGoesOnWhoeverStopsInMidChange(int from, int to, int told, String stopped) throws Exception {
+    try (var group = new LogGroup(folder, from, 1000)) {
+      int leader = group.settle();
+      group.write(leader, "a");
+      group.start(IntStream.range(from, to).toArray());
+      int[] all =
+          IntStream.range(0, Math.max(from, to)).map(i -> i < from ? (leader + i) % from : i).toArray();
+      Seats next = LogGroup.seats(1, Arrays.copyOf(all, to));
+      List<Integer> untold = List.of(all[1], all[2]).subList(told, 2);
+      var sent = new AtomicInteger();
+      group.tap(
+          (receiver, request) -> {
+            if (ChangingGroupTest.hasJointEntry(request)) {
+              sent.incrementAndGet();
+              assertThat(untold).doesNotContain(receiver);
+              // So the leader hears from one that stays, which is too few to commit.
+              if (receiver != all[1]) {
+                group.cut(receiver, leader);
+              }
+            }
+          });
+      Await.until(
+          "the joint entry",
+          () -> {
+            var _ = group.log(leader).propose(next);
+            return sent.get() >= 2;
+          });
+      Thread.sleep(200);
+      int[] victims =
+          switch (stopped) {
+            case "leader" -> new int[] {leader};
+            case "movers" -> Arrays.copyOfRange(all, 3, all.length);
+            default -> all;
+          };
+      group.stop(victims);
+      group.tap((_, _) -> {});
+      group.heal();
+      if (victims.length > 1) {
+        group.start(victims);
+      }
+      assertThat(group.write(all[2], "b")).contains("a", "b");
+      group.change(all[2], next);
+      assertThat(group.write(all[to - 1], "c")).contains("a", "b", "c");
+      assertThat(IntStream.of(all).skip(1)).allMatch(group::alive);
+    }
+  }
+
+  private static String refusalOf(LogGroup group, Seats next) throws Exception {
+    var why = new CompletableFuture<String>();
+    Await.until(
+        "a refusal",
+        () -> {
+          assertThat(group.seatsAt(0).version()).isZero();
+          try {
+            group.log(0).propose(next).get();
+          } catch (ExecutionException e) {
+            if (e.getCause() instanceof Refused refused && !refused.code().isTransient()) {
+              why.complete(refused.detail());
+            }
+          }
+          return why.isDone();
+        });
+    return why.get();
+  }
+}
