@@ -19,7 +19,26 @@ with the approvals that had first named it.
 
 **Cost.** Operators run the command on a majority of the machines. Approvals are in memory, so one must be given again after its replica restarts.
 
-**What is left.** Raft outlasts replicas that fail, and not one that lies. A program that is written to speak Raft with a seated replica's key can
-still propose a forged entry, or pose as a leader and send any snapshot. That is by reading. Checking proposals at the leader would close only the
-first, so it was not done. Obeying a key only on a connection that the process at its seat's address vouches for would stop a copied key, but not a
-host that was broken into, and replicas that can dial only one way would stop working. The whole cure is a Byzantine protocol.
+## A program that lies with the key
+
+That left a program which speaks Raft with a copied key. It could propose a transfer that nobody had signed, name an issuer, or pose as the leader.
+
+**Fix.** A key is no longer proof of a seat. Each process makes a secret at its start, and shows each other replica a pass that is made from it. The
+other dials the seat's address, and asks for the pass's hash (`Passes`). While nothing answers there, a caller from that address's host counts too,
+since it could as well listen there. Any other holder of the key is unproven. It cannot stand, send entries or snapshots, change or name seats, or
+supply the archive. It may propose only batches, whose signatures the leader checks again.
+
+**Test.** `OneKeyTest.aCopyOfAReplicasKeyForgesNoEntryAndDoesNotLead`, with the key's owner up and down, and
+`aReplicaThatIsNotAtItsListedHostStillServesClients`.
+
+**Cost.** A replica that can neither be dialled nor calls from its listed host cannot lead. If the leader dies while such a one has the longest log of
+those left, the ledger waits for the leader or for the address to be put right.
+
+## What cannot be fixed
+
+- **A copy's votes, while the owner is down.** A replica that cannot be dialled is promised a part. To the others, one that has restarted elsewhere and a
+  thief with its folder send the same bytes from an equally unknown host. So the thief can vote and acknowledge falsely, and so stop the ledger or
+  help to undo its latest entries. That is by reading. Refusing both would break the promise.
+- **A replica's own host.** Whoever runs code there is that replica, and as the leader can send any entry or snapshot. Three replicas cannot outlast one
+  that lies: two majorities may share only the liar, who tells each another history. That takes four replicas and a Byzantine protocol, and is outside
+  [the stated trust](../../docs/protocol.md#whom-you-must-trust).

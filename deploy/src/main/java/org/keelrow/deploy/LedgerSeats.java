@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -34,6 +35,29 @@ public record LedgerSeats(Site site) {
     return config.withLedger(
         seats.replicas(),
         seats.of(home.endpoint().fingerprint()).map(Seats.Seat::number).orElse(config.seat()));
+  }
+
+  /**
+   * Whether this replica is one of a bare majority that serve, among those that this machine knows.
+   */
+  public boolean isNeeded(Endpoint replica) {
+    List<Endpoint> all = known().seats().replicas();
+    try (var transport = new Transport(Identity.generate(), null, 1);
+        var client = new LedgerClient(transport, all, site.genesis().network())) {
+      var states = IntStream.range(0, all.size()).mapToObj(client::describe).toList();
+      List<Endpoint> serving =
+          IntStream.range(0, all.size())
+              .filter(
+                  i ->
+                      states
+                          .get(i)
+                          .join()
+                          .filter(state -> state.role() != ReplicaState.Role.STARTING)
+                          .isPresent())
+              .mapToObj(all::get)
+              .toList();
+      return Rewiring.lists(serving, replica) && serving.size() == all.size() / 2 + 1;
+    }
   }
 
   /** Those that the ledger names now or, if it does not say, that this machine knows. */

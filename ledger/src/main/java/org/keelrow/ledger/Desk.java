@@ -63,6 +63,9 @@ final class Desk implements AutoCloseable {
   private final ExecutorService reader =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reader").factory());
 
+  private final ExecutorService auditor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("auditor").factory());
+
   /** Adding up visits every object, so it is done once a block at most. */
   private @Nullable Holdings holdings;
 
@@ -98,7 +101,6 @@ final class Desk implements AutoCloseable {
 
   CompletableFuture<? extends Writable> answer(Client client, Request request) {
     return switch (request) {
-      case Request.FromReplica(byte[] call) -> serveReplica(call).thenApply(Blob::new);
       case Request.Greet _ -> serveReplica(Call.TERM.with(new byte[0])).thenApply(Blob::new);
       case Request.Submit submit ->
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
@@ -156,6 +158,9 @@ final class Desk implements AutoCloseable {
       case Request.Follow _,
           Request.WatchSeats _,
           Request.ListKeepers _,
+          Request.ShowPass _,
+          Request.AskPass _,
+          Request.FromReplica _,
           Request.Collect _,
           Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
@@ -168,6 +173,20 @@ final class Desk implements AutoCloseable {
       case FINISHED ->
           cold.piece((ArchiveQuery.Finished) In.decode(Call.body(call), ArchiveQuery::read), true);
       default -> log.serve(call);
+    };
+  }
+
+  /**
+   * Serves what may be a copy of a replica's key, or a replica that cannot be dialled. It may read,
+   * and pass on what clients have signed.
+   */
+  CompletableFuture<byte[]> serveUnproven(byte[] call) {
+    return switch (Call.of(call)) {
+      case TERM, DIGEST, ARCHIVE, FINISHED, PROGRESS -> serveReplica(call);
+      case PROPOSE ->
+          CompletableFuture.supplyAsync(() -> ReplicatedLog.vetted(call, chain::audited), auditor)
+              .thenCompose(this::serveReplica);
+      case VOTE, APPEND, SNAPSHOT, CHANGE -> throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
     };
   }
 
@@ -289,5 +308,6 @@ final class Desk implements AutoCloseable {
   public void close() {
     snapshots.close();
     reader.shutdownNow();
+    auditor.shutdownNow();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.protocol.codec.In;
@@ -35,6 +36,7 @@ final class Relay {
     }
   }
 
+  private final BooleanSupplier proven;
   private final Map<Long, CompletableFuture<byte[]>> unanswered = new ConcurrentHashMap<>();
 
   // Guarded by this.
@@ -42,6 +44,15 @@ final class Relay {
   private @Nullable CompletableFuture<Optional<Parcel>> collector;
   private long numbers;
   private boolean closed;
+
+  Relay(BooleanSupplier proven) {
+    this.proven = proven;
+  }
+
+  /** Whether its connection is open, and {@link Passes} has proved it. */
+  boolean isProven() {
+    return proven.getAsBoolean();
+  }
 
   synchronized CompletableFuture<byte[]> call(byte[] call, Duration limit) {
     if (closed) {

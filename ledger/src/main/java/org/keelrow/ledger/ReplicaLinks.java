@@ -9,15 +9,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.Peers;
-import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
@@ -31,12 +32,13 @@ import org.slf4j.LoggerFactory;
 /** The connections to the other replicas, and to any that are joining. */
 final class ReplicaLinks implements Peers {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLinks.class);
-  private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
+  static final Duration CALL_LIMIT = Duration.ofSeconds(5);
   private static final Duration COLLECT_AGAIN = Duration.ofMillis(250);
 
   private final Transport transport;
   private final Hash network;
   private final Membership membership;
+  private final Passes passes = new Passes();
   private final Map<Integer, Caller> others = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
@@ -62,7 +64,16 @@ final class ReplicaLinks implements Peers {
           }
         });
     wanted.forEach(
-        (seat, card) -> others.computeIfAbsent(seat, _ -> new Caller(transport, card, network)));
+        (seat, card) ->
+            others.computeIfAbsent(
+                seat,
+                _ ->
+                    new Caller(
+                        transport,
+                        card,
+                        network,
+                        true,
+                        new Request.ShowPass(passes.shownTo(card.fingerprint())))));
   }
 
   boolean isReplica(Fingerprint peer) {
@@ -76,6 +87,17 @@ final class ReplicaLinks implements Peers {
             ? membership.allows(peer, Call.TERM) && membership.allows(peer, Call.of(call))
             : isReplica(peer),
         "only replicas may send this");
+  }
+
+  /** Whether a connection is from the process in a seat, and not only from a holder of its key. */
+  boolean isProven(Connection from, @Nullable Hash pass) {
+    return others.values().stream()
+        .filter(holder -> holder.endpoint().fingerprint().equals(from.peer()))
+        .anyMatch(holder -> passes.proves(holder, from.host(), pass));
+  }
+
+  Hash hashOfPassFor(Fingerprint asker) {
+    return Passes.hashOf(passes.shownTo(asker));
   }
 
   /** Asks the holder of a card, which gives it no rights. */
@@ -156,12 +178,23 @@ final class ReplicaLinks implements Peers {
             peer,
             Call.of(request) == Call.TERM ? new Request.Greet() : new Request.FromReplica(request),
             in -> in.bytes(Frames.MAX_BYTES))
-        : relay.call(request, CALL_LIMIT);
+        : relay
+            .call(request, CALL_LIMIT)
+            .thenApply(reply -> believed(relay, Call.of(request), reply));
+  }
+
+  /** A caller that is not proven may follow, but it names no seats and gives no history. */
+  private byte[] believed(Relay from, Call call, byte[] reply) {
+    Refusal.DECLINED.unless(
+        from.isProven()
+            || (call != Call.ARCHIVE && (call != Call.TERM || !membership.isNews(reply))),
+        Passes.UNPROVEN);
+    return reply;
   }
 
   /** That replica collects its calls there, for as long as it cannot be dialled. */
   void relayTo(Fingerprint replica, Relay relay) {
-    relays.put(replica, relay);
+    relays.merge(replica, relay, (old, next) -> old.isProven() && !next.isProven() ? old : next);
   }
 
   /** Serves the calls that other replicas cannot send by dialling, from each that it can dial. */

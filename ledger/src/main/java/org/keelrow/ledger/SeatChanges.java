@@ -1,9 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.protocol.chain.Edition;
-import org.keelrow.ledger.client.Editions;
-import org.keelrow.ledger.wire.Frames;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,11 +7,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Endpoint;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Refusal;
@@ -29,7 +29,7 @@ record SeatChanges(
     ReplicatedLog<?> log,
     Approvals approvals,
     BooleanSupplier isWhole,
- Supplier<Editions> editions) {
+    Supplier<Editions> editions) {
   /**
    * Completes once the leader has been asked. It refuses with {@code NOT_READY} until it can be.
    */
@@ -69,7 +69,10 @@ record SeatChanges(
 
   private CompletableFuture<Integer> requireWaiting(Seats.Seat newcomer) {
     return links
-        .askStranger(newcomer.holder(), new Request.Greet(), in -> ReplicatedLog.seatClaimedIn(in.bytes(Frames.MAX_BYTES)))
+        .askStranger(
+            newcomer.holder(),
+            new Request.Greet(),
+            in -> ReplicatedLog.seatClaimedIn(in.bytes(Frames.MAX_BYTES)))
         .handle(
             (claimed, _) -> {
               Refusal.NOT_READY.unless(

@@ -37,8 +37,9 @@ final class Session {
   private final Desk desk;
   private final Allowances allowances;
   private final Admission admission;
-  private final Relay relay = new Relay();
+  private final Relay relay = new Relay(this::isProven);
   private final AtomicInteger openRequests = new AtomicInteger();
+  private volatile @Nullable Hash pass;
 
   // Used on the connection's thread only.
   private @Nullable Runnable endStream;
@@ -81,6 +82,9 @@ final class Session {
         follow(id, follow, frame.length);
       } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) {
         desk.keepers.add(connection, keepers);
+      } else if (request instanceof Request.ShowPass(Hash shown)) {
+        pass = shown;
+        var _ = isProven(); // So that the proof is there for its first call.
       } else if (request instanceof Request.WatchSeats) {
         seatsWatch = id;
         tellSeats();
@@ -90,6 +94,10 @@ final class Session {
     } catch (Refused | Malformed e) {
       refuse(id, e);
     }
+  }
+
+  private boolean isProven() {
+    return connection.isOpen() && links.isProven(connection, pass);
   }
 
   /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
@@ -142,6 +150,10 @@ final class Session {
         relay.answered(number, reply == null ? null : reply.bytes());
         yield CompletableFuture.<Writable>completedFuture(_ -> {});
       }
+      case Request.AskPass _ ->
+          CompletableFuture.completedFuture(links.hashOfPassFor(connection.peer()));
+      case Request.FromReplica(byte[] call) ->
+          (isProven() ? desk.serveReplica(call) : desk.serveUnproven(call)).thenApply(Blob::new);
       default -> desk.answer(Client.on(connection), request);
     };
   }
@@ -167,6 +179,7 @@ final class Session {
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
+                tellSeats();
                 subscription = desk.subscribe(connection, id, request);
                 desk.keepers.add(connection, List.of());
                 desk.hold.attendance.onFollow(connection, request.accounts());

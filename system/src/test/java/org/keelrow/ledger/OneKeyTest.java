@@ -16,15 +16,26 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.SeatChange;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -108,6 +119,87 @@ class OneKeyTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyOfAReplicasKeyForgesNoEntryAndDoesNotLead(boolean ownerRuns) throws Exception {
+    int leader = net.settle();
+    int owner = (leader + 1) % 3;
+    if (!ownerRuns) {
+      listAtAnotherHost(owner);
+      servers.remove(owner).close();
+    }
+    Tx unsigned =
+        Tx.sign(
+            net.network.id(), 0, net.keys.get(1), 1_000_000, List.of(new Item.Transfer(0, 1, 10)));
+    var theft = new Blob(new Admitted.Transaction(unsigned, Blob.EMPTY).encode());
+    Edition minting =
+        NamedIssuer.addTo(
+            servers.getFirst().chain().rules().edition(),
+            List.of(NamedIssuer.parse("party-1=1:party-1")),
+            name -> servers.getFirst().chain().locked(ledger -> ledger.accountNamed(name)));
+    try (var thief = new Transport(Identity.read(net.config(owner).identity()), null, 1);
+        var caller = new Caller(thief, net.seats.get(leader), net.network.id(), false)) {
+      assertRefused(caller, proposal(new Entry.Batch(List.of(theft), 0, null)), "not signed");
+      assertRefused(caller, proposal(new Entry.Adopt(minting)), "has not vouched");
+      for (Call call : List.of(Call.VOTE, Call.APPEND, Call.SNAPSHOT, Call.CHANGE)) {
+        assertRefused(caller, call.with(new byte[0]), "has not vouched");
+      }
+    }
+  }
+
+  @Test
+  void aReplicaThatIsNotAtItsListedHostStillServesClients() throws Exception {
+    int moved = (net.settle() + 1) % 3;
+    listAtAnotherHost(moved);
+    servers.get(moved).close();
+    servers.set(moved, new LedgerServer(net.config(moved)));
+    net.settle(moved);
+    try (LedgerClient client = net.clientOf(moved)) {
+      client.submit(net.tx(0, new Item.Transfer(0, 1, 10))).get();
+      Await.until(
+          "the transfer", () -> TestNetwork.balance(client, 1).free() == TestNetwork.BALANCE + 10);
+    }
+  }
+
+  @Test
+  void aFollowerLeavesAReplicaThatAloneNamesOtherHolders() throws Exception {
+    List<Endpoint> own = new ArrayList<>(net.seats);
+    own.set(2, new Endpoint(net.unusedAddress(), Identity.generate().fingerprint()));
+    int rogue = net.settle() == 0 ? 1 : 0;
+    servers.get(rogue).reseat(own);
+    // Each starts at a replica of its own choice.
+    for (int member = 0; member < 20; member++) {
+      var known = new KnownSeats(folder.resolve("member-" + member), net.seats);
+      try (var client = new LedgerClient(net.transport, known, net.network)) {
+        var recorder = new Recorder();
+        client.followAll(recorder);
+        recorder.awaitCurrent();
+        assertThat(folder.resolve("member-" + member + "/replicas")).doesNotExist();
+      }
+    }
+  }
+
+  private void listAtAnotherHost(int seat) {
+    List<Endpoint> listed = new ArrayList<>(net.seats);
+    listed.set(
+        seat,
+        new Endpoint(
+            new Address("127.0.0.2", net.unusedAddress().port()), listed.get(seat).fingerprint()));
+    servers.get((seat + 1) % 3).reseat(listed);
+    servers.get((seat + 2) % 3).reseat(listed);
+  }
+
+  private static byte[] proposal(Entry entry) {
+    return Call.PROPOSE.with(new Out().u8(2).i64(1).i64(1).i64(-1).put(entry).toBytes());
+  }
+
+  private static void assertRefused(Caller caller, byte[] call, String why) {
+    assertThatThrownBy(
+            caller.call(new Request.FromReplica(call), in -> in.bytes(100), Duration.ofMinutes(1))
+                ::get)
+        .hasMessageContaining(why);
   }
 
   private static void assertNeedsApproval(ThrowingCallable change) {

@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.client.SeatChange;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.SeatChange;
 import org.keelrow.ledger.proof.Verification;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -132,7 +132,8 @@ class UpgradeTest {
       start(net, 3, LACKING);
       try (var operators = net.operatorOf(0, 1)) {
         assertThatThrownBy(() -> growth.carryOut(operators, _ -> {}))
-            .hasMessageContaining("has only " + LACKING.latest() + ", and the ledger follows " + FULL.latest());
+            .hasMessageContaining(
+                "has only " + LACKING.latest() + ", and the ledger follows " + FULL.latest());
       }
     }
   }

@@ -9,6 +9,7 @@ import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.LedgerSeats;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.archive.Archive;
@@ -67,6 +68,12 @@ public final class ReplicaCommands {
                 + home.name()
                 + " has the only whole archive. Wait until another replica has copied it.");
       }
+    }
+    if (!old.fingerprint().equals(next.fingerprint())
+        && site.homes().stream().anyMatch(home -> home.config().role() == ProcessConfig.Role.LEDGER)
+        && new LedgerSeats(site).isNeeded(old)) {
+      throw Failure.refused(
+          "Nothing was changed, since most of the replicas would then be down or yet to catch up. Replace one at a time, while the others serve.");
     }
     swap(site, old, next, screen);
   }

@@ -29,6 +29,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,7 +128,7 @@ public final class LedgerClient implements AutoCloseable {
             accounts,
             after,
             follower,
-            this::learn,
+            this::hear,
             known == null
                     || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY))
                 ? null
@@ -136,6 +137,16 @@ public final class LedgerClient implements AutoCloseable {
             threads);
     followings.add(following);
     return following;
+  }
+
+  /**
+   * One replica's config can name any holders, so others are asked before new keys are believed.
+   */
+  private void hear(Seats told) {
+    Refusal.DECLINED.unless(
+        replicas.haveKeysOf(told) || !replicas.deny(told).join(),
+        "it names other replicas than most of them do");
+    learn(told);
   }
 
   private synchronized void learn(Seats told) {

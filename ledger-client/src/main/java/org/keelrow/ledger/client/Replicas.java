@@ -8,12 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Endpoint;
@@ -102,6 +105,13 @@ final class Replicas implements AutoCloseable {
     }
   }
 
+  boolean haveKeysOf(Seats seats) {
+    return callers.stream()
+        .map(caller -> caller.endpoint().fingerprint())
+        .collect(Collectors.toSet())
+        .equals(Set.copyOf(seats.fingerprints()));
+  }
+
   boolean lists(Caller replica) {
     return callers.contains(replica);
   }
@@ -174,6 +184,42 @@ final class Replicas implements AutoCloseable {
                 moved.run();
               }
             });
+  }
+
+  /**
+   * Whether most of these replicas say that they have seats, among other keys than those. Each
+   * needs a quorum to say so, and is given time for an election.
+   */
+  CompletableFuture<Boolean> deny(Seats told) {
+    List<Caller> all = callers;
+    var denying = new AtomicInteger();
+    var rest = new AtomicInteger();
+    var verdict = new CompletableFuture<Boolean>();
+    for (Caller replica : all) {
+      var _ =
+          seatsAt(replica, verdict, System.nanoTime())
+              .handle(
+                  (theirs, _) ->
+                      theirs != null
+                              && theirs.of(replica.endpoint().fingerprint()).isPresent()
+                              && !theirs.fingerprints().equals(told.fingerprints())
+                          ? 2 * denying.incrementAndGet() > all.size() && verdict.complete(true)
+                          : 2 * rest.incrementAndGet() >= all.size() && verdict.complete(false));
+    }
+    return verdict;
+  }
+
+  private CompletableFuture<Seats> seatsAt(
+      Caller replica, CompletableFuture<?> needless, long started) {
+    return replica
+        .call(new Request.AskSeats(), Seats::read, LONGEST_PATIENCE)
+        .exceptionallyCompose(
+            thrown ->
+                cause(thrown) instanceof Refused
+                        && !needless.isDone()
+                        && System.nanoTime() - started < LONGEST_PATIENCE.toNanos()
+                    ? afterPause(() -> seatsAt(replica, needless, started))
+                    : CompletableFuture.failedFuture(thrown));
   }
 
   /** Asks one replica after another. Fails only with {@link Refused}. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -25,6 +26,7 @@ public final class Caller implements AutoCloseable {
   private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
   private final Link link;
   private final boolean standing;
+  private final @Nullable Request opening;
   private volatile boolean reached;
 
   /** It dials now, and again whenever it is not connected. */
@@ -36,6 +38,19 @@ public final class Caller implements AutoCloseable {
    * @param standing false to dial only for a call, and to hang up when none comes for long
    */
   public Caller(Transport transport, Endpoint replica, Hash network, boolean standing) {
+    this(transport, replica, network, standing, null);
+  }
+
+  /**
+   * @param opening is sent first on each connection, and has no reply
+   */
+  public Caller(
+      Transport transport,
+      Endpoint replica,
+      Hash network,
+      boolean standing,
+      @Nullable Request opening) {
+    this.opening = opening;
     this.network = network;
     this.standing = standing;
     this.link =
@@ -85,6 +100,13 @@ public final class Caller implements AutoCloseable {
   }
 
   private final class Replies implements FrameHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      if (opening != null) {
+        connection.send(Frames.request(0, network, opening));
+      }
+    }
+
     @Override
     public void onFrame(Connection connection, byte[] frame) {
       reached = true;

@@ -56,6 +56,8 @@ public sealed interface Request extends Writable {
       case 26 -> new AskApproval(Hash.read(in));
       case 27 -> new LiftHold(Undefended.readNames(in));
       case 28 -> new AskAttendance();
+      case 31 -> new ShowPass(Hash.read(in));
+      case 32 -> new AskPass();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -279,6 +281,24 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(28);
+    }
+  }
+
+  /**
+   * No reply. A replica opens each connection to another with a secret that is for that one alone.
+   */
+  record ShowPass(Hash pass) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(31).put(pass);
+    }
+  }
+
+  /** The hash of the pass that the replica shows to the asker. */
+  record AskPass() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(32);
     }
   }
 

@@ -1,10 +1,10 @@
 package org.keelrow.ledger.raft;
 
 import java.lang.reflect.Field;
-import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.server.RaftServer;
 import java.lang.reflect.Method;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Runs Ratis's election timer exactly while its group names this replica. Left alone, Ratis shuts a
@@ -37,7 +37,8 @@ final class Candidacy {
       boolean named =
           division.getRaftConf().getCurrentPeers().stream()
               .anyMatch(peer -> peer.getId().equals(division.getId()));
-      if (!named && lifeCycle.compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      if (!named
+          && lifeCycle.compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
         lifeCycle.transition(LifeCycle.State.PAUSED);
         lifeCycle.transition(LifeCycle.State.STARTING);
         suspended = true;

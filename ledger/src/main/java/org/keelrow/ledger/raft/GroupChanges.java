@@ -1,23 +1,23 @@
 package org.keelrow.ledger.raft;
 
-import org.apache.ratis.protocol.ClientId;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.server.RaftServer;
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.ledger.client.Seats;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.protocol.rules.Refusal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader's part in a change of seats. It makes one at a time, and says why one has failed. */
 final class GroupChanges {
@@ -42,7 +42,12 @@ final class GroupChanges {
   private @Nullable String failure;
 
   GroupChanges(
-      RaftServer.Division division, Membership membership, Standing standing, PeerRpc rpc, Peers peers, Executor threads) {
+      RaftServer.Division division,
+      Membership membership,
+      Standing standing,
+      PeerRpc rpc,
+      Peers peers,
+      Executor threads) {
     this.division = division;
     this.membership = membership;
     this.standing = standing;
@@ -51,7 +56,9 @@ final class GroupChanges {
     this.threads = threads;
   }
 
-  /** Begins to move to these seats, unless it is doing so. It refuses if it cannot, or could not. */
+  /**
+   * Begins to move to these seats, unless it is doing so. It refuses if it cannot, or could not.
+   */
   synchronized void request(Seats next) {
     boolean attended = System.nanoTime() - askedNanos < UNATTENDED.toNanos();
     boolean repeat = next.numbers().equals(latest);
@@ -73,8 +80,10 @@ final class GroupChanges {
 
   private void begin(Seats next) {
     Seats settled = membership.settled();
-    Refusal.NOT_READY.unless(division.getInfo().isLeaderReady(), "the replicas are electing a leader");
-    Refusal.NOT_READY.unless(next.version() == settled.version() + 1, "the replicas have just changed");
+    Refusal.NOT_READY.unless(
+        division.getInfo().isLeaderReady(), "the replicas are electing a leader");
+    Refusal.NOT_READY.unless(
+        next.version() == settled.version() + 1, "the replicas have just changed");
     if (!next.numbers().contains(membership.self())) {
       standing.resign("it is to be removed");
       throw Refusal.NOT_READY.because("a replica that stays has yet to take the lead");
@@ -90,12 +99,15 @@ final class GroupChanges {
     underWay = false;
     failure = why.orElse(null);
     if (failure != null || thrown != null) {
-      LOG.warn("A change of replicas was given up: {}", failure == null ? String.valueOf(thrown) : failure);
+      LOG.warn(
+          "A change of replicas was given up: {}",
+          failure == null ? String.valueOf(thrown) : failure);
     }
   }
 
   /** Gives what is wrong with a newcomer, if the change has failed for that. */
-  private Optional<String> carryOut(Seats settled, Seats next) throws IOException, InterruptedException, ExecutionException {
+  private Optional<String> carryOut(Seats settled, Seats next)
+      throws IOException, InterruptedException, ExecutionException {
     List<Newcomer> newcomers =
         next.seats().stream()
             .filter(seat -> !settled.numbers().contains(seat.number()))
@@ -144,6 +156,10 @@ final class GroupChanges {
         .getRaftServer()
         .setConfigurationAsync(
             new SetConfigurationRequest(
-                ClientId.randomId(), division.getId(), division.getMemberId().getGroupId(), 0, arguments));
+                ClientId.randomId(),
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                0,
+                arguments));
   }
 }

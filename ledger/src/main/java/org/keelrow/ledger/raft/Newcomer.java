@@ -1,10 +1,11 @@
 package org.keelrow.ledger.raft;
 
 import java.io.IOException;
-import org.keelrow.protocol.codec.In;
 import java.io.InterruptedIOException;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Seats;
+import org.keelrow.protocol.codec.In;
+
 /**
  * A replica that the leader is preparing for a seat. Ratis would seat it once it has stored the
  * log, so Ratis hears that it holds an entry only when it has applied that entry to a whole state.
@@ -39,14 +40,14 @@ final class Newcomer {
     asking = false;
     if (progress == null) {
       trouble = "does not answer the leader";
- unanswered++;
+      unanswered++;
     } else if (!progress.halted().isEmpty()) {
       trouble = "has halted, since " + progress.halted();
     } else {
       trouble = null;
       applied = progress.applied();
-}
-notifyAll();
+    }
+    notifyAll();
   }
 
   /** Why it is getting nowhere, if it is. */
@@ -55,8 +56,8 @@ notifyAll();
   }
 
   /** Throws if it may have restarted, since it then applies nothing until it is sent more. */
-synchronized void awaitApplied(long index) throws IOException {
-int before = unanswered;
+  synchronized void awaitApplied(long index) throws IOException {
+    int before = unanswered;
     try {
       while (applied < index && !dismissed && unanswered == before) {
         wait();

@@ -1,9 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.keelrow.ledger.client.Seats;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,11 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -34,6 +33,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Seats;
 
 /** Carries what Ratis sends, and holds it to this replica's {@link Standing}. */
 final class PeerRpc implements RaftServerRpc, ServerFactory {
@@ -47,7 +47,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private final Standing standing;
   private final Delays delays;
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
-  
+
   /** By follower, the entry that its latest append reached. */
   private final Map<Integer, Long> sent = new ConcurrentHashMap<>();
 
@@ -89,8 +89,8 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   }
 
   /**
-   * Has Ratis look at a newcomer, which it would do only when one answers. It gives the change up if
-   * that one has not been well for a few seconds.
+   * Has Ratis look at a newcomer, which it would do only when one answers. It gives the change up
+   * if that one has not been well for a few seconds.
    */
   void review(int seat, boolean well) {
     LogAppender appender = appenders.get(seat);
@@ -183,8 +183,8 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     int follower = target(request.getServerRequest());
     LogAppender appender = appenders.get(follower);
     sent.put(follower, request.getPreviousLog().getIndex() + request.getEntriesCount());
-Newcomer newcomer = newcomerIn(follower);
-for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
+    Newcomer newcomer = newcomerIn(follower);
+    for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
       if (waited == LONGEST_HOLD_MS) {
         throw new IOException("the replicas that stay have yet to store these entries");
       }
@@ -200,7 +200,7 @@ for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
     if (appender != null
         && reply.getResult() == AppendResult.SUCCESS
         && request.hasPreviousLog()
-&& request.getPreviousLog().getIndex() >= request.getLeaderCommit()
+        && request.getPreviousLog().getIndex() >= request.getLeaderCommit()
         && isNewcomer(follower)) {
       appender.getFollower().updateMatchIndex(request.getPreviousLog().getIndex());
     }
@@ -245,7 +245,9 @@ for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
     }
     long last = request.getEntriesList().getLast().getIndex();
     long own = started.getRaftLog().getFlushIndex();
-    return staying.stream().filter(seat -> (seat == peers.self() ? own : heldBy(seat)) >= last).count()
+    return staying.stream()
+            .filter(seat -> (seat == peers.self() ? own : heldBy(seat)) >= last)
+            .count()
         <= staying.size() / 2;
   }
 
@@ -273,11 +275,16 @@ for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
             call(follower, Call.SNAPSHOT.with(withSeats.build().toByteArray())));
     boolean hasIt =
         reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED
-            || (reply.getResult() == InstallSnapshotResult.SUCCESS && request.getSnapshotChunk().getDone());
+            || (reply.getResult() == InstallSnapshotResult.SUCCESS
+                && request.getSnapshotChunk().getDone());
     if (newcomer != null && hasIt) {
       // Ratis would seat it for a recent snapshot alone. This way it only goes on with the log.
-      requireNonNull(appenders.get(follower)).getFollower().setNextIndex(request.getSnapshotChunk().getTermIndex().getIndex() + 1);
-      return reply.toBuilder().setServerReply(reply.getServerReply().toBuilder().setSuccess(false)).build();
+      requireNonNull(appenders.get(follower))
+          .getFollower()
+          .setNextIndex(request.getSnapshotChunk().getTermIndex().getIndex() + 1);
+      return reply.toBuilder()
+          .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+          .build();
     }
     return reply;
   }
@@ -286,7 +293,9 @@ for (int waited = 0; wouldOutrunThoseThatStay(follower, request); waited++) {
   void announceCommit(long index) {
     for (LogAppender appender : appenders.values()) {
       // An entry that has yet to be sent carries the news, and a heartbeat would take its turn.
-      if (appender.isRunning() && index == appender.getRaftLog().getNextIndex() - 1 && index <= sent.getOrDefault(number(appender.getFollowerId()), -1L)) {
+      if (appender.isRunning()
+          && index == appender.getRaftLog().getNextIndex() - 1
+          && index <= sent.getOrDefault(number(appender.getFollowerId()), -1L)) {
         appender.triggerHeartbeat();
       }
     }

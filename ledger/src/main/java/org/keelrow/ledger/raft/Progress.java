@@ -3,6 +3,7 @@ package org.keelrow.ledger.raft;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+
 /**
  * A newcomer's reply to {@link Call#PROGRESS}.
  *

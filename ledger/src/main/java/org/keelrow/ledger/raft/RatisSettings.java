@@ -46,7 +46,8 @@ final class RatisSettings {
     // A newcomer starts in no group, so however many there are, they elect nobody.
     RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(settings, true);
     // Ratis takes a newcomer to have been silent for an election timeout before it is first called.
-    RaftServerConfigKeys.setStagingTimeout(settings, millis(ElectionTimeout.LONGEST.toMillis() + ELECTION_MAX_MS));
+    RaftServerConfigKeys.setStagingTimeout(
+        settings, millis(ElectionTimeout.LONGEST.toMillis() + ELECTION_MAX_MS));
     // Nothing is ever retried under the same id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
 

@@ -2,10 +2,7 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.keelrow.ledger.client.Seats;
@@ -19,13 +16,11 @@ final class Regrouping {
   private final RaftServer.Division division;
   private final Membership membership;
   private final Standing standing;
-  
 
   Regrouping(RaftServer.Division division, Membership membership, Standing standing) {
     this.division = division;
     this.membership = membership;
     this.standing = standing;
-    
   }
 
   /** Takes what another replica knows of the seats. */
@@ -82,5 +77,4 @@ final class Regrouping {
       }
     }
   }
-
 }

@@ -1,12 +1,12 @@
 package org.keelrow.ledger.raft;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -206,6 +207,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     return In.decode(greeting, Greeting::read).seat();
   }
 
+  /** The same {@link Call#PROPOSE}, with what a check leaves of its payload. */
+  public static byte[] vetted(byte[] proposal, UnaryOperator<byte[]> check) {
+    return Call.PROPOSE.with(Applier.vetted(Call.body(proposal), check));
+  }
+
   /** Asks the leader to move to these seats, and does not wait for that. A repeat does no harm. */
   public CompletableFuture<byte[]> propose(Seats next) {
     RaftPeerId leader = info.getLeaderId();
@@ -315,7 +321,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   /** Answers another replica's {@link Peers#call}. */
   public CompletableFuture<byte[]> serve(byte[] request) {
     return switch (Call.of(request)) {
-      case DIGEST -> digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
+      case DIGEST ->
+          digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
       case CHANGE ->
           Background.call(
               threads,
@@ -379,7 +386,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (!membership.isSeated() && standing.knowsTerms()) {
       return Problem.warning(Seats.NO_SEAT, "waits for 'keelrow replica admit' to give it a seat");
     }
-    
+
     if (standing.isDiskStalled()) {
       return Problem.fault("disk_stalled", "has waited too long for its disk to sync the log");
     }

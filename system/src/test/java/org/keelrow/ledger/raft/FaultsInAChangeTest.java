@@ -1,24 +1,25 @@
 package org.keelrow.ledger.raft;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.keelrow.ledger.Await;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.parallel.Execution;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.keelrow.protocol.rules.Refused;
-import org.keelrow.ledger.client.Seats;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.ledger.Await;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.protocol.rules.Refused;
 
 /** No change of replicas stops the log, and one that cannot finish is given up. */
 @Execution(CONCURRENT)
@@ -106,17 +107,29 @@ class FaultsInAChangeTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "5, 3, 0, leader", "5, 3, 1, leader", "5, 3, 2, leader", "4, 3, 2, leader",
-    "5, 3, 0, all", "5, 3, 1, all", "5, 3, 2, movers",
-    "3, 6, 0, leader", "3, 6, 1, leader", "3, 6, 1, all", "3, 6, 2, all", "3, 6, 2, movers"
+    "5, 3, 0, leader",
+    "5, 3, 1, leader",
+    "5, 3, 2, leader",
+    "4, 3, 2, leader",
+    "5, 3, 0, all",
+    "5, 3, 1, all",
+    "5, 3, 2, movers",
+    "3, 6, 0, leader",
+    "3, 6, 1, leader",
+    "3, 6, 1, all",
+    "3, 6, 2, all",
+    "3, 6, 2, movers"
   })
-  void theLogGoesOnWhoeverStopsInMidChange(int from, int to, int told, String stopped) throws Exception {
+  void theLogGoesOnWhoeverStopsInMidChange(int from, int to, int told, String stopped)
+      throws Exception {
     try (var group = new LogGroup(folder, from, 1000)) {
       int leader = group.settle();
       group.write(leader, "a");
       group.start(IntStream.range(from, to).toArray());
       int[] all =
-          IntStream.range(0, Math.max(from, to)).map(i -> i < from ? (leader + i) % from : i).toArray();
+          IntStream.range(0, Math.max(from, to))
+              .map(i -> i < from ? (leader + i) % from : i)
+              .toArray();
       Seats next = LogGroup.seats(1, Arrays.copyOf(all, to));
       List<Integer> untold = List.of(all[1], all[2]).subList(told, 2);
       var sent = new AtomicInteger();
