@@ -1,11 +1,18 @@
-# Keepers are not shown an end's last accepted mark
+# Keepers were not shown an end's last accepted mark
 
-**This is open,** and no fix has been tried. A model found it in 0.7.0.
+**Found by** a model that tested 0.7.0 on real processes.
 
-**How it showed.** An end accepted a mark and stopped. The other end claimed the version before, nobody answered, and it kept its bond. No payout changed.
+**How it showed.** An end accepted a mark, read it, and stopped. The other end claimed the version before, and nobody answered. The end woke to an older
+version than it had read. No payout changed.
 
-**The cause.** `Defended` shows a mark that sets no payout only with the record's next write, and an idle contract has none.
+**The cause.** To spare a write, `Defended` showed a mark that sets no payout only with the record's next write, and an idle contract has none.
 
-**The design that is left.** Treat a mark as any other version: show it in a second write, and let it count and be read only then. That removes
-`Unshown.awaited`, and costs the acceptor a write for each version of marks. Showing it after a window would spare busy contracts that write, but would leave
-the bug for a crash within the window. The drill's `RequestRecord.cheatUndidItsOwnStep` should then lose its wider excuse for marks.
+**The fix** takes that shortcut out. A mark is shown in a second write like any other version, and counts and is read only then. A mark that an earlier release
+left sealed is shown at the node's next start. The drill's audit has lost its wider excuse for marks.
+
+**Options.** Showing a mark after a window would spare busy contracts the write, but would leave the bug for a crash within that window.
+
+**What it cost.** The acceptor writes each version of marks twice, so a version takes four writes in place of three. The proposer does not wait for the new
+one. The effect on throughput was not measured.
+
+**The test** is `DefendedMarksTest`.

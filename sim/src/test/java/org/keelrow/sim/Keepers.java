@@ -33,6 +33,9 @@ final class Keepers {
   /** Each sees every write that leaves the node, even one that no honest keeper gets. */
   final List<Consumer<Write>> readers = new ArrayList<>();
 
+  /** Each sees every batch once it is saved. */
+  final List<Consumer<List<Write>>> watchers = new ArrayList<>();
+
   final EarlySignatures early;
 
   private final World world;
@@ -95,9 +98,8 @@ final class Keepers {
       if (answer != null) {
         world.defences.onSaved(account, answer);
       }
-      checkLease(write);
-    }
-  }
+      checkLease(write); }
+ watchers.forEach(watcher -> watcher.accept(writes)); }
 
   private List<byte[]> values(byte[] key) {
     return Stream.of(disk.get(key), received.get(key)).filter(Objects::nonNull).toList();

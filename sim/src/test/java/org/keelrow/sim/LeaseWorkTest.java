@@ -62,10 +62,10 @@ class LeaseWorkTest {
   }
 
   @Test
-  void aMarkTakesThreeSavesAndItsReplyWaitsForNoOther() {
+  void aMarkTakesFourSavesAndItsReplyWaitsForThree() {
     mark(openForward(), "mark");
 
-    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 3, "writes", 3, "saves", 3));
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 4, "writes", 4, "saves", 4));
     assertThat(network.confirmedAfter()).isEqualTo(4);
   }
 
@@ -83,12 +83,10 @@ class LeaseWorkTest {
   @Test
   void aMarkIsFiledOnlyIfLaterOnesPushItOutWhileItCanBeRepeated() {
     Hash contract = openForward();
-    IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i));
-    assertThat(work).containsEntry("writes", 4);
+    IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i)); assertThat(work).containsEntry("writes", 5);
 
     blocks(new Margins(Params.DEFAULT).markRetention() + 2);
-    mark(contract, "late");
-    assertThat(work).containsEntry("writes", 3);
+    mark(contract, "late"); assertThat(work).containsEntry("writes", 4);
   }
 
   @Test

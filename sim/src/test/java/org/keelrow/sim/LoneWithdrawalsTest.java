@@ -72,8 +72,31 @@ class LoneWithdrawalsTest {
     scene.audit();
   }
 
-  @Test
-  void aHubWithNothingFreeProvesItsProxiesAndGoesNegative() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 77})
+  void aHubPutsTheMoneyBackOnceThoughItsDepositMustWait(int ownersDeposit) {
+    Hash lease = lend();
+    long deposited = channel().deposited().total();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(3 * WINDOW);
+
+    world.chain.heldUp = sender -> sender == HUB;
+    if (ownersDeposit > 0) {
+      scene.clients.ask(HUB, new Command.Deposit(id, ownersDeposit));
+    }
+    world.host(ALICE).start();
+    world.run(ownersDeposit > 0 ? WINDOW + 3 : 5 * WINDOW);
+    assertThat(view(HUB).proxies()).isZero();
+    scene.restart(HUB);
+    world.chain.heldUp = _ -> false;
+    world.run(3 * WINDOW);
+
+    assertThat(withdrawnAlone()).isPositive().isEqualTo(channel().deposited().total() - deposited - ownersDeposit);
+    scene.audit();
+  }
+
+  @Test void aHubWithNothingFreeProvesItsProxiesAndGoesNegative() {
     List<Hash> leases = List.of(lend(), lend(), lend());
     emptyTheHubsSide();
     world.host(ALICE).kill();

@@ -150,7 +150,7 @@ class LyingKeeperTest {
 
   @ParameterizedTest(name = "the forward is of the first kind: {0}")
   @ValueSource(booleans = {false, true})
-  void aMarkIsShownAtOnceOnlyIfItMaySetThePayout(boolean firstKind) {
+  void aMarkIsShownAtOnceWhetherOrNotItMaySetThePayout(boolean firstKind) {
     ForwardTerms terms =
         new ForwardTerms(
             Side.FIRST,
@@ -173,7 +173,7 @@ class LyingKeeperTest {
     Blob mark = new ForwardOperation.Mark(Scene.PRICE + 1).toBlob();
     approveIfAsked(forward, scene.clients.ask(ALICE, new Command.Update(forward, mark)));
 
-    assertThat(hoard.contains(scene.view(BOB, forward).signed())).isEqualTo(firstKind);
+    assertThat(hoard.contains(scene.view(BOB, forward).signed())).isTrue();
   }
 
   private void approveIfAsked(Hash forward, Clients.Request request) {

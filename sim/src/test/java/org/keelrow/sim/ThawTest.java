@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Policy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -81,7 +82,24 @@ class ThawTest {
   }
 
   @Test
-  void oneThatFrozeBeforeTheUpgradeThawsAfterIt() {
+  void aRejectedSettlementDoesNotKeepItFrozen() { scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    freezeWhileBobIsAway();
+    Clients.Request settlement = scene.clients.ask(ALICE, new Command.Settle(contract, 1L));
+    world.run(1);
+    world.host(BOB).start();
+    assertThat(world.runUntil(WINDOW, () -> !scene.view(BOB, contract).asks().isEmpty())).isTrue();
+    long ask = scene.view(BOB, contract).asks().getFirst().step().id();
+
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, false)));
+    awaitTheThaw();
+
+    assertThat(scene.view(BOB, contract).asks()).as("it has not expired").hasSize(1);
+    assertThat(settlement.outcome).isInstanceOf(Reply.Failed.class);
+    scene.done(scene.pay(BOB, contract, 7));
+    scene.audit();
+  }
+
+  @Test void oneThatFrozeBeforeTheUpgradeThawsAfterIt() {
     Scene old =
         new Scene(1, false, world.plan.params(), List.of(), Chain.BOOK.latest().numbered(2));
     Hash frozen = old.open(MATURITY);

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.command.Route;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -42,6 +45,30 @@ class UnshownClosesTest {
       seen.add(pauseAfter(ticks, hubsHear));
     }
     assertThat(seen).containsExactly(Outcome.values());
+  }
+
+  @ParameterizedTest(name = "after a re-route: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLostCloseDoesNotKeepAnEndFromClaimingItsPot(boolean moves) {
+    Scene scene = new Scene(1, 40, false, 40 * LEASE);
+    World world = scene.world;
+    Host alice = world.host(ALICE);
+    Hash contract = scene.openForward(30 * LEASE);
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    AtomicBoolean struck = new AtomicBoolean();
+    alice.keepers.watchers.add(_ -> {
+      if (requireNonNull(alice.views().lease(lease)).closed() != null && !struck.getAndSet(true)) { alice.pause(AWAY * Clock.BLOCK); world.host(Scene.BOB).kill(); }
+    });
+    scene.clients.ask(ALICE, moves ? new Command.Reroute(contract, Route.via(List.of(Scene.SPARE_HUB))) : new Command.Settle(contract, 0L));
+    world.run(AWAY - 1);
+    
+    assertThat(requireNonNull(world.chain.ledger.lease(lease)).verdict()).isInstanceOf(Verdict.HandedOff.class);
+
+    world.run(new Margins(world.plan.params()).stakeWait() + 2 * WINDOW);
+
+    assertThat(requireNonNull(world.chain.ledger.lease(lease)).potPaid()).isNotNull();
+    world.host(Scene.BOB).start();
+    scene.audit();
   }
 
   /** The ticks count from when the others' signatures on the close arrive. */

@@ -113,7 +113,7 @@ final class RequestRecord implements Observer {
 
   /**
    * Whether a freeze undid only the last step of a cheat, whose other end went down before it had
-   * to show that version to its keepers. A mark need never be shown.
+   * to show that version to its keepers.
    */
   boolean cheatUndidItsOwnStep(Promise promise, long frozenAt, Misconduct misconduct) {
     Call last = promise.aloneAbove(frozenAt);
@@ -121,9 +121,7 @@ final class RequestRecord implements Observer {
       return false;
     }
     int other = promise.deal.first() + promise.deal.second() - last.party();
-    return last.request().getUpdate().getOperation().hasMark()
-        ? outages.since(other, last.dueNanos())
-        : outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
+    return  outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
   }
 
   long operations() {

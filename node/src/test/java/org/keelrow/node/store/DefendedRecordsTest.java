@@ -27,30 +27,29 @@ class DefendedRecordsTest {
 
   @Test
   void aReadWaitsUntilKeepersCanReadTheVersion() {
-    Store store = new DefendedRecords(changing(over(1, 3, true), over(1, 3, true), whole(3)), LONG);
+    Store store = new DefendedRecords(changing(over(1, 3), over(1, 3), whole(3)), LONG);
     assertThat(store.get(KEY)).isEqualTo(whole(3));
   }
 
   @Test
   void aStreamOfPaymentsDoesNotHoldUpAListing() {
     Store store =
-        new DefendedRecords(changing(over(1, 3, true), over(1, 3, true), over(3, 5, true)), LONG);
+        new DefendedRecords(changing(over(1, 3), over(1, 3), over(3, 5)), LONG);
     List<byte[]> listed = new ArrayList<>();
     store.scan(KEY, KEY, (_, value) -> listed.add(value));
-    assertThat(listed).containsExactly(over(1, 3, true));
+    assertThat(listed).containsExactly(over(1, 3));
   }
 
   @Test
-  void withNoMoreSavesAMarkIsReadAndAPaymentIsNot() {
+  void withNoMoreSavesAnUnshownVersionIsNotRead() {
     Duration brief = Duration.ofMillis(5);
-    assertThat(new DefendedRecords(changing(over(1, 3, false)), brief).get(KEY)).isNotNull();
-    Store stuck = new DefendedRecords(changing(over(1, 3, true)), brief);
+    Store stuck = new DefendedRecords(changing(over(1, 3)), brief);
     assertThatThrownBy(() -> stuck.get(KEY)).hasMessageContaining("waiting for its keepers");
     assertThatThrownBy(() -> stuck.scan(KEY, KEY, (_, _) -> true)).isInstanceOf(Refused.class);
   }
 
-  private static byte[] over(long shown, long held, boolean awaited) {
-    return new Unshown(new Answer.OnContract(version(shown)), awaited).before(whole(held));
+  private static byte[] over(long shown, long held) {
+    return new Unshown(new Answer.OnContract(version(shown))).before(whole(held));
   }
 
   private static byte[] whole(long number) {

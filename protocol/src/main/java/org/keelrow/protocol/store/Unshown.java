@@ -13,18 +13,18 @@ import org.keelrow.protocol.crypto.Hash;
  * earlier answer. The whole record follows in its usual form, and so is sealed.
  *
  * @param shown what keepers defend meanwhile
- * @param awaited whether the newest version counts only once keepers can read it
  */
-public record Unshown(@Nullable Answer shown, boolean awaited) {
+public record Unshown(@Nullable Answer shown) {
   /**
    * Reads it if the value has one, and leaves the reader at the record's usual form.
    *
    * @param contract the address, if the record is a contract's
    */
   public static @Nullable Unshown read(In value, @Nullable Hash contract) {
-    return value.skips(Records.UNSHOWN)
-        ? new Unshown(Records.answerOf(contract, value), value.flag())
-        : null;
+    if (!value.skips(Records.UNSHOWN)) { return null; }
+    Unshown start = new Unshown(Records.answerOf(contract, value));
+    var _ = value.flag(); // Releases up to 0.7.0 cleared it for marks, which they left sealed.
+    return start;
   }
 
   /** The rank of a stored version that must be shown before it counts, or 0 if there is none. */
@@ -32,8 +32,7 @@ public record Unshown(@Nullable Answer shown, boolean awaited) {
     if (!Records.mayHoldAnswer(key) || value[0] != Records.UNSHOWN) {
       return 0;
     }
-    Unshown start = requireNonNull(read(new In(value), Records.contractOf(key)));
-    return start.awaited ? rankOf(heldAnswer(key, value)) : 0;
+    return rankOf(heldAnswer(key, value));
   }
 
   /** The best answer in a party's own record, whether or not keepers can read it. */
@@ -55,7 +54,7 @@ public record Unshown(@Nullable Answer shown, boolean awaited) {
         shown instanceof Answer.OnContract(var version)
             ? Records.beginContract(version)
             : Records.begin(shown);
-    byte[] start = answer.flag(awaited).toBytes();
+    byte[] start = answer.flag(true).toBytes();
     return new Out(1 + start.length + record.length)
         .u8(Records.UNSHOWN)
         .raw(start)

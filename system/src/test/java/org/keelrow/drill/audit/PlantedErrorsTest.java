@@ -285,7 +285,7 @@ class PlantedErrorsTest {
   }
 
   @Test
-  void anOutageAMinuteLaterExcusesALostMarkButNotALostOpen() {
+  void anOutageAMinuteLaterExcusesNeitherALostOpenNorALostMark() {
     Misconduct cheating = new Misconduct();
     cheating.cheats(marked.deal().first());
     long downAt = TimeUnit.MINUTES.toNanos(1);
@@ -299,7 +299,7 @@ class PlantedErrorsTest {
     assertThat(requests.cheatUndidItsOwnStep(promise, 0, cheating)).isFalse();
 
     tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
-    assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isTrue();
+    assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isFalse();
   }
 
   private static void tell(RequestRecord requests, Request.Builder request, Result.Builder result) {

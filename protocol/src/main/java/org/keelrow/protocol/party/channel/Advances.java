@@ -125,8 +125,7 @@ final class Advances extends Stored.Part implements Writable {
     save();
   }
 
-  void putBack() {
-    drawn = 0;
+  void putBack(long cents) { drawn = Math.max(0, drawn - cents);
     save();
   }
 

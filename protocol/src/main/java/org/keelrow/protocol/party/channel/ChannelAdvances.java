@@ -240,17 +240,31 @@ final class ChannelAdvances {
     debtor.nextTry = c.height() + c.margins.window() / 3;
   }
 
-  /** Otherwise the neighbour would come back to a channel in which the hub cannot lend. */
+  /**
+   * Otherwise the neighbour would come back to a channel in which the hub cannot lend. The sum stays
+   * until it is in a block, or the account has nothing to spare and nothing under way.
+   */
   private static void putBack(ChannelContext c, ChannelState channel) {
     long drawn = channel.advances.drawn();
-    if (drawn > 0) {
-      if (!c.policy().lending().draining()) {
-        long id =
-            Requests.idOf(
-                "put back", out -> out.count(channel.id()).count(channel.status().lone().count()));
-        c.port.send(new DepositWanted(channel, id, drawn));
-      }
-      channel.advances.putBack();
+    if (drawn == 0) {
+      return;
     }
+    if (c.policy().lending().draining()
+        || (!Rebalancer.deposit(c, channel, putBackId(channel), drawn)
+            && c.self.ledgerRequests().isEmpty())) {
+      channel.advances.putBack(drawn);
+    }
+  }
+
+  /** The ledger shows a deposit of this party's, whose request has not ended yet. */
+  static void onDeposited(ChannelContext c, ChannelState channel, long cents) {
+    long id = putBackId(channel);
+    if (c.self.ledgerRequests().stream().anyMatch(request -> request.id() == id)) {
+      channel.advances.putBack(cents);
+    }
+  }
+
+  private static long putBackId(ChannelState channel) {
+    return Requests.idOf("put back", out -> out.count(channel.id()));
   }
 }

@@ -371,7 +371,7 @@ final class ChannelState extends Defended implements ChannelFacts {
       }
     }
     counted.await(changes, overtaken, given);
-    completing(false);
+    completing();
     versions.complete(version, own, others);
   }
 

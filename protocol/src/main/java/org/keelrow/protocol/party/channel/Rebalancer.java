@@ -119,7 +119,7 @@ final class Rebalancer {
             .sorted(Need.NEEDIEST_FIRST)
             .toList();
     for (Need need : needs) {
-      if (!need.matched && !deposit(c, need.channel, need.cents)) {
+      if (!need.matched && !deposit(c, need.channel, requestId(need.channel), need.cents)) {
         return;
       }
     }
@@ -163,7 +163,7 @@ final class Rebalancer {
     for (Need need :
         needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
       long cents = Math.min(need.cents, left);
-      if (cents < leastMatch(c) || !deposit(c, need.channel, cents)) {
+      if (cents < leastMatch(c) || !deposit(c, need.channel, requestId(need.channel), cents)) {
         return;
       }
       left -= cents;
@@ -254,10 +254,10 @@ final class Rebalancer {
   }
 
   /** Says whether the account could make any. */
-  private static boolean deposit(ChannelContext c, ChannelState channel, long cents) {
+  static boolean deposit(ChannelContext c, ChannelState channel, long id, long cents) {
     boolean can = c.self.ledgerRequests().size() < MOST_UNDER_WAY && c.port.spareFunds() > 0;
     if (can) {
-      c.port.send(new DepositWanted(channel, requestId(channel), cents));
+      c.port.send(new DepositWanted(channel, id, cents));
     }
     return can;
   }

@@ -104,6 +104,11 @@ final class Asks extends Stored.Part {
     return all.isEmpty();
   }
 
+  /** A rejected ask stays only to be seen. */
+  boolean hasOpen() {
+    return all.stream().anyMatch(ask -> ask.stage() != Ask.Stage.REJECTED);
+  }
+
   @Nullable Ask get(StepId id) {
     for (Ask ask : all) {
       if (StepId.of(ask.step()).equals(id)) {

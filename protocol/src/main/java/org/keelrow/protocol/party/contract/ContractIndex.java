@@ -22,8 +22,7 @@ public final class ContractIndex extends RecordIndex<ContractState> {
   /** Whether a start has no reason to look at it. */
   static boolean rests(ContractState contract) {
     return contract.isSaved()
-        && contract.versions.pending().isEmpty()
-        && contract.versions.draft() == null
+        && !contract.versions.hasSignedAhead()
         && contract.untold.all().isEmpty()
         && (contract.phase().endedAt().isPresent()
             || (contract.isLive()

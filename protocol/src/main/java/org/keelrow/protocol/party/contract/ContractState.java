@@ -235,31 +235,24 @@ final class ContractState extends Defended {
 
   // Transitions.
 
-  /**
-   * Holds a complete version, and keeps the proposals that it overtakes.
-   *
-   * @param setsNoPayout whether it pays as the held version does
-   */
-  void complete(ContractVersion version, Signature own, Signature others, boolean setsNoPayout) {
-    boolean overtakes = false;
+  /** Holds a complete version, and keeps the proposals that it overtakes. */
+  void complete(ContractVersion version, Signature own, Signature others) {
     boolean fundedAlike = isFundedAlike(version, versions.held());
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       if (signed.version().number() != version.number()) {
         overtaken = Stream.concat(overtaken.stream(), Stream.of(signed)).toList();
-        overtakes = true;
         fundedAlike &= isFundedAlike(version, signed.version());
       }
     }
     fundedAsOf = fundedAlike ? fundedAsOf : version.number();
-    // An overtaken step may be reported as failed, so keepers must be able to beat it.
-    completing(setsNoPayout && !overtakes);
+    completing();
     versions.complete(version, own, others);
     phase = phase.isOver() ? phase : Phase.of(version);
   }
 
   /** Holds a joint version that it had countersigned before a restart. */
   void completeDraft(Cosigned<ContractVersion> signed) {
-    completing(true);
+    completing();
     versions.completeDraft(signed);
   }
 
@@ -408,18 +401,6 @@ final class ContractState extends Defended {
   @Override
   public byte[] key(int account) {
     return Records.key(account, Records.Kind.CONTRACT, address);
-  }
-
-  /** An end that has accepted only marks has nothing to tell anyone once they are saved. */
-  @Override
-  protected boolean awaitsItsSave() {
-    return !holdsAVersionThatPaysTheSame()
-        || isPinned()
-        || !isLive()
-        || !asks.isEmpty()
-        || !overtaken.isEmpty()
-        || !untold.all().isEmpty()
-        || funding.leases().size() != 1;
   }
 
   @Override

@@ -102,7 +102,7 @@ final class ContractThaws {
             && !frozen.status().bondLost()
             && !contract.phase().isOver()
             && !stood.settled()
-            && contract.asks.isEmpty();
+            && !contract.asks.hasOpen();
     // While it is frozen anyone can refund its other leases, so none may be left to be named.
     return wanted
         && contract.funding.leases().equals(List.of(stood.lease()))

@@ -66,7 +66,7 @@ final class ContractVersions {
         && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
       contract.complete(
-          mine.version(), mine.signature(), others, setNoPayout(c, contract, mine.changes()));
+          mine.version(), mine.signature(), others);
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
@@ -150,7 +150,7 @@ final class ContractVersions {
         }
       }
     }
-    if (!steps.isEmpty() || !versions.pending().isEmpty()) {
+    if (!steps.isEmpty() || versions.hasSignedAhead()) {
       ContractVersion version = next.version(versions.nextNumber());
       if (JointVersions.suit(c, contract, steps)) {
         version = version.asJoint();
@@ -195,7 +195,7 @@ final class ContractVersions {
         && version.equals(version.joint() && paysTheSame ? worked.asJoint() : worked)) {
       ContractVersion before = contract.versions.held();
       contract.complete(
-          version, JointVersions.accept(c, contract, version), proposal.signature(), paysTheSame);
+          version, JointVersions.accept(c, contract, version), proposal.signature());
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {

@@ -166,7 +166,7 @@ final class JointVersions {
       ContractContext c, ContractState contract, long number, List<Step> steps) {
     return c.directory.edition().hasJointVersions()
         && contract.isLive()
-        && contract.asks.isEmpty()
+        && !contract.asks.hasOpen()
         && contract.versions.pending().isEmpty()
         && number <= contract.heldRank() + 2
         && !steps.isEmpty()

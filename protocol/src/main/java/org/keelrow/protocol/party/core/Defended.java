@@ -12,8 +12,7 @@ import org.keelrow.protocol.store.Unshown;
  *
  * <p>A keeper may hoard a write that is never saved, so to show it a signature is to let that leave
  * (rule 1). A party that signs a version last therefore saves it {@link Unshown}, and shows it in a
- * later write. The version counts once that write is saved, unless the one that is shown pays the
- * same.
+ * later write. The version counts once that write is saved.
  */
 public abstract class Defended extends Stored {
   /** Null while keepers are shown the answer itself. */
@@ -61,7 +60,7 @@ public abstract class Defended extends Stored {
     return c.sign(digest);
   }
 
-  /** Rule 3: whether keepers can defend its newest complete version, or one that pays the same. */
+  /** Rule 3: whether keepers can defend its newest complete version. */
   public final boolean isSaved() {
     return !awaitsShowing() && isBatchSaved(completedIn);
   }
@@ -71,51 +70,34 @@ public abstract class Defended extends Stored {
     return rank <= savedRank;
   }
 
-  /**
-   * Comes just before it holds a higher complete version.
-   *
-   * @param paysTheSame whether it is all one to the party if that stands, the held version does, or
-   *     any that it has signed since
-   */
-  protected final void completing(boolean paysTheSame) {
+  /** Comes just before it holds a higher complete version. */
+  protected final void completing() {
     if (isBatchSaved(signedIn)) {
       unshown = null;
     } else if (unshown == null || isBatchSaved(completedIn)) {
-      unshown = new Unshown(answer(), !paysTheSame);
-    } else {
-      unshown = new Unshown(unshown.shown(), unshown.awaited() || !paysTheSame);
+      unshown = new Unshown(answer());
     }
     completed();
   }
 
-  /** Whether its newest version is sealed, and counts without being shown. */
-  protected final boolean holdsAVersionThatPaysTheSame() {
-    return unshown != null && !unshown.awaited();
-  }
-
   @Override
   final boolean awaitsShowing() {
-    return unshown != null && unshown.awaited();
+    return unshown != null;
   }
 
-  /** Shows a version whose signatures are saved. Only one that is awaited gets a write for that. */
+  /** Shows a version whose signatures are saved. */
   @Override
   final void beforeFlush(long batch) {
-    if (unshown == null || deleted || !isBatchSaved(completedIn)) {
-      return;
-    }
-    if (unshown.awaited()) {
+    if (unshown != null && !deleted && isBatchSaved(completedIn)) {
+      unshown = null;
       completedIn = batch;
       save();
-    }
-    if (dirty) {
-      unshown = null;
     }
   }
 
   @Override
   final long rankOnceSaved() {
-    return unshown != null && unshown.awaited() ? Unshown.rankOf(unshown.shown()) : heldRank();
+    return unshown != null ? Unshown.rankOf(unshown.shown()) : heldRank();
   }
 
   @Override

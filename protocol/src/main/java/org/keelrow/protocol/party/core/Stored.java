@@ -75,10 +75,7 @@ public abstract class Stored {
     return false;
   }
 
-  /** Whether it may have something to do once its newest complete version is saved. */
-  protected boolean awaitsItsSave() {
-    return true;
-  }
+  
 
   /**
    * Throws if it must not be saved, which ends the node. So it checks only what holds whatever

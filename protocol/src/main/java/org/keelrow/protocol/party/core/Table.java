@@ -181,7 +181,7 @@ public final class Table<K, R extends Stored> {
       record.onSaved(written.rank);
       if (record.completedIn >= written.batch
           && !record.deleted
-          && record.awaitsItsSave()
+          
           && !putsOff.test(record)) {
         list(record);
         listener.accept(record);

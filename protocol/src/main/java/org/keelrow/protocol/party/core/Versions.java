@@ -141,6 +141,11 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     changed();
   }
 
+  /** Whether this party has signed a version above the held one, which the other may hold. */
+  public boolean hasSignedAhead() {
+    return !pending.isEmpty() || draft != null;
+  }
+
   public boolean isAwaiting() {
     return awaiting;
   }

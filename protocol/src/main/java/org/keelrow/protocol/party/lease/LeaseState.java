@@ -315,7 +315,7 @@ final class LeaseState extends Defended {
   /** Comes just before it holds a version that everyone has signed. */
   void endRound(long height) {
     since = height;
-    completing(false);
+    completing();
   }
 
   /** Rule 4's first ground: from now on this party never signs the lease. */

@@ -29,7 +29,9 @@ final class SpareLeases {
   }
 
   static void advance(LeaseContext c, LeaseState lease, ContractFacts contract) {
-    if (!lease.isArmed() || lease.isClosed() || contract.isMovingTo(lease.address)) {
+    // A close that has lost to a hand-off pays nobody.
+    boolean paidByItsClose = lease.isClosed() && !(lease.verdict() instanceof Verdict.HandedOff);
+    if (!lease.isArmed() || paidByItsClose || contract.isMovingTo(lease.address)) {
       return;
     }
     boolean backs = contract.standsOn(lease.address);
