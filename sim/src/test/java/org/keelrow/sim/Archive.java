@@ -117,6 +117,24 @@ final class Archive {
         && (terms.parties().getFirst() == account || terms.parties().getLast() == account);
   }
 
+  /** The latest deadline that a party's signatures allow, if all others sign anything; or -1. */
+  long latestDeadline(int account, Hash lease) {
+    return versionsOfLease(lease).stream()
+        .flatMap(
+            version ->
+                version instanceof LeaseVersion.Active term
+                    ? deadlines(account, lease, term)
+                    : Stream.empty())
+        .reduce(-1L, Math::max);
+  }
+
+  private Stream<Long> deadlines(int account, Hash lease, LeaseVersion.Active term) {
+    if (signsByMandate(account, lease, term)) {
+      return mandatesOf(account, lease, term).map(Mandate::last);
+    }
+    return hasSigned(account, lease, term) ? Stream.of(term.deadline()) : Stream.empty();
+  }
+
   /** An end's mandates that go with a term, whatever its deadline. */
   Stream<Mandate> mandatesOf(int end, Hash lease, LeaseVersion.Active term) {
     int position = terms(lease).parties().indexOf(end);

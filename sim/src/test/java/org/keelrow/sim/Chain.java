@@ -51,6 +51,9 @@ final class Chain {
   /** Those who see each submission that arrives. */
   final List<Consumer<Submission>> readers = new ArrayList<>();
 
+  /** The same, but they get a short hand-off as it was signed. */
+  final List<Consumer<Submission>> copiers = new ArrayList<>();
+
   /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
   int lossPercent;
 
@@ -65,6 +68,9 @@ final class Chain {
 
   /** Whether the last block opened as many claims as its ration. */
   boolean rationSpent;
+
+  /** By sender, the fees of copies that edition 3 took and may have carried out a second time. */
+  final Map<Integer, Long> feesOfRepeats = new HashMap<>();
 
   /** How many contracts have thawed. */
   int thaws;
@@ -159,6 +165,7 @@ final class Chain {
     Submission meant = inLongForm(submission);
     world.archive.note(meant);
     readers.forEach(reader -> reader.accept(meant));
+    copiers.forEach(copier -> copier.accept(submission));
     Refusal refusal = ledger.submit(In.decode(bytes, Submission::read));
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
     if (submission instanceof Answer answer) {

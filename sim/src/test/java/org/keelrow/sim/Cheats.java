@@ -55,6 +55,9 @@ final class Cheats {
   /** Lines whose proposals the cheats now answer themselves. */
   private final Set<Line> hijacked = new HashSet<>();
 
+  /** Until this tick they only collect papers. */
+  private final long wakesAt;
+
   /** The tick at which their parties vanish, and the one after which they do nothing at all. */
   private final long goneAt;
 
@@ -72,6 +75,7 @@ final class Cheats {
     forgePercent = dice.oneOf(0, 10, 50);
     goneAt = (world.plan.blocks() + dice.oneOf(0, 1, 4) * world.window()) * Clock.BLOCK;
     quietAt = goneAt + (dice.percent(15) ? world.plan.params().lease() * Clock.BLOCK : 0);
+    wakesAt = world.plan.isLong() && dice.percent(80) ? dice.between(0, goneAt) : 0;
     plots = new Plots(world, loot, claims, forgeries, quietAt);
     replays = new Replays(world, forgeries);
     underpayments = new Underpayments(world, loot, forgeries);
@@ -115,8 +119,12 @@ final class Cheats {
     return !world.plan.cheats().isEmpty() && world.clock.now() < quietAt;
   }
 
+  private boolean keepsThePeace() {
+    return harassment.needsPeace() || world.clock.now() < wakesAt;
+  }
+
   private void onBlock(Block block) {
-    if (!isActive() || harassment.needsPeace()) {
+    if (!isActive() || keepsThePeace()) {
       return;
     }
     if (dice.percent(claimPercent)) {
@@ -187,7 +195,7 @@ final class Cheats {
     if (!isActive()) {
       return true;
     }
-    if (harassment.needsPeace()) {
+    if (keepsThePeace()) {
       return harassment.passes(letter);
     }
     replays.onLetter(letter);

@@ -22,6 +22,9 @@ enum Check {
   PAYOUT_SET,
   /** The keepers' promise: what a node was told is saved is never lost. */
   SAVES_KEPT,
+  /** Rule 8: keepers can answer all that the ledger would still take. */
+  DEFENCES_KEPT,
+
   /** Promise 7. */
   ANSWERS_LAND,
   /** Promise 10: a signature that is worth something is decided in time. */
@@ -36,6 +39,9 @@ enum Check {
   SIGNS_ONCE,
   /** Rule 1: a keeper reads no signature of its party that is not saved. */
   SAVED_BEFORE_SHOWN,
+  /** No claim that an honest end signed before a thaw acts after it. */
+  ACTS_ONCE,
+
   /** Rule 5. */
   DEADLINES_GROW,
   /** A party's own statement disagrees with the ledger. */

@@ -82,7 +82,8 @@ final class ExitCosts {
     if (status instanceof Status.Balance balance && isAnHonestHub(balance.account())) {
       List<Step> steps = asked.stream().filter(step -> step.hub == balance.account()).toList();
       Check.LEAVES_ALONE.that(
-          balance.feesPaid() <= steps.stream().mapToLong(this::priceOf).sum(),
+          balance.feesPaid() - world.chain.feesOfRepeats.getOrDefault(balance.account(), 0L)
+              <= steps.stream().mapToLong(this::priceOf).sum(),
           "a hub paid for more than its %d steps on the ledger: %s",
           steps.size(),
           balance);

@@ -67,7 +67,9 @@ final class Faults {
       if (host.quorum != null) {
         strikeKeepers(host, host.quorum);
       }
-      if (world.plan.hasSleepers() && host.account < world.plan.traders() && dice.percent(80)) {
+      if ((world.plan.hasSleepers() || (stormy && world.plan.isLong()))
+          && host.account < world.plan.traders()
+          && dice.percent(80)) {
         sleep(host);
       }
     }
@@ -93,7 +95,7 @@ final class Faults {
   /** Its keepers run elsewhere, and stay awake. */
   private void sleep(Host host) {
     long end = world.plan.blocks() * Clock.BLOCK;
-    long from = dice.between(0, end / 2);
+    long from = dice.between(0, world.plan.isLong() && dice.percent(60) ? end / 8 : end / 2);
     world.clock.at(from, host::kill);
     world.clock.at(dice.between((from + end) / 2, end - 1), host::start);
   }

@@ -27,6 +27,9 @@ import org.keelrow.rules.StandardRules;
 
 /** One party's machine: it starts and kills the party's process, and holds its fault dials. */
 final class Host {
+  /** For a command of the node's own, whose reply no client hears. */
+  static final long OWN_TICKET = Long.MIN_VALUE;
+
   private static final UnaryOperator<Block> NO_BLINKERS = UnaryOperator.identity();
 
   final int account;
@@ -225,7 +228,7 @@ final class Host {
 
   /** The party's saved records. */
   Views views() {
-    return new Views(account, world.network, keepers.disk);
+    return new Views(account, world.network, archive.behind(() -> keepers.disk));
   }
 
   List<ContractView> contracts() {

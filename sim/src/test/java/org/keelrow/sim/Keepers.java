@@ -33,6 +33,9 @@ final class Keepers {
   /** Each sees every write that leaves the node, even one that no honest keeper gets. */
   final List<Consumer<Write>> readers = new ArrayList<>();
 
+  /** Each sees every write just before it is saved. */
+  final List<Consumer<Write>> checks = new ArrayList<>();
+
   /** Each sees every batch once it is saved. */
   final List<Consumer<List<Write>>> watchers = new ArrayList<>();
 
@@ -86,6 +89,7 @@ final class Keepers {
   }
 
   void save(List<Write> writes) {
+    checks.forEach(writes::forEach);
     disk.apply(writes);
     lookout.onSave(writes);
     for (Write write : writes) {
@@ -98,8 +102,10 @@ final class Keepers {
       if (answer != null) {
         world.defences.onSaved(account, answer);
       }
-      checkLease(write); }
- watchers.forEach(watcher -> watcher.accept(writes)); }
+      checkLease(write);
+    }
+    watchers.forEach(watcher -> watcher.accept(writes));
+  }
 
   private List<byte[]> values(byte[] key) {
     return Stream.of(disk.get(key), received.get(key)).filter(Objects::nonNull).toList();

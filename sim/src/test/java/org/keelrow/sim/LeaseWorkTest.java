@@ -83,10 +83,12 @@ class LeaseWorkTest {
   @Test
   void aMarkIsFiledOnlyIfLaterOnesPushItOutWhileItCanBeRepeated() {
     Hash contract = openForward();
-    IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i)); assertThat(work).containsEntry("writes", 5);
+    IntStream.range(0, 20).forEach(i -> mark(contract, "early " + i));
+    assertThat(work).containsEntry("writes", 5);
 
     blocks(new Margins(Params.DEFAULT).markRetention() + 2);
-    mark(contract, "late"); assertThat(work).containsEntry("writes", 4);
+    mark(contract, "late");
+    assertThat(work).containsEntry("writes", 4);
   }
 
   @Test

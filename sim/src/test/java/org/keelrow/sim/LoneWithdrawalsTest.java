@@ -92,11 +92,14 @@ class LoneWithdrawalsTest {
     world.chain.heldUp = _ -> false;
     world.run(3 * WINDOW);
 
-    assertThat(withdrawnAlone()).isPositive().isEqualTo(channel().deposited().total() - deposited - ownersDeposit);
+    assertThat(withdrawnAlone())
+        .isPositive()
+        .isEqualTo(channel().deposited().total() - deposited - ownersDeposit);
     scene.audit();
   }
 
-  @Test void aHubWithNothingFreeProvesItsProxiesAndGoesNegative() {
+  @Test
+  void aHubWithNothingFreeProvesItsProxiesAndGoesNegative() {
     List<Hash> leases = List.of(lend(), lend(), lend());
     emptyTheHubsSide();
     world.host(ALICE).kill();

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
@@ -88,23 +87,7 @@ final class PartyProcess {
     disk = log == null ? host.keepers.disk : log.cache;
     Block snapshot = snapshot();
     directory.apply(snapshot);
-    Store store =
-        new Store() {
-          @Override
-          public byte @Nullable [] get(byte[] key) {
-            return disk.get(key) instanceof byte[] live ? live : host.archive.get(key);
-          }
-
-          @Override
-          public HeapArchive archive() {
-            return host.archive;
-          }
-
-          @Override
-          public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-            disk.scan(prefix, from, visitor);
-          }
-        };
+    Store store = host.archive.behind(() -> disk);
     Signer key = Stamps.keyOf(host.account);
     credits = new Credits(world.plan.params(), directory, this::nanos);
     engine = new Engine(world.plan.params(), credits, new SimulatedPorts());
@@ -389,7 +372,9 @@ final class PartyProcess {
 
     @Override
     public void reply(int account, Effects.Answered answered) {
-      effect(() -> host.onReply.accept(answered.ticket(), answered.reply()));
+      if (answered.ticket() != Host.OWN_TICKET) {
+        effect(() -> host.onReply.accept(answered.ticket(), answered.reply()));
+      }
     }
 
     @Override

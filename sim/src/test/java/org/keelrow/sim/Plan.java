@@ -50,6 +50,9 @@ record Plan(
   /** What a hub sets aside for each lease and each channel. */
   static final long RESERVE = 506;
 
+  /** Longer than a mandate, and than an ended contract stays live. */
+  private static final int LEASES_OF_AFTERMATH = 10;
+
   static Plan of(long seed) {
     Dice dice = new Dice(seed);
     int kind = (int) Math.floorMod(seed, 10L);
@@ -81,10 +84,34 @@ record Plan(
         traders,
         hubs,
         tight,
-        hasSleepers(seed, weather) ? 3 * blocks : blocks,
+        isLong(seed)
+            ? blocks + LEASES_OF_AFTERMATH * params.lease()
+            : hasSleepers(seed, weather) ? 3 * blocks : blocks,
         commands,
         cheatsFirst.stream().limit(cheats).sorted().toList(),
         quorum ? List.of(cheatsFirst.getLast()) : List.of());
+  }
+
+  /**
+   * Whether faults and cheats go on for weeks after the owners' last commands, while parties pack
+   * their history.
+   */
+  boolean isLong() {
+    return commands > 0 && isLong(seed);
+  }
+
+  private static boolean isLong(long seed) {
+    return seed / 10 % 19 == 9;
+  }
+
+  /** For how long owners give commands. */
+  int tradingBlocks() {
+    return isLong() ? blocks - LEASES_OF_AFTERMATH * params.lease() : blocks;
+  }
+
+  /** Whether someone sends every transaction again until it expires. */
+  boolean hasCopies() {
+    return seed / 10 % 19 == 11 || seed / 10 % 19 == 14 || isLong();
   }
 
   /** Whether traders switch off for days. Such a schedule is three times as long. */

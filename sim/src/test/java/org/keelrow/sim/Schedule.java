@@ -11,6 +11,7 @@ final class Schedule {
 
   final World world;
   final Clients clients;
+  private final KeptDefences kept;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
     this(plan, StandardRules.BOOK.latest(), lines);
@@ -19,16 +20,20 @@ final class Schedule {
   Schedule(Plan plan, Edition edition, @Nullable Consumer<String> lines) {
     world = new World(plan, edition, lines);
     clients = new Clients(world);
+    kept = new KeptDefences(world);
   }
 
-  /** One in three begins under edition 2, and is upgraded while it trades. */
+  /**
+   * One in three begins under edition 2, or 3 if it has copies, and is upgraded while it trades.
+   */
   static Schedule of(long seed, @Nullable Consumer<String> lines) {
     Plan plan = Plan.of(seed);
     Dice dice = new Dice(plan.seed() + 2);
     if (dice.below(3) > 0) {
       return new Schedule(plan, lines);
     }
-    Schedule schedule = new Schedule(plan, Chain.BOOK.latest().numbered(2), lines);
+    Schedule schedule =
+        new Schedule(plan, Chain.BOOK.latest().numbered(plan.hasCopies() ? 3 : 2), lines);
     World world = schedule.world;
     world.clock.at(
         dice.between(0, plan.blocks() * Clock.BLOCK),
@@ -54,6 +59,12 @@ final class Schedule {
       new Banking(world, clients).schedule();
     }
     new OptionAudit(world, clients).watch();
+    if (world.plan.isLong()) {
+      new Packers(world).schedule();
+    }
+    if (world.plan.hasCopies()) {
+      new Copies(world).schedule();
+    }
     world.run(world.plan.blocks());
     faults.heal();
     new CashOut(world, clients).tradeAgain();
@@ -70,6 +81,7 @@ final class Schedule {
     cashOut.closeChannels();
     cashOut.awaitVerdicts();
     catchUp();
+    kept.checkAllAreShown();
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
     new Audit(world, clients).run();

@@ -29,6 +29,11 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--kinds", description = "Only seeds that end in one of these digits.")
   private String kinds = "0123456789";
 
+  @Option(
+      names = "--copies",
+      description = "Only seeds with copied transactions, as all long ones have.")
+  private boolean onlyCopies;
+
   @Option(names = "--threads", description = "Default ${DEFAULT-VALUE}.")
   private int threads = 4;
 
@@ -89,7 +94,7 @@ final class Simulate implements Callable<Integer> {
         i < count && failed.get() < stopAfter;
         i = next.getAndIncrement()) {
       long seed = from + i;
-      if (kinds.contains(Long.toString(seed % 10))) {
+      if (kinds.contains(Long.toString(seed % 10)) && (!onlyCopies || Plan.of(seed).hasCopies())) {
         run.incrementAndGet();
         try {
           Schedule schedule = schedules.apply(seed);

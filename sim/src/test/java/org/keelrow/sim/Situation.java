@@ -16,6 +16,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
 
 /** What the quick seeds must get into, so that passing them means something. */
 enum Situation {
@@ -31,6 +32,8 @@ enum Situation {
                                   .distinct(),
                               List::getFirst)
                           > 1)),
+  A_PACKED_LEASE(run -> hasPacked(run, Records.Kind.LEASE)),
+  A_PACKED_CONTRACT(run -> hasPacked(run, Records.Kind.CONTRACT)),
   A_JOINT_VERSION(
       run -> run.world.archive.steps.keySet().stream().anyMatch(ContractVersion::joint)),
   THIRTY_LEASES_ON_A_CHANNEL(
@@ -161,6 +164,17 @@ enum Situation {
     return run.world.chain.fastPots.values().stream()
         .anyMatch(
             pot -> test.test(pot, requireNonNull(run.world.chain.ledger.lease(pot.address()))));
+  }
+
+  private static boolean hasPacked(Schedule run, Records.Kind kind) {
+    return run.world.hosts.stream()
+        .anyMatch(
+            host ->
+                host.archive.records.all().stream()
+                    .anyMatch(
+                        one ->
+                            Records.kind(one.key()) == kind
+                                && host.keepers.disk.peek(one.key()) == null));
   }
 
   private static int senderOf(Status.Lease pot) {

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.command.Policy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -21,6 +20,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
@@ -82,7 +82,8 @@ class ThawTest {
   }
 
   @Test
-  void aRejectedSettlementDoesNotKeepItFrozen() { scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+  void aRejectedSettlementDoesNotKeepItFrozen() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
     freezeWhileBobIsAway();
     Clients.Request settlement = scene.clients.ask(ALICE, new Command.Settle(contract, 1L));
     world.run(1);
@@ -99,7 +100,8 @@ class ThawTest {
     scene.audit();
   }
 
-  @Test void oneThatFrozeBeforeTheUpgradeThawsAfterIt() {
+  @Test
+  void oneThatFrozeBeforeTheUpgradeThawsAfterIt() {
     Scene old =
         new Scene(1, false, world.plan.params(), List.of(), Chain.BOOK.latest().numbered(2));
     Hash frozen = old.open(MATURITY);

@@ -1,7 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.store.Records;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -13,6 +11,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -23,12 +22,20 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.ForwardOperation;
 
 /** Wherever a step is torn, saved states alone bring all parties to the same versions. */
 class TornStepsTest {
-  enum Kind { MARK, JOINT_MARK, PAYMENT, UNWIND, REROUTE, SETTLEMENT }
+  enum Kind {
+    MARK,
+    JOINT_MARK,
+    PAYMENT,
+    UNWIND,
+    REROUTE,
+    SETTLEMENT
+  }
 
   static Stream<Arguments> steps() {
     return Stream.of(Kind.values())
@@ -50,12 +57,13 @@ class TornStepsTest {
   @ParameterizedTest
   @MethodSource("steps")
   void everyoneMayStopAtAnyWrite(Kind kind, int asker) {
-    stopAtEachWrite(kind, asker, IntStream.rangeClosed(ALICE, SPARE_HUB).boxed().toList()); }
+    stopAtEachWrite(kind, asker, IntStream.rangeClosed(ALICE, SPARE_HUB).boxed().toList());
+  }
 
-private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping) {
- atEachChance(kind, asker, trial -> trial.stopOnceSaved(stopping));
- atEachChance(kind, asker, trial -> trial.stopWhileOnItsWay(stopping));
-}
+  private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping) {
+    atEachChance(kind, asker, trial -> trial.stopOnceSaved(stopping));
+    atEachChance(kind, asker, trial -> trial.stopWhileOnItsWay(stopping));
+  }
 
   private static void atEachChance(Kind kind, int asker, Consumer<Trial> fault) {
     int chance = 0;
@@ -83,9 +91,9 @@ private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping
       contract = kind == Kind.PAYMENT ? scene.open(10 * LEASE) : scene.openForward(10 * LEASE);
       world.run(1);
       for (Host host : world.hosts) {
- host.keepersAreFar = kind == Kind.JOINT_MARK;
- host.saveTicks = 60; // Slower than mail, so that each message has a write of its own.
-}
+        host.keepersAreFar = kind == Kind.JOINT_MARK;
+        host.saveTicks = 60; // Slower than mail, so that each message has a write of its own.
+      }
     }
 
     boolean strikes() {
@@ -98,19 +106,25 @@ private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping
 
     void stopOnceSaved(List<Integer> stopping) {
       for (Host host : world.hosts) {
-        host.keepers.watchers.add(_ -> { if (strikes()) { stop(stopping); } });
+        host.keepers.watchers.add(
+            _ -> {
+              if (strikes()) {
+                stop(stopping);
+              }
+            });
       }
     }
 
     /** The others get as far as they can without that write. */
     void stopWhileOnItsWay(List<Integer> stopping) {
       for (Host host : world.hosts) {
-        host.keepers.readers.add(write -> {
-          if (Records.mayHoldAnswer(write.key()) && strikes()) {
-            host.receiptsStalledUntil = world.clock.now() + Clock.BLOCK;
-            world.clock.after(Clock.BLOCK / 2, () -> stop(stopping));
-          }
-        });
+        host.keepers.readers.add(
+            write -> {
+              if (Records.mayHoldAnswer(write.key()) && strikes()) {
+                host.receiptsStalledUntil = world.clock.now() + Clock.BLOCK;
+                world.clock.after(Clock.BLOCK / 2, () -> stop(stopping));
+              }
+            });
       }
     }
 
@@ -136,13 +150,22 @@ private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping
         assertThat(view.phase()).as(which).isIn(ContractView.Phase.LIVE, ContractView.Phase.ENDED);
       }
       for (Host host : world.hosts) {
-        assertThat(host.leases()).as(which).filteredOn(lease -> lease.locked() > 0)
-            .extracting(LeaseView::address).isSubsetOf(first.leases());
+        assertThat(host.leases())
+            .as(which)
+            .filteredOn(lease -> lease.locked() > 0)
+            .extracting(LeaseView::address)
+            .isSubsetOf(first.leases());
       }
       for (Status.Channel channel : world.chain.channels()) {
-        assertThat(channel.accounts().stream()
-            .map(side -> requireNonNull(world.host(side).views().channel(channel.id())).version())
-            .distinct()).as(which).hasSize(1);
+        assertThat(
+                channel.accounts().stream()
+                    .map(
+                        side ->
+                            requireNonNull(world.host(side).views().channel(channel.id()))
+                                .version())
+                    .distinct())
+            .as(which)
+            .hasSize(1);
       }
       assertThat(world.chain.ledger.contract(contract)).as(which).isNull();
       scene.assertEveryChannelIsOpen();
@@ -150,7 +173,8 @@ private static void stopAtEachWrite(Kind kind, int asker, List<Integer> stopping
 
     private Command command() {
       return switch (kind) {
-        case MARK, JOINT_MARK -> new Command.Update(contract, new ForwardOperation.Mark(PRICE + 1).toBlob());
+        case MARK, JOINT_MARK ->
+            new Command.Update(contract, new ForwardOperation.Mark(PRICE + 1).toBlob());
         case PAYMENT -> new Command.Update(contract, new BalancePayment(7).toBlob());
         case UNWIND -> new Command.Update(contract, new ForwardOperation.Unwind(5, PRICE).toBlob());
         case REROUTE -> new Command.Reroute(contract, Route.via(List.of(SPARE_HUB)));

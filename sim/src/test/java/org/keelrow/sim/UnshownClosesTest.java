@@ -1,8 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.party.core.Margins;
-import org.keelrow.protocol.command.Route;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -11,16 +8,19 @@ import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Unshown;
 import org.keelrow.rules.ForwardOperation;
@@ -56,13 +56,23 @@ class UnshownClosesTest {
     Hash contract = scene.openForward(30 * LEASE);
     Hash lease = scene.view(ALICE, contract).version().lease();
     AtomicBoolean struck = new AtomicBoolean();
-    alice.keepers.watchers.add(_ -> {
-      if (requireNonNull(alice.views().lease(lease)).closed() != null && !struck.getAndSet(true)) { alice.pause(AWAY * Clock.BLOCK); world.host(Scene.BOB).kill(); }
-    });
-    scene.clients.ask(ALICE, moves ? new Command.Reroute(contract, Route.via(List.of(Scene.SPARE_HUB))) : new Command.Settle(contract, 0L));
+    alice.keepers.watchers.add(
+        _ -> {
+          if (requireNonNull(alice.views().lease(lease)).closed() != null
+              && !struck.getAndSet(true)) {
+            alice.pause(AWAY * Clock.BLOCK);
+            world.host(Scene.BOB).kill();
+          }
+        });
+    scene.clients.ask(
+        ALICE,
+        moves
+            ? new Command.Reroute(contract, Route.via(List.of(Scene.SPARE_HUB)))
+            : new Command.Settle(contract, 0L));
     world.run(AWAY - 1);
-    
-    assertThat(requireNonNull(world.chain.ledger.lease(lease)).verdict()).isInstanceOf(Verdict.HandedOff.class);
+
+    assertThat(requireNonNull(world.chain.ledger.lease(lease)).verdict())
+        .isInstanceOf(Verdict.HandedOff.class);
 
     world.run(new Margins(world.plan.params()).stakeWait() + 2 * WINDOW);
 

@@ -58,7 +58,7 @@ final class Workload {
 
   /** Commands come in bursts, so that proposals cross and share versions. */
   void schedule() {
-    long end = world.plan.blocks() * Clock.BLOCK;
+    long end = world.plan.tradingBlocks() * Clock.BLOCK;
     for (int i = dice.oneOf(1, 2, 2, 3, 6); i > 0; i--) {
       world.clock.at(dice.between(0, 2 * Clock.BLOCK), this::open);
     }

@@ -121,7 +121,7 @@ final class RequestRecord implements Observer {
       return false;
     }
     int other = promise.deal.first() + promise.deal.second() - last.party();
-    return  outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
+    return outages.between(other, last.dueNanos(), promise.confirmedNanos + TIME_TO_SHOW.toNanos());
   }
 
   long operations() {

@@ -233,7 +233,7 @@ public final class Packer {
         int stayed = 0;
         for (Write record : page) {
           Packable one = finder.find(record, host.lastEvent(account));
-          if (one != null && one.since() < height && height < one.expiry()) {
+          if (one != null && one.isDue(height)) {
             gathered.add(one);
             bytes += one.records().stream().mapToLong(Packer::sizeOf).sum();
           } else {

@@ -33,8 +33,7 @@ class DefendedRecordsTest {
 
   @Test
   void aStreamOfPaymentsDoesNotHoldUpAListing() {
-    Store store =
-        new DefendedRecords(changing(over(1, 3), over(1, 3), over(3, 5)), LONG);
+    Store store = new DefendedRecords(changing(over(1, 3), over(1, 3), over(3, 5)), LONG);
     List<byte[]> listed = new ArrayList<>();
     store.scan(KEY, KEY, (_, value) -> listed.add(value));
     assertThat(listed).containsExactly(over(1, 3));

@@ -31,6 +31,10 @@ public record Packable(List<Write> records, List<Event> events, long since, long
     return records.getFirst().key();
   }
 
+  public boolean isDue(long height) {
+    return since < height && height < expiry;
+  }
+
   public int account() {
     return Records.account(key());
   }

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.store;
 
-import static java.util.Objects.requireNonNull;
-
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.codec.In;
@@ -21,7 +19,9 @@ public record Unshown(@Nullable Answer shown) {
    * @param contract the address, if the record is a contract's
    */
   public static @Nullable Unshown read(In value, @Nullable Hash contract) {
-    if (!value.skips(Records.UNSHOWN)) { return null; }
+    if (!value.skips(Records.UNSHOWN)) {
+      return null;
+    }
     Unshown start = new Unshown(Records.answerOf(contract, value));
     var _ = value.flag(); // Releases up to 0.7.0 cleared it for marks, which they left sealed.
     return start;

@@ -125,7 +125,8 @@ final class Advances extends Stored.Part implements Writable {
     save();
   }
 
-  void putBack(long cents) { drawn = Math.max(0, drawn - cents);
+  void putBack(long cents) {
+    drawn = Math.max(0, drawn - cents);
     save();
   }
 

@@ -15,7 +15,6 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ChannelToLease;
-import org.keelrow.protocol.party.seam.DepositWanted;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 
 /**
@@ -241,8 +240,8 @@ final class ChannelAdvances {
   }
 
   /**
-   * Otherwise the neighbour would come back to a channel in which the hub cannot lend. The sum stays
-   * until it is in a block, or the account has nothing to spare and nothing under way.
+   * Otherwise the neighbour would come back to a channel in which the hub cannot lend. The sum
+   * stays until it is in a block, or the account has nothing to spare and nothing under way.
    */
   private static void putBack(ChannelContext c, ChannelState channel) {
     long drawn = channel.advances.drawn();

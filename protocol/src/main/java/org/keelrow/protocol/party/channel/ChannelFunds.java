@@ -103,7 +103,7 @@ final class ChannelFunds {
     long withdrawn = channel.status().withdrawn().minus(before.withdrawn()).of(channel.side);
     if (deposited > 0) {
       c.journal.money(Event.Kind.DEPOSITED, Hash.ZERO, channel.id(), deposited, 0, deposited, "");
- ChannelAdvances.onDeposited(c, channel, deposited);
+      ChannelAdvances.onDeposited(c, channel, deposited);
     }
     if (withdrawn > 0) {
       boolean alone = channel.advances.request() != null && channel.withdrawals.own() == null;

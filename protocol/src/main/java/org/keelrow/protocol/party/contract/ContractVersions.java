@@ -65,8 +65,7 @@ final class ContractVersions {
         && HeldProposals.mayLeave(c, mine.version())
         && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
-      contract.complete(
-          mine.version(), mine.signature(), others);
+      contract.complete(mine.version(), mine.signature(), others);
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
@@ -194,8 +193,7 @@ final class ContractVersions {
         && objections.isEmpty()
         && version.equals(version.joint() && paysTheSame ? worked.asJoint() : worked)) {
       ContractVersion before = contract.versions.held();
-      contract.complete(
-          version, JointVersions.accept(c, contract, version), proposal.signature());
+      contract.complete(version, JointVersions.accept(c, contract, version), proposal.signature());
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {

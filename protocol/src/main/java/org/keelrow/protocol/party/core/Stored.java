@@ -75,8 +75,6 @@ public abstract class Stored {
     return false;
   }
 
-  
-
   /**
    * Throws if it must not be saved, which ends the node. So it checks only what holds whatever
    * others send.

@@ -179,10 +179,8 @@ public final class Table<K, R extends Stored> {
       unsaved = unsaved.isEmpty() ? null : unsaved;
       R record = written.record;
       record.onSaved(written.rank);
-      if (record.completedIn >= written.batch
-          && !record.deleted
-          
-          && !putsOff.test(record)) {
+      if (record.completedIn >= written.batch && !record.deleted && !putsOff.test(record)) {
+
         list(record);
         listener.accept(record);
       }
