@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.NodeStatus;
 
 /**
  * A channel to whichever copy of a node serves. While it is in use it asks each copy four times a
@@ -90,32 +91,35 @@ public final class NodeCopies<C extends Channel> extends Channel {
 
   private void watch(C copy) {
     do {
-      onAnswer(copy, epochOf(copy))
+      onAnswer(copy, statusOf(copy))
           .forEach(call -> call.cancel("its standby has taken over", null));
       Uninterruptibles.sleepUninterruptibly(GAP);
     } while (goesOnWatching(copy));
   }
 
-  /** 0 unless it serves. Only a copy that serves refuses a token for good. */
-  private static long epochOf(Channel copy) {
+  /** The epoch is 0 unless it serves. Only a copy that serves refuses a token for good. */
+  private static NodeStatus statusOf(Channel copy) {
     try {
       return KeelrowGrpc.newBlockingStub(copy)
           .withDeadlineAfter(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .getNode(NodeQuery.getDefaultInstance())
-          .getEpoch();
+          .getNode(NodeQuery.getDefaultInstance());
     } catch (StatusRuntimeException failure) {
-      return Errors.isTransient(Errors.codeOf(failure)) ? 0 : 1;
+      return NodeStatus.newBuilder()
+          .setEpoch(Errors.isTransient(Errors.codeOf(failure)) ? 0 : 1)
+          .build();
     }
   }
 
   /** Returns the calls that are open at a copy which this one has replaced. */
-  private synchronized List<ClientCall<?, ?>> onAnswer(C copy, long its) {
+  private synchronized List<ClientCall<?, ?>> onAnswer(C copy, NodeStatus status) {
+    long its = status.getEpoch();
     if (its > epoch || copy.equals(current)) {
       current = copy;
       epoch = its;
     }
     unanswered.remove(copy);
-    if (its > 1 || unanswered.isEmpty()) {
+    // A copy that is cut off from its keepers keeps its epoch, though it may have been replaced.
+    if ((its > 1 && status.getReady()) || unanswered.isEmpty()) {
       found.complete(null);
     }
     return its > 1 && copy.equals(current)

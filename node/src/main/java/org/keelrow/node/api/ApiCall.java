@@ -35,15 +35,17 @@ final class ApiCall {
   private final Caller caller;
   private final Share share;
   private final ServiceRequestContext context;
+  private final Runnable mayAnswer;
   private long held;
   private volatile boolean ended;
 
   /** Refuses the call if the share is used up. */
-  ApiCall(Caller caller, Share share, ServiceRequestContext context) {
+  ApiCall(Caller caller, Share share, ServiceRequestContext context, Runnable mayAnswer) {
     share.calls.requireRoom();
     this.caller = caller;
     this.share = share;
     this.context = context;
+    this.mayAnswer = mayAnswer;
     hold(CALL_BYTES);
     context.setAttr(KEY, this);
     // The log is complete once the last byte of the answer has left, or the call has broken.
@@ -91,12 +93,16 @@ final class ApiCall {
     return bytes;
   }
 
-  /** Runs work that blocks on a virtual thread, which is paid for even if the call ends first. */
+  /**
+   * If this copy of the node may answer, runs work that blocks. Its virtual thread is paid for even
+   * if the call ends first.
+   */
   void start(Runnable work, Consumer<ApiError> onFailure) {
     share.calls.add(THREAD_BYTES);
     Thread.startVirtualThread(
         () -> {
           try {
+            mayAnswer.run();
             work.run();
           } catch (RuntimeException failure) {
             onFailure.accept(ApiError.of(failure));

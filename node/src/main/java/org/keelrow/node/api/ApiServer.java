@@ -103,7 +103,7 @@ public final class ApiServer implements AutoCloseable {
                 limits.strangers() + limits.connections() + Descriptors.API_CLOSING.fit(1024))
             .meterRegistry(NoopMeterRegistry.get())
             .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
-            .decorator(new Gate(tokens, connections, limits).around(origins))
+            .decorator(new Gate(access, tokens, connections, limits).around(origins))
             .errorHandler(HttpErrors::ofFailure)
             .pingInterval(limits.pingGap())
             .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)

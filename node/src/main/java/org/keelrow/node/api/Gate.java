@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
 import org.keelrow.node.api.access.Tokens;
@@ -46,14 +47,31 @@ final class Gate implements DecoratingHttpServiceFunction {
   private static final List<String> PUBLIC = List.of("/", "/health", "/ready", "/docs", "/console");
   private static final AttributeKey<AtomicLong> BODY = AttributeKey.valueOf(Gate.class, "body");
 
+  /**
+   * Only the latest copy of a node answers, but for these. They tell of this copy or of the ledger,
+   * or are confirmed only by a save, which a replaced copy cannot make.
+   */
+  private static final Set<String> AT_ANY_COPY =
+      Set.of(
+          "/metrics",
+          CALLS + "GetNode",
+          CALLS + "SwitchOver",
+          CALLS + "GetLedger",
+          CALLS + "GetCutOff",
+          CALLS + "ListParties",
+          CALLS + "ListFixings",
+          CALLS + "RevokeToken");
+
   private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
+  private final Access access;
   private final Tokens tokens;
   private final Connections connections;
   private final long heapBytes;
   private final Share issued;
   private final Map<Caller, Share> shares = new MapMaker().weakKeys().makeMap();
 
-  Gate(Tokens tokens, Connections connections, ApiLimits limits) {
+  Gate(Access access, Tokens tokens, Connections connections, ApiLimits limits) {
+    this.access = access;
     this.tokens = tokens;
     this.connections = connections;
     this.heapBytes = limits.heapBytes();
@@ -170,7 +188,8 @@ final class Gate implements DecoratingHttpServiceFunction {
     }
     context.setMaxRequestLength(most + FRAME_HEADER);
     Share share = shares.computeIfAbsent(caller, this::shareFor);
-    ApiCall call = new ApiCall(caller, share, context);
+    Runnable mayAnswer = AT_ANY_COPY.contains(context.path()) ? () -> {} : access::requireLatest;
+    ApiCall call = new ApiCall(caller, share, context, mayAnswer);
     AtomicLong body = new AtomicLong();
     context.setAttr(BODY, body);
     boolean upload = context.path().equals(CALLS + "ImportBlotter");

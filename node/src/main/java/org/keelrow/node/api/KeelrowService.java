@@ -198,7 +198,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     respond(
         out,
         call -> {
-          int account = access.reader(call.caller(), query.getParty(), Role.READ_ONLY);
+          int account = access.party(call.caller(), query.getParty(), Role.READ_ONLY);
           return mapping.show(account, summary(account));
         });
   }
@@ -245,7 +245,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         out,
         call ->
             events.page(
-                access.reader(call.caller(), query.getParty(), Role.READ_ONLY), query, call));
+                access.party(call.caller(), query.getParty(), Role.READ_ONLY), query, call));
   }
 
   @Override
@@ -427,7 +427,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   }
 
   private int trader(Caller caller, String party) {
-    return access.reader(caller, party, Role.TRADING);
+    return access.party(caller, party, Role.TRADING);
   }
 
   private Summary summary(int account) {
@@ -437,7 +437,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private <T extends MessageLite> void read(
       StreamObserver<T> out, String party, boolean withDocuments, Function<Integer, T> work) {
     Role least = withDocuments ? Role.ADMIN : Role.READ_ONLY;
-    answer(out, caller -> work.apply(access.reader(caller, party, least)));
+    answer(out, caller -> work.apply(access.party(caller, party, least)));
   }
 
   private <T extends MessageLite> void readPublic(StreamObserver<T> out, Function<Caller, T> work) {
@@ -456,7 +456,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     Outlet<T> outlet = new Outlet<>(call, out);
     call.start(
         () -> {
-          work.accept(access.reader(call.caller(), party, Role.READ_ONLY), outlet);
+          work.accept(access.party(call.caller(), party, Role.READ_ONLY), outlet);
           out.onCompleted();
         },
         error -> fail(out, error));

@@ -65,7 +65,7 @@ final class PlainRoutes {
     call.holdForAStream();
     Inputs.parameters(context.queryParams(), Set.of("party", "after", "from", "to"));
     int account =
-        access.reader(caller, context.queryParams().get("party", ""), AccessToken.Role.READ_ONLY);
+        access.party(caller, context.queryParams().get("party", ""), AccessToken.Role.READ_ONLY);
     String after = context.queryParams().get("after", "0");
     Inputs.require(after.matches("[0-9]{1,18}"), "after must be an event's number");
     context.clearRequestTimeout();

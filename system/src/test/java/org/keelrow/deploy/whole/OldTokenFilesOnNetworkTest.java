@@ -61,10 +61,12 @@ class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
     Files.delete(file);
     restart("alice", false);
     await("its successor to be on record", () -> notes().size() > before.size());
+    String successor = network.home("alice").operatorToken();
 
     Files.writeString(file, leaked);
     restart("alice", true);
     assertRefused(leaked);
+    assertThat(self(successor).getRole()).isEqualTo(Role.OPERATOR);
     assertThat(self(network.home("alice").operatorToken()).getRole()).isEqualTo(Role.OPERATOR);
   }
 

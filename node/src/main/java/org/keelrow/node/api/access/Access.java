@@ -39,18 +39,14 @@ public record Access(Host host, Names names) {
     return account;
   }
 
-  /** The same for a query, which only a node that has caught up and is not replaced may answer. */
-  public int reader(Caller caller, String named, Role least) {
-    int account = party(caller, named, least);
+  /** Blocks until the keepers confirm that this copy has caught up and has not been replaced. */
+  public void requireLatest() {
     requireServing();
-    // Only a node that serves knows whether its records revoke the token.
-    caller.requireValid();
     if (!host.isLatestCopy()) {
       throw new ApiError(
           ErrorCode.NOT_READY,
           "the node waits for a quorum of its keepers, to be sure that no newer copy of it has started");
     }
-    return account;
   }
 
   /** The hosted accounts that a token is for. */

@@ -66,12 +66,16 @@ public final class Caller {
     return revoked;
   }
 
+  boolean hasExpired() {
+    return System.currentTimeMillis() >= expiresAtMs;
+  }
+
   public void requireValid() {
     catchUp.run();
     if (revoked) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
     }
-    if (expiresAtMs != Long.MAX_VALUE && System.currentTimeMillis() >= expiresAtMs) {
+    if (hasExpired()) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token expired at " + token.getExpiresAt());
     }
   }

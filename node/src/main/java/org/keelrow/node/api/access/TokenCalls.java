@@ -14,7 +14,6 @@ import org.keelrow.node.api.common.Inputs;
 /** The calls that manage tokens and show what they did. Its methods block. */
 public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Audit audit) {
   public AccessToken create(Caller operator, AccessToken wanted) {
-    access.requireServing();
     operator.require(Role.OPERATOR);
     boolean monitor = wanted.getRole() == Role.MONITOR;
     Inputs.require(!monitor || wanted.getParty().isEmpty(), "a MONITOR token has no party");
@@ -28,19 +27,20 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
 
   public AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
-    access.requireServing();
     return recorded(
         operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
   }
 
   public AccessToken revoke(Caller operator, String id) {
     operator.require(Role.OPERATOR);
+    if (tokens.withId(id) == null) {
+      access.requireLatest();
+    }
     return recorded(operator, "revoke_token", ApiError.changing(() -> records.revoke(id)));
   }
 
   public TokenList list(Caller operator, TokenQuery query) {
     operator.require(Role.OPERATOR);
-    access.requireServing();
     Integer only = access.names().optional("party", query.getParty());
     return TokenList.newBuilder()
         .addAllTokens(
@@ -60,7 +60,7 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
     return caller.isNodeWide() && query.getParty().isEmpty()
         ? audit.page(null, query)
         : audit.page(
-            access.names().nameOf(access.reader(caller, query.getParty(), Role.ADMIN)), query);
+            access.names().nameOf(access.party(caller, query.getParty(), Role.ADMIN)), query);
   }
 
   private AccessToken withUse(AccessToken token) {

@@ -76,6 +76,9 @@ public final class TokenRecords implements AutoCloseable {
   /** Held while a change is saved, which must not hold up the check of a token. */
   private final Object changing = new Object();
 
+  /** The operator's token that this copy gave itself, since the one in its file was revoked. */
+  private volatile String ownSuccessor = "";
+
   private volatile boolean caughtUp;
   private volatile boolean closed;
 
@@ -84,11 +87,13 @@ public final class TokenRecords implements AutoCloseable {
     this.tokens = tokens;
   }
 
-  /** Saves which token is the operator's, and revokes any that it has replaced. */
+  /** From now on keeps the operator's token on record, and the file of tokens up to date. */
   public void start() {
     Thread.startVirtualThread(
         () -> {
-          while (!closed && !savedOperator()) {
+          while (!closed) {
+            keepOperator();
+            tokens.writeIfBehind();
             Uninterruptibles.sleepUninterruptibly(POLL);
           }
         });
@@ -118,9 +123,14 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
-  /** A standby cannot tell a wrong token from one that the other copy has made. */
+  /**
+   * A copy that may be behind cannot tell a bad token from one that the other has made or renewed.
+   */
   public void requireAllKnown() {
-    if (!caughtUp && host.otherCopy() != null) {
+    Host.Health health = host.health();
+    boolean isCurrent =
+        caughtUp && health.state() == Host.State.SERVING && health.keepers().hasQuorum();
+    if (!isCurrent && host.otherCopy() != null) {
       throw new ApiError(ErrorCode.NOT_READY, "this copy of the node does not serve now");
     }
   }
@@ -133,9 +143,13 @@ public final class TokenRecords implements AutoCloseable {
       AccessToken before = requireNonNull(tokens.withId(next.getId())).token();
       boolean isInTheLog = save(next.getId(), next);
       tokens.replace(next);
-      if (!isInTheLog && hasStandby()) {
-        tokens.replace(before);
-        throw missedByStandby();
+      if (!isInTheLog) {
+        try {
+          saveInFileAlone();
+        } catch (RuntimeException unsaved) {
+          tokens.replace(before);
+          throw unsaved;
+        }
       }
       return next;
     }
@@ -144,11 +158,15 @@ public final class TokenRecords implements AutoCloseable {
   /** Blocks. The token stops at once, but stays listed until its revocation is saved. */
   AccessToken revoke(String id) {
     AccessToken token = tokens.stop(id);
-    synchronized (changing) {
-      requireCaughtUp();
-      save(id, REVOKED);
-      tokens.remove(id);
-      return token;
+    try {
+      synchronized (changing) {
+        requireCaughtUp();
+        save(id, REVOKED);
+        tokens.remove(id);
+        return token;
+      }
+    } finally {
+      tokens.writeIfBehind();
     }
   }
 
@@ -177,18 +195,33 @@ public final class TokenRecords implements AutoCloseable {
                       In.decode(note.bytes(), Change::read),
                       (one, other) -> one.number > other.number ? one : other));
     }
-    latest.forEach((id, change) -> apply(id, change));
-    caughtUp = true;
+    boolean replacesOperators = !latest.containsKey(tokens.operatorId());
+    latest.forEach(
+        (id, change) -> {
+          if (!(replacesOperators && change.token.equals(OPERATORS))) {
+            apply(id, change);
+          }
+        });
+    try {
+      succeedRevokedOperator();
+    } finally {
+      caughtUp = true;
+    }
+  }
+
+  private void succeedRevokedOperator() {
+    if (latest.get(tokens.operatorId()) instanceof Change own && own.token.equals(REVOKED)) {
+      tokens.replaceOperator();
+      ownSuccessor = tokens.operatorId();
+      LOG.warn(
+          "{} had a token that was replaced before, and now has a new one", Tokens.OPERATOR_FILE);
+    }
   }
 
   private void apply(String id, Change change) {
     AccessToken saved = change.token;
     Caller caller = tokens.withId(id);
-    if (id.equals(tokens.operatorId()) && saved.equals(REVOKED)) {
-      LOG.warn(
-          "{} had a token that was replaced before, and now has a new one", Tokens.OPERATOR_FILE);
-      tokens.replaceOperator();
-    } else if (caller != null && saved.equals(REVOKED)) {
+    if (saved.equals(REVOKED)) {
       tokens.remove(id);
     } else if (caller != null && !saved.equals(caller.token()) && !caller.isStopped()) {
       tokens.replace(saved);
@@ -197,30 +230,45 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
-  private boolean savedOperator() {
+  /**
+   * An operator's token that is new to the records revokes all others, at both copies. A copy whose
+   * own is thus revoked gives itself another for its machine's tools, and that one revokes none.
+   */
+  private void keepOperator() {
     try {
       catchUp();
-      if (!caughtUp || host.accounts().isEmpty() || !host.health().isReady()) {
-        return false;
+      if (!caughtUp || host.health().state() != Host.State.SERVING) {
+        return;
       }
-      String present = tokens.operatorId();
       synchronized (changing) {
-        Map.copyOf(latest)
-            .forEach(
-                (id, change) -> {
-                  if (change.token.equals(OPERATORS) && !id.equals(present)) {
-                    save(id, REVOKED);
-                  }
-                });
-        if (!latest.containsKey(present)) {
+        if (tokens.lacksOperatorFile() && !closed) {
+          tokens.replaceOperator();
+        }
+        succeedRevokedOperator();
+        String present = tokens.operatorId();
+        if (!host.accounts().isEmpty()
+            && host.health().keepers().hasQuorum()
+            && !latest.containsKey(present)) {
+          if (!present.equals(ownSuccessor)) {
+            revokeOperators();
+          }
           save(present, OPERATORS);
         }
       }
-      return true;
     } catch (RuntimeException notNow) {
       LOG.debug("The operator's token is not on record yet", notNow);
-      return false;
     }
+  }
+
+  private void revokeOperators() {
+    Map.copyOf(latest)
+        .forEach(
+            (id, change) -> {
+              if (change.token.equals(OPERATORS)) {
+                tokens.remove(id);
+                save(id, REVOKED);
+              }
+            });
   }
 
   /**
@@ -241,21 +289,19 @@ public final class TokenRecords implements AutoCloseable {
     } else if (!Records.accounts(host.store()).isEmpty()) {
       throw new ApiError(
           ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
-    } else if (hasStandby()) {
-      throw missedByStandby();
     }
+    saveInFileAlone();
     return false;
   }
 
-  /** If not, any later standby gets the file as it is now: the config names one before the copy. */
-  private boolean hasStandby() {
+  /** Any later standby gets the file as it is now, since the config names one before the copy. */
+  private void saveInFileAlone() {
+    tokens.write();
     host.rereadConfig();
-    return host.otherCopy() != null;
-  }
-
-  private static ApiError missedByStandby() {
-    return new ApiError(
-        ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
+    if (host.otherCopy() != null) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
+    }
   }
 
   /** A change whose caller gave up waiting must not lie unseen until the next start. */

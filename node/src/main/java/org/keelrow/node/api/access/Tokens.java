@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
@@ -24,13 +26,16 @@ import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problem;
+import org.keelrow.net.Warnings;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.protocol.crypto.Hash;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's tokens. The file holds only their hashes; a secret is 256 random bits, so a plain
- * SHA-256 is enough. The operator's is in a file beside it, for the operator's own tools to read.
+ * SHA-256 is enough. This copy's operator's token is in a file beside it, for the operator's own
+ * tools to read. A change holds at once, whether or not the file can be written.
  */
 public final class Tokens {
   public static final String OPERATOR_FILE = "operator.token";
@@ -49,14 +54,17 @@ public final class Tokens {
   private static final int MAX_LABEL = 100;
   private static final int SHORTEST_SECRET = 32;
   private static final int ID_DIGITS = 16;
-
-  private record Operator(Hash hash, Caller caller) {}
+  private static final AccessToken OPERATOR =
+      AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR).build();
+  private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Tokens.class));
 
   private final Path file;
   private final SecureRandom random = new SecureRandom();
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable onUnknown = () -> {};
-  private volatile Operator operator;
+  private final Map<Hash, Caller> operators = new ConcurrentHashMap<>();
+  private volatile Hash ownOperator;
+  private volatile boolean unwritten;
   private volatile Map<Hash, Caller> issued = Map.of();
   private volatile Map<String, Caller> byId = Map.of();
 
@@ -70,7 +78,8 @@ public final class Tokens {
     if (secret.length() < SHORTEST_SECRET) {
       throw new ConfigException(operatorFile, "a token is at least 32 characters");
     }
-    operator = operatorWith(secret);
+    ownOperator = hashOf(secret);
+    operators.put(ownOperator, callerWith(OPERATOR));
     use(Files.notExists(file) ? Map.of() : read(file));
   }
 
@@ -79,38 +88,45 @@ public final class Tokens {
     this.catchUp = catchUp;
   }
 
-  /** Has this run before an unknown token is refused. It may throw another error. */
+  /** Has this run before an unknown or expired token is refused. It may throw another error. */
   public void beforeRefusing(Runnable onUnknown) {
     this.onUnknown = onUnknown;
   }
 
   /** Takes a token that the node's other copy made. */
   synchronized void adopt(Hash hash, AccessToken token) {
+    if (token.getRole() == Role.OPERATOR) {
+      operators.putIfAbsent(hash, callerWith(OPERATOR));
+      return;
+    }
     Map<Hash, Caller> next = new LinkedHashMap<>(issued);
     next.put(hash, callerWith(token));
     save(next);
   }
 
-  /** Of an issued token's secret. */
+  /** Of a token's secret. */
   Optional<Hash> hashOfId(String id) {
-    return issued.keySet().stream().filter(hash -> idOf(hash).equals(id)).findAny();
+    return Stream.concat(Stream.of(ownOperator), issued.keySet().stream())
+        .filter(hash -> idOf(hash).equals(id))
+        .findAny();
   }
 
   /** Unlike the one that callers see, it differs for each secret. */
   String operatorId() {
-    return idOf(operator.hash);
+    return idOf(ownOperator);
   }
 
+  boolean lacksOperatorFile() {
+    return Files.notExists(file.resolveSibling(OPERATOR_FILE));
+  }
+
+  /** Gives this copy a new operator's token. */
   synchronized void replaceOperator() {
-    operator.caller.revoke();
+    Optional.ofNullable(operators.remove(ownOperator)).ifPresent(Caller::revoke);
     String secret = newSecret();
     PrivateFiles.write(file.resolveSibling(OPERATOR_FILE), secret + "\n");
-    operator = operatorWith(secret);
-  }
-
-  private Operator operatorWith(String secret) {
-    var token = AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR);
-    return new Operator(hashOf(secret), callerWith(token.build()));
+    ownOperator = hashOf(secret);
+    adopt(ownOperator, OPERATOR);
   }
 
   private Caller callerWith(AccessToken token) {
@@ -130,10 +146,11 @@ public final class Tokens {
     }
     Hash hash = hashOf(header.substring(scheme.length()).strip());
     catchUp.run();
-    Operator present = operator;
-    Caller caller = hash.equals(present.hash) ? present.caller : issued.get(hash);
-    if (caller == null) {
+    Caller caller = operators.getOrDefault(hash, issued.get(hash));
+    if (caller == null || (caller.hasExpired() && !caller.isStopped())) {
       onUnknown.run();
+    }
+    if (caller == null) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
     caller.requireValid();
@@ -167,7 +184,6 @@ public final class Tokens {
     return changed(caller.token().toBuilder(), change);
   }
 
-  /** The change holds from now on, even if the file cannot be written. */
   synchronized void replace(AccessToken next) {
     find(next.getId()).change(next);
     save(issued);
@@ -203,20 +219,28 @@ public final class Tokens {
     return caller;
   }
 
-  /** Revokes a token, but keeps it in the file, marked as stopped. Returns it as it was. */
+  /** Revokes a token, but keeps it listed, marked as stopped. Returns it as it was. */
   synchronized AccessToken stop(String id) {
     Caller caller = find(id);
     AccessToken before = caller.token();
     caller.revoke();
-    replace(before.toBuilder().setExpiresAt(Caller.STOPPED).build());
+    caller.change(before.toBuilder().setExpiresAt(Caller.STOPPED).build());
+    unwritten = true;
     return before;
   }
 
   synchronized void remove(String id) {
     Map<Hash, Caller> next = new LinkedHashMap<>(issued);
     next.values().removeIf(caller -> caller.token().getId().equals(id));
-    Optional.ofNullable(withId(id)).ifPresent(Caller::revoke);
-    save(next);
+    if (withId(id) instanceof Caller caller) {
+      caller.revoke();
+      save(next);
+    }
+    for (Hash hash : operators.keySet()) {
+      if (idOf(hash).equals(id)) {
+        operators.remove(hash).revoke();
+      }
+    }
   }
 
   List<AccessToken> all() {
@@ -252,8 +276,24 @@ public final class Tokens {
   }
 
   private void save(Map<Hash, Caller> next) {
+    use(next);
+    unwritten = true;
+    writeIfBehind();
+  }
+
+  void writeIfBehind() {
+    try {
+      if (unwritten) {
+        write();
+      }
+    } catch (RuntimeException failure) {
+      WARNINGS.warn("Cannot write {} yet: {}", file, failure.toString());
+    }
+  }
+
+  synchronized void write() {
     StringBuilder text = new StringBuilder(HEADER).append('\n');
-    next.forEach(
+    issued.forEach(
         (hash, caller) -> {
           AccessToken token = caller.token();
           text.append(
@@ -268,7 +308,7 @@ public final class Tokens {
                       token.getLabel()));
         });
     PrivateFiles.write(file, text.toString());
-    use(next);
+    unwritten = false;
   }
 
   private Map<Hash, Caller> read(Path file) {

@@ -167,7 +167,8 @@ public final class Commands {
   /** Whether the party has the request's id. A caller that may not read the party is not told. */
   private boolean isKnown(Caller caller, Request request) {
     try {
-      int account = access.reader(caller, request.getParty(), Role.READ_ONLY);
+      int account = access.party(caller, request.getParty(), Role.READ_ONLY);
+      access.requireLatest();
       return MarkAges.hasRecord(request.getRequestId(), host.views(account));
     } catch (ApiError refused) {
       return Errors.isTransient(refused.code());

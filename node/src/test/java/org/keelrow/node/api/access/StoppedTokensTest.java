@@ -3,7 +3,9 @@ package org.keelrow.node.api.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -126,12 +128,32 @@ class StoppedTokensTest {
   }
 
   @Test
+  void aFileThatCannotBeWrittenKeepsNoRevocationFromTheKeepers(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("tokens");
+    Tokens tokens = new Tokens(file);
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.ADMIN);
+    String id = tokens.create(wanted.build()).getId();
+    Files.delete(file);
+    Files.createDirectories(file.resolve("in the way"));
+
+    try (TokenRecords records = new TokenRecords(new ScriptedHost(folder), tokens)) {
+      assertThat(records.revoke(id).getId()).isEqualTo(id);
+    }
+    assertThat(tokens.all()).isEmpty();
+  }
+
+  @Test
   void aRevocationThatNoKeeperHasOutlastsARestart(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
     Tokens tokens = new Tokens(file);
     var wanted = AccessToken.newBuilder().setParty("desk").setRole(AccessToken.Role.ADMIN);
     String id = tokens.create(wanted.build()).getId();
-    tokens.stop(id);
+    ScriptedHost host = new ScriptedHost(folder);
+    host.state = Host.State.RESTORING;
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("cannot save");
+    }
 
     Tokens restarted = new Tokens(file);
     assertThat(restarted.byId().values()).singleElement().matches(Caller::isStopped);
