@@ -174,12 +174,12 @@ final class Histories implements AutoCloseable {
   }
 
   /** Blocks. Only a node adds to its history, and only its keepers also read it. */
-  byte[] answer(Fingerprint from, SegmentCall call) throws IOException {
+  byte[] answer(Fingerprint from, SegmentCall call, boolean mayWrite) throws IOException {
     Fingerprint log = call.log();
     boolean isNode = peers.roster().isNodeOf(log, from);
     if (call.verb() instanceof SegmentCall.Put put) {
-      if (!isNode || !room.test(log, put.segment().size())) {
-        throw new IOException(isNode ? "the node has stored too much" : "it is not the node");
+      if (!mayWrite || !room.test(log, put.segment().size())) {
+        throw new IOException(mayWrite ? "the node has stored too much" : "it lacks the log's key");
       }
       of(log).bytes.addAndGet(Math.max(BLOCK_BYTES, put.segment().size()));
     } else if (!isNode && !new Membership(loop.call(() -> keepersOf(log))).includes(from)) {

@@ -20,13 +20,15 @@ final class HistoryCalls implements FrameHandler, AutoCloseable {
   private static final int MOST_OF_A_PEER = 4;
 
   private final Histories histories;
+  private final Passes passes;
   private final FrameHandler others;
   private final Set<Connection> callers = ConcurrentHashMap.newKeySet();
   private final Set<Connection> waiting = ConcurrentHashMap.newKeySet();
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history-calls").factory());
 
-  HistoryCalls(Histories histories, FrameHandler others) {
+  HistoryCalls(Histories histories, Passes passes, FrameHandler others) {
+    this.passes = passes;
     this.histories = histories;
     this.others = others;
   }
@@ -48,11 +50,6 @@ final class HistoryCalls implements FrameHandler, AutoCloseable {
   }
 
   @Override
-  public void onReadComplete(Connection connection) {
-    others.onReadComplete(connection);
-  }
-
-  @Override
   public void onClose(Connection connection) {
     if (!callers.remove(connection)) {
       others.onClose(connection);
@@ -67,7 +64,7 @@ final class HistoryCalls implements FrameHandler, AutoCloseable {
   private void answer(Connection to, SegmentCall call) {
     byte[] reply = null;
     try {
-      reply = histories.answer(to.peer(), call);
+      reply = histories.answer(to.peer(), call, passes.mayWrite(to, call.log()));
     } catch (IOException e) {
       WARNINGS.warn("Refused {} the history of log {}: {}", to, call.log().brief(), e.getMessage());
     }

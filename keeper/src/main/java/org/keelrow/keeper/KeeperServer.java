@@ -66,8 +66,11 @@ public final class KeeperServer implements AutoCloseable {
     histories = new Histories(transport, data, vault, loop, peers);
     quotas = new Quotas(vault, histories::bytes, loop, peers::roster, data);
     refills = new Refills(vault, loop, quotas);
-    calls = new HistoryCalls(histories, new Requests(vault, loop, peers, uploads, refills, quotas));
-    listener = listening.listen(loop.transport(), listen, peers::admits, calls);
+    Passes passes = new Passes(transport.identity().fingerprint(), peers::roster);
+    calls =
+        new HistoryCalls(
+            histories, passes, new Requests(vault, loop, peers, passes, uploads, refills, quotas));
+    listener = listening.listen(loop.transport(), listen, peers::admits, passes.before(calls));
     loop.start(
         () -> {
           peers.tick(histories::isWhole);

@@ -24,6 +24,7 @@ final class Requests implements FrameHandler {
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
+  private final Passes passes;
   private final Uploads uploads;
   private final Refills refills;
   private final Quotas quotas;
@@ -35,10 +36,17 @@ final class Requests implements FrameHandler {
   private final Map<Connection, Packet> deferred = new HashMap<>();
 
   Requests(
-      Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Refills refills, Quotas quotas) {
+      Vault vault,
+      SyncLoop loop,
+      Peers peers,
+      Passes passes,
+      Uploads uploads,
+      Refills refills,
+      Quotas quotas) {
     this.vault = vault;
     this.loop = loop;
     this.peers = peers;
+    this.passes = passes;
     this.uploads = uploads;
     this.refills = refills;
     this.quotas = quotas;
@@ -47,7 +55,8 @@ final class Requests implements FrameHandler {
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     Packet packet = Packet.decode(frame);
-    loop.execute(() -> handle(connection, packet.node(), packet.message()));
+    boolean mayWrite = passes.mayWrite(connection, packet.node()); // It may close before its turn.
+    loop.execute(() -> handle(connection, packet.node(), packet.message(), mayWrite));
   }
 
   @Override
@@ -66,7 +75,7 @@ final class Requests implements FrameHandler {
         });
   }
 
-  private void handle(Connection from, Fingerprint id, Message message) {
+  private void handle(Connection from, Fingerprint id, Message message, boolean mayWrite) {
     ServedLog log = peers.log(id);
     boolean isNode = peers.roster().isNodeOf(id, from.peer());
     if (log == null || !(isNode || log.hasPeer(from.peer()))) {
@@ -77,8 +86,8 @@ final class Requests implements FrameHandler {
       return;
     }
     switch (message) {
-      case Message.Fence fence when isNode -> reply(from, id, fence, log.acceptor.onFence(fence));
-      case Message.Append append when isNode -> {
+      case Message.Fence fence when mayWrite -> reply(from, id, fence, log.acceptor.onFence(fence));
+      case Message.Append append when mayWrite -> {
         if (vault.hasRoomFor(id, append.entries())) {
           reply(from, id, append, log.acceptor.onAppend(append));
         } else {
@@ -86,18 +95,18 @@ final class Requests implements FrameHandler {
           from.close(); // On a new connection the node sends again what is missing.
         }
       }
-      case Message.Copy part when isNode -> refills.onPart(from, log.proofs(), part);
+      case Message.Copy part when mayWrite -> refills.onPart(from, log.proofs(), part);
       case Message.Probe probe -> {
         Message.Summary summary = log.acceptor.onProbe(from.peer(), probe);
         if (summary != null) {
           loop.afterSync(() -> from.send(new Packet(id, summary).encode()));
         }
       }
-      case Message.Watch watch when isNode -> {
+      case Message.Watch watch when mayWrite -> {
         Message.Report report = log.acceptor.onWatch(watch);
         loop.afterSync(() -> from.send(new Packet(id, report).encode()));
       }
-      case Message.Resign resign when isNode -> log.acceptor.onResign(resign);
+      case Message.Resign resign when mayWrite -> log.acceptor.onResign(resign);
       case Message.Fetch fetch -> upload(from, id, fetch);
       case Message.NextPart _ -> uploads.next(from, id);
       default -> refuse(from, id, message);
@@ -117,7 +126,7 @@ final class Requests implements FrameHandler {
 
   private void resume(Connection reader) {
     if (deferred.remove(reader) instanceof Packet fetch) {
-      handle(reader, fetch.node(), fetch.message());
+      handle(reader, fetch.node(), fetch.message(), false);
     }
   }
 

@@ -56,9 +56,13 @@ record Roster(
     return log.equals(logs.get(identity));
   }
 
-  Proofs proofs(Fingerprint log) {
+  List<Fingerprint> keysOf(Fingerprint log) {
     Served node = byLog.get(log);
-    return new Proofs(node == null ? List.of(log) : node.logKeys(), Signatures.ECDSA);
+    return node == null ? List.of(log) : node.logKeys();
+  }
+
+  Proofs proofs(Fingerprint log) {
+    return new Proofs(keysOf(log), Signatures.ECDSA);
   }
 
   @Nullable Integer quotaMb(Fingerprint log) {

@@ -170,7 +170,8 @@ class BoundsTest {
   }
 
   private Download connect(Transport node) {
-    return new Download(node, keepers.endpoints().getFirst(), node.identity().fingerprint());
+    return new Download(node, keepers.endpoints().getFirst(), node.identity().fingerprint())
+        .openingWith(new LogKey(node.identity())::showTo);
   }
 
   private Replica replica(Transport node) {

@@ -10,6 +10,7 @@ import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Status;
+import org.keelrow.keeper.seal.Pass;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
@@ -31,6 +32,9 @@ final class Liar implements FrameHandler, AutoCloseable {
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
+    if (Pass.isOne(frame)) {
+      return;
+    }
     Packet packet = Packet.decode(frame);
     Message reply = replyTo(packet.message());
     if (reply == null) {

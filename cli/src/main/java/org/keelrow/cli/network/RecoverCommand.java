@@ -63,6 +63,11 @@ public final class RecoverCommand implements Runnable {
     screen.show(table(found));
     screen.blank();
     if (!found.isNeeded()) {
+      if (found.needsDamagedCopies()) {
+        throw Failure.refused(
+            name
+                + " cannot go on, since every keeper that is ahead of its disk has damaged records. Start a keeper that has a sound copy, or put back the node's latest data.");
+      }
       sayNotNeeded();
       return;
     }

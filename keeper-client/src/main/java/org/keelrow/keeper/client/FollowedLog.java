@@ -85,7 +85,7 @@ public final class FollowedLog implements LogFollower.Host {
 
   @Override
   public boolean send(Endpoint keeper, Message message) {
-    Connection open = links.computeIfAbsent(keeper, KeeperLink::new).link.connection();
+    Connection open = links.computeIfAbsent(keeper, KeeperLink::new).connection;
     return open != null && open.send(new Packet(key.id(), message).encode());
   }
 
@@ -142,6 +142,7 @@ public final class FollowedLog implements LogFollower.Host {
     final Endpoint keeper;
     final AtomicLong unreadBytes = new AtomicLong();
     final Link link;
+    volatile @Nullable Connection connection;
 
     KeeperLink(Endpoint keeper) {
       this.keeper = keeper;
@@ -150,7 +151,14 @@ public final class FollowedLog implements LogFollower.Host {
 
     @Override
     public void onOpen(Connection opened) {
+      key.showTo(opened);
+      connection = opened;
       add(opened, null, BYTES_A_FRAME);
+    }
+
+    @Override
+    public void onClose(Connection lost) {
+      connection = null;
     }
 
     @Override

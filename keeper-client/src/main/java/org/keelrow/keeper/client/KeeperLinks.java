@@ -12,6 +12,7 @@ import org.keelrow.keeper.quorum.Message.Room;
 import org.keelrow.keeper.quorum.Message.StandbySeen;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
@@ -33,7 +34,7 @@ final class KeeperLinks {
 
   private final Object lock;
   private final Transport transport;
-  private final Fingerprint log;
+  private final LogKey key;
   private final Writer writer;
   private final BiConsumer<Endpoint, State> onState;
   private final Map<Endpoint, KeeperLink> links = new HashMap<>();
@@ -46,12 +47,12 @@ final class KeeperLinks {
   KeeperLinks(
       Object lock,
       Transport transport,
-      Fingerprint log,
+      LogKey key,
       Writer writer,
       BiConsumer<Endpoint, State> onState) {
     this.lock = lock;
     this.transport = transport;
-    this.log = log;
+    this.key = key;
     this.writer = writer;
     this.onState = onState;
   }
@@ -107,7 +108,7 @@ final class KeeperLinks {
   private byte[] frameOf(Message message) {
     if (!message.equals(lastSent)) {
       lastSent = message;
-      lastFrame = new Packet(log, message).encode();
+      lastFrame = new Packet(key.id(), message).encode();
     }
     return lastFrame;
   }
@@ -129,6 +130,7 @@ final class KeeperLinks {
 
     @Override
     public void onOpen(Connection opened) {
+      key.showTo(opened);
       synchronized (lock) {
         if (isInUse()) {
           connection = opened;

@@ -134,6 +134,12 @@ public record Recovery(
     return !isIntact();
   }
 
+  /** Whether the node's disk lacks saves that only keepers with damaged records have. */
+  public boolean needsDamagedCopies() {
+    List<Summary> ahead = summaries(keepers).filter(each -> each.head().isAfter(onDisk)).toList();
+    return ahead.size() > 1 && ahead.stream().allMatch(Summary::damaged); // One may lie.
+  }
+
   /** Whether a start would wait or be refused for as long as the keepers stay as they are. */
   public boolean isNeeded() {
     boolean listed = summaries(keepers).anyMatch(summary -> !summary.members().isNone());

@@ -119,7 +119,7 @@ final class ReplicatedLog implements KeeperLog {
     this.start =
         new Start(this, ports, key, cache, from, KeeperLog.checked(wanted.get()), WINDOW_BYTES);
     this.writer = start.writer();
-    this.links = new KeeperLinks(this, transport, key.id(), writer, this::onState);
+    this.links = new KeeperLinks(this, transport, key, writer, this::onState);
     this.beganNanos = System.nanoTime();
   }
 
@@ -439,7 +439,7 @@ final class ReplicatedLog implements KeeperLog {
 
     @Override
     public Source connect(Endpoint keeper) {
-      return new Download(transport, keeper, key.id(), patience);
+      return new Download(transport, keeper, key.id(), patience).openingWith(key::showTo);
     }
 
     /** Each has a thread, so that a keeper that stalls holds up no other. */

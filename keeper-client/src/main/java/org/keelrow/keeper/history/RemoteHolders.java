@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -38,9 +40,21 @@ public final class RemoteHolders implements AutoCloseable {
 
   private final Transport transport;
   private final Fingerprint log;
+  private final Consumer<Connection> opening;
   private final Map<Fingerprint, Remote> holders = new LinkedHashMap<>();
 
+  /** For reading only. */
   public RemoteHolders(Transport transport, Fingerprint log, List<Endpoint> keepers) {
+    this(transport, log, _ -> {}, keepers);
+  }
+
+  public RemoteHolders(Transport transport, LogKey key, List<Endpoint> keepers) {
+    this(transport, key.id(), key::showTo, keepers);
+  }
+
+  private RemoteHolders(
+      Transport transport, Fingerprint log, Consumer<Connection> opening, List<Endpoint> keepers) {
+    this.opening = opening;
     this.transport = transport;
     this.log = log;
     keepers.forEach(keeper -> holders.putIfAbsent(keeper.fingerprint(), new Remote(keeper)));
@@ -107,6 +121,11 @@ public final class RemoteHolders implements AutoCloseable {
     @Override
     public void put(long number, byte[] segment) throws IOException {
       var _ = call(new SegmentCall.Put(number, new Blob(segment)), segment.length);
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      opening.accept(connection);
     }
 
     @Override

@@ -208,7 +208,8 @@ public final class Acceptor {
         replica.promise(),
         replica.head(),
         replica.members(),
-        host.hasFilesAside());
+        host.hasFilesAside(),
+        replica.condition() == Replica.Condition.DAMAGED);
   }
 
   public void onSummary(Fingerprint from, Summary summary) {

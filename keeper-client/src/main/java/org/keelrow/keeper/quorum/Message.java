@@ -74,6 +74,7 @@ public sealed interface Message {
    * @param incarnation the probe's, if the keeper began a new session before this answer
    * @param members those of its head. Like the next, it is only for showing to an operator.
    * @param filesAside whether the keeper has set damaged files aside
+   * @param damaged whether its records differ from their seal
    */
   record Summary(
       long incarnation,
@@ -81,8 +82,20 @@ public sealed interface Message {
       Promise promise,
       Position head,
       Membership members,
-      boolean filesAside)
-      implements Message {}
+      boolean filesAside,
+      boolean damaged)
+      implements Message {
+    /** Of sound records. */
+    public Summary(
+        long incarnation,
+        Status status,
+        Promise promise,
+        Position head,
+        Membership members,
+        boolean filesAside) {
+      this(incarnation, status, promise, head, members, filesAside, false);
+    }
+  }
 
   /**
    * Standby to keeper: asks for a {@link Report}.

@@ -3,6 +3,7 @@ package org.keelrow.keeper.seal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 
@@ -58,6 +59,11 @@ public final class LogKey {
 
   public Notary notary() {
     return notary;
+  }
+
+  /** Lets a new connection to a keeper write this log. */
+  public void showTo(Connection keeper) {
+    keeper.send(notary.passFor(keeper.peer()).encode());
   }
 
   public Proofs proofs() {

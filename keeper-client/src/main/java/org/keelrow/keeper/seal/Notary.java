@@ -9,6 +9,7 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.store.Write;
 public final class Notary {
   private final Function<byte[], Blob> key;
   private final byte[] certificates;
+  private final Blob lastCertificate;
 
   /** It signs with the last of the log's keys. */
   Notary(List<Identity> keys, Signatures signatures) {
@@ -29,6 +31,7 @@ public final class Notary {
         out.bytes(each.certificate().getEncoded());
       }
       this.certificates = out.toBytes();
+      this.lastCertificate = new Blob(keys.getLast().certificate().getEncoded());
     } catch (CertificateEncodingException e) {
       throw new IllegalArgumentException("the certificate cannot be encoded", e);
     }
@@ -38,6 +41,10 @@ public final class Notary {
   public Promise promise(long epoch) {
     Blob signature = key.apply(Purpose.ofEpoch(epoch));
     return new Promise(epoch, new Blob(new Out().raw(certificates).put(signature).toBytes()));
+  }
+
+  public Pass passFor(Fingerprint keeper) {
+    return new Pass(lastCertificate, key.apply(Purpose.PASS.of(keeper.bytes())));
   }
 
   /** The writes of an entry: these sealed ones, then the seal of the state after. */

@@ -76,6 +76,19 @@ public final class Proofs implements Witness {
     return named.getFirst();
   }
 
+  /** Only the latest key makes one, since an earlier one may have leaked. */
+  public boolean isGenuine(Pass pass, Fingerprint keeper) {
+    byte[] certificate = pass.certificate().bytes();
+    try {
+      return named.getLast().matches(Hash.of(certificate).encode())
+          && signatures
+              .checking(certificate)
+              .test(Purpose.PASS.of(keeper.bytes()), pass.signature());
+    } catch (CertificateException | IllegalArgumentException forged) {
+      return false;
+    }
+  }
+
   /** An epoch from before sealing needs no proof, since it is below every sealed one. */
   @Override
   public boolean isGenuine(Promise promise) {

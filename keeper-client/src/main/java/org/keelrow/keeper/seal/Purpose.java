@@ -8,7 +8,8 @@ import org.keelrow.protocol.codec.Out;
 public enum Purpose {
   EPOCH,
   SEAL,
-  ADMISSION;
+  ADMISSION,
+  PASS;
 
   public byte[] of(byte[] message) {
     return new Out()

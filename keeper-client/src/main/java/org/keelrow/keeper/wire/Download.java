@@ -44,6 +44,7 @@ public final class Download implements Source, AutoCloseable {
 
   private final int factor;
   private final Runnable whenTooSlow;
+  private volatile Consumer<Connection> opening = _ -> {};
   private volatile boolean opened;
   private long patienceNanos = 2 * TIMEOUT_NANOS;
 
@@ -70,6 +71,15 @@ public final class Download implements Source, AutoCloseable {
     this.closer = fromNode::close;
     this.factor = 1;
     this.whenTooSlow = () -> {};
+  }
+
+  /**
+   * What to do first on the connection that it dials, which is to show the log's key if it is to
+   * {@link #push}.
+   */
+  public Download openingWith(Consumer<Connection> first) {
+    opening = first;
+    return this;
   }
 
   /** Takes a reply, or null when the connection has closed. From any thread. */
@@ -148,6 +158,7 @@ public final class Download implements Source, AutoCloseable {
     @Override
     public void onOpen(Connection connection) {
       opened = true;
+      opening.accept(connection);
     }
 
     @Override

@@ -123,7 +123,10 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case Probe probe -> out.u8(4).i64(probe.incarnation());
       case Summary summary -> {
         put(out.u8(5).i64(summary.incarnation()).choice(summary.status()), summary.promise());
-        put(out, summary.head()).put(summary.members()).flag(summary.filesAside());
+        put(out, summary.head())
+            .put(summary.members())
+            .flag(summary.filesAside())
+            .flag(summary.damaged());
       }
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
@@ -177,6 +180,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
               readPromise(in),
               readPosition(in),
               Membership.read(in),
+              in.flag(),
               in.flag());
       case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
       case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));

@@ -196,7 +196,7 @@ public final class History implements AutoCloseable {
   }
 
   private boolean spread(long number, byte[] bytes) throws IOException {
-    try (var keepers = new RemoteHolders(transport, key.id(), everyKeeper())) {
+    try (var keepers = new RemoteHolders(transport, key, everyKeeper())) {
       Membership members = log.keepers();
       return keepers.and(segments.files).spread(number, bytes, members)
           && members.equals(log.keepers());
@@ -211,7 +211,7 @@ public final class History implements AutoCloseable {
     try {
       while (true) {
         List<Endpoint> all = everyKeeper();
-        try (var keepers = new RemoteHolders(transport, key.id(), all)) {
+        try (var keepers = new RemoteHolders(transport, key, all)) {
           mend(keepers.and(segments.files), all);
         } catch (IOException | UncheckedIOException | ConfigException e) {
           WARNINGS.warn("Cannot keep the history: {}", e.toString());
