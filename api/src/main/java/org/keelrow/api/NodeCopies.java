@@ -44,7 +44,8 @@ public final class NodeCopies<C extends Channel> extends Channel {
   private final Set<C> unanswered = new HashSet<>();
   private CompletableFuture<Void> found = new CompletableFuture<>();
   private C current;
-  private long epoch;
+  private boolean currentIsReady;
+  private long highestEpoch;
   private long usedNanos;
 
   public NodeCopies(List<C> copies) {
@@ -79,7 +80,6 @@ public final class NodeCopies<C extends Channel> extends Channel {
     if (watched.isEmpty()) {
       found = new CompletableFuture<>();
       unanswered.addAll(copies);
-      epoch = 0;
     }
     for (C copy : copies) {
       if (watched.add(copy)) {
@@ -104,18 +104,18 @@ public final class NodeCopies<C extends Channel> extends Channel {
           .withDeadlineAfter(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
           .getNode(NodeQuery.getDefaultInstance());
     } catch (StatusRuntimeException failure) {
-      return NodeStatus.newBuilder()
-          .setEpoch(Errors.isTransient(Errors.codeOf(failure)) ? 0 : 1)
-          .build();
+      boolean serves = !Errors.isTransient(Errors.codeOf(failure));
+      return NodeStatus.newBuilder().setEpoch(serves ? 1 : 0).setReady(serves).build();
     }
   }
 
   /** Returns the calls that are open at a copy which this one has replaced. */
   private synchronized List<ClientCall<?, ?>> onAnswer(C copy, NodeStatus status) {
     long its = status.getEpoch();
-    if (its > epoch || copy.equals(current)) {
+    if (its > highestEpoch || copy.equals(current) || (status.getReady() && !currentIsReady)) {
       current = copy;
-      epoch = its;
+      currentIsReady = status.getReady();
+      highestEpoch = Math.max(highestEpoch, its);
     }
     unanswered.remove(copy);
     // A copy that is cut off from its keepers keeps its epoch, though it may have been replaced.

@@ -27,8 +27,20 @@ class NodeCopiesTest {
     assertThat(new NodeCopies<>(List.of(replaced, serving)).serving()).isSameAs(serving);
   }
 
+  @Test
+  void norIsItGoneBackToWhileTheNewerIsSilent() throws InterruptedException {
+    var replaced = new Copy(NodeStatus.newBuilder().setEpoch(2).build(), Duration.ZERO);
+    var newer = new Copy(NodeStatus.newBuilder().setEpoch(3).setReady(true).build(), Duration.ZERO);
+    var copies = new NodeCopies<>(List.of(replaced, newer));
+    assertThat(copies.serving()).isSameAs(newer);
+
+    newer.status = NodeStatus.getDefaultInstance();
+    Thread.sleep(1000);
+    assertThat(copies.serving()).isSameAs(newer);
+  }
+
   private static final class Copy extends Channel {
-    private final NodeStatus status;
+    volatile NodeStatus status;
     private final Duration delay;
 
     Copy(NodeStatus status, Duration delay) {

@@ -62,6 +62,10 @@ final class Gate implements DecoratingHttpServiceFunction {
           CALLS + "ListFixings",
           CALLS + "RevokeToken");
 
+  /** These tell what the ledger holds now, which an old view cannot. */
+  private static final Set<String> FROM_A_FRESH_VIEW =
+      Set.of(CALLS + "ListParties", CALLS + "ListFixings", CALLS + "GetDoubts", CALLS + "GetQuote");
+
   private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
   private final Access access;
   private final Tokens tokens;
@@ -188,8 +192,7 @@ final class Gate implements DecoratingHttpServiceFunction {
     }
     context.setMaxRequestLength(most + FRAME_HEADER);
     Share share = shares.computeIfAbsent(caller, this::shareFor);
-    Runnable mayAnswer = AT_ANY_COPY.contains(context.path()) ? () -> {} : access::requireLatest;
-    ApiCall call = new ApiCall(caller, share, context, mayAnswer);
+    ApiCall call = new ApiCall(caller, share, context, () -> requireAbleToAnswer(context.path()));
     AtomicLong body = new AtomicLong();
     context.setAttr(BODY, body);
     boolean upload = context.path().equals(CALLS + "ImportBlotter");
@@ -210,6 +213,15 @@ final class Gate implements DecoratingHttpServiceFunction {
     // Armeria would gather a single call's body first and peek afterwards, unless this hides it.
     Publisher<HttpObject> asItComes = reader -> counted.subscribe(reader, context.eventLoop());
     return HttpRequest.of(request.headers(), asItComes);
+  }
+
+  private void requireAbleToAnswer(String path) {
+    if (FROM_A_FRESH_VIEW.contains(path)) {
+      access.requireFresh();
+    }
+    if (!AT_ANY_COPY.contains(path)) {
+      access.requireLatest();
+    }
   }
 
   private Share shareFor(Caller caller) {

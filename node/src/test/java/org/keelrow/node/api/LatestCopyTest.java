@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc;
@@ -44,6 +46,14 @@ class LatestCopyTest extends ScriptedApiTestBase {
     host.latest = true;
     host.state = Host.State.RESTORING;
     assertRefused(ErrorCode.NOT_READY, () -> callWithNothing(method));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ListFixings", "GetDoubts"})
+  void anOldViewOfTheLedgerGivesNoAnswer(String call) throws Exception {
+    host.lag = Duration.ofMinutes(1);
+    assertThat(http("/keelrow.v1.Keelrow/" + call, host.operatorToken(), "{}").body())
+        .contains("NOT_READY", "news from the ledger");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.access;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.keelrow.protocol.store.Records;
 
 /** Decides which party a request is for, and whether its token may do that. */
 public record Access(Host host, Names names) {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(50);
+
   /** The account that the request names or implies. It is hosted here, and the token covers it. */
   public int party(Caller caller, String named, Role least) {
     caller.require(least);
@@ -46,6 +51,18 @@ public record Access(Host host, Names names) {
       throw new ApiError(
           ErrorCode.NOT_READY,
           "the node waits for a quorum of its keepers, to be sure that no newer copy of it has started");
+    }
+  }
+
+  /** Waits a moment for a current view of the ledger, which an election may have held up. */
+  public void requireFresh() {
+    requireServing();
+    long began = System.nanoTime();
+    while (!host.health().fresh()) {
+      if (System.nanoTime() - began > PATIENCE.toNanos()) {
+        throw new ApiError(ErrorCode.NOT_READY, "the node waits for news from the ledger");
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
     }
   }
 
