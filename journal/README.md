@@ -130,7 +130,10 @@ is a measurement, investigation or review, which decides no design.
 
 ## Rules that ended a kind of bug
 
+- [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
 - [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
+- [old-papers](old-papers.md): Old papers in the simulator. **Current.**
+- [one-market](one-market.md): One market for trust, tokens and people. **Current.**
 - [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
 
 ## A node's speed

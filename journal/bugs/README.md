@@ -4,37 +4,85 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.7.0
 
+- [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
+- [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
+- [caller-3](caller-3.md): A far mark needed no yes, and then turned the other guards off.
+- [caller-4](caller-4.md): caller-4: a second title line undid `Cancelled trades`.
+- [caller-5](caller-5.md): caller-5: two ditto marks joined two rows.
+- [caller-6](caller-6.md): caller-6: one Windows-1252 byte garbled every accent of a UTF-8 file.
+- [caller-7](caller-7.md): A forward that was opened during its node's start matured early.
+- [caller-9](caller-9.md): An amount that was left out was taken as $0.
+- [caller-10](caller-10.md): caller-10: a size's unit was dropped.
+- [caller-11](caller-11.md): caller-11: a counterparty's reference stopped `bulk approve`.
+- [caller-12](caller-12.md): Trust opened a month whose price was known.
+- [caveat-3](caveat-3.md): The second end could run up the first end's interest by re-routing.
+- [caveat-4](caveat-4.md): A token's unwinds cost interest that its limit did not count.
+- [caveat-5](caveat-5.md): caveat-5: rows with remarks such as `Client cancelled` opened.
+- [caveat-8](caveat-8.md): An open at a tenth of the index needed no yes.
+- [caveat-9](caveat-9.md): Keepers were not shown an end's last accepted mark.
+- [caveat-10](caveat-10.md): caveat-10: `25-Dec-01` was read with its day first, whatever order was stated.
+- [caveat-12](caveat-12.md): A rejected settlement kept a frozen contract from thawing.
+- [chain-1](chain-1.md): Newcomers that restarted during `replica admit` stopped the ledger for good.
+- [chain-2](chain-2.md): `ledger verify` rejected an honest ledger that had an added kind of contract.
+- [chain-4](chain-4.md): A newcomer that died while it copied blocked every later change of replicas.
+- [chain-6](chain-6.md): The leader's death during `replica remove` stopped the ledger.
+- [chain-7](chain-7.md): One wrong clock pruned the archive.
+- [chain-11](chain-11.md): `replica admit` seated replicas that lacked the ledger's rules.
+- [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
+- [ci-6](ci-6.md): A test of host names found its port taken.
+- [console-4](console-4.md): The worst settlement had the weakest warning.
+- [console-5](console-5.md): New trade did not check its price.
+- [gauge-2](gauge-2.md): One operator split the ledger with `replica replace`, and members followed it.
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
+- [limit-1](limit-1.md): limit-1: a node's TLS identity alone could ruin its copies at all its keepers.
+- [limit-2](limit-2.md): A copy of one replica's key named an issuer, and so made money.
+- [limit-3](limit-3.md): A planned folder began a second, empty log at new keepers.
+- [limit-4](limit-4.md): limit-4: keepers were ready before they had the history.
+- [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
+- [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
+- [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
+- [member-1](member-1.md): member-1: keepers saved for a node's parties past the hundredth, and did not defend them.
+- [member-2](member-2.md): A backup with absolute paths in its config could not be restored.
+- [member-10](member-10.md): A restored node kept the lost machine's address.
+- [quorum-1](quorum-1.md): A packed lease paid out a second time.
+- [quorum-2](quorum-2.md): Segments were checked only in the page cache.
+- [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
+- [quorum-6](quorum-6.md): A damaged audit file was converted in part.
+- [scribe-1](scribe-1.md): A node that was cut off from the ledger gave old index values as current.
+- [scribe-2](scribe-2.md): The Java client went back to a copy that it knew to be replaced.
+- [seam-1](seam-1.md): After a thaw, a copy of an end's own claim undid its payments.
+- [seam-2](seam-2.md): One contract's thaw cleared another's claim.
+- [seam-3](seam-3.md): Ends that both stopped during a joint mark stayed on different versions.
+- [seam-4](seam-4.md): A paused replica passed on an honest claim after the thaw.
+- [sleep-1](sleep-1.md): A closed lease was packed while its mandate still ran.
+- [sleep-2](sleep-2.md): A lease that armed on the ledger left its hubs with no mandates.
+- [sleep-3](sleep-3.md): An end whose close had lost to a hand-off did not claim its pot in time.
+- [sleep-4](sleep-4.md): A hub's decline was sent once, and a failed move was not tried again.
+- [sleep-5](sleep-5.md): A waking first end paid a new rate for the days that it had slept.
+- [sleep-6](sleep-6.md): A second end that had missed a lower rate would not sign the close.
+- [spec-1](spec-1.md): spec-1: a guest's forged answers drowned a hub's true one.
+- [spec-2](spec-2.md): spec-2: one frame of small writes killed a member's keepers, at every start.
+- [spec-3](spec-3.md): Preflights with no token ran a node out of memory.
+- [spec-4](spec-4.md): A card that `replica admit` refused kept a replica's rights.
+- [spec-5](spec-5.md): One frame of pings killed a hub's node.
+- [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [teller-1](teller-1.md): After any standstill of the ledger, `keelrow events` gives every earlier event a wrong time, for good.
 - [teller-2](teller-2.md): After 90 days, the exact repeat of a done payment is `FAILED`, as "used for a different request".
 - [teller-3](teller-3.md): The console's policy form trusts a removed publisher again.
 - [teller-4](teller-4.md): After the replicas' clocks were wrong, a day's statement does not add up to its closing balance.
 - [teller-5](teller-5.md): A node without a rules jar says "Your node collects at maturity", gives block 0 for it, and does not collect.
-- [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
-- [chain-2](chain-2.md): `ledger verify` rejected an honest ledger that had an added kind of contract.
-- [chain-7](chain-7.md): One wrong clock pruned the archive.
-- [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
-- [ci-6](ci-6.md): A test of host names found its port taken.
-- [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
-- [limit-2](limit-2.md): A copy of one replica's key named an issuer, and so made money.
-- [limit-3](limit-3.md): A planned folder began a second, empty log at new keepers.
-- [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
-- [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
-- [member-10](member-10.md): A restored node kept the lost machine's address.
-- [member-2](member-2.md): A backup with absolute paths in its config could not be restored.
-- [quorum-2](quorum-2.md): Segments were checked only in the page cache.
-- [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
-- [quorum-6](quorum-6.md): A damaged audit file was converted in part.
-- [sleep-5](sleep-5.md): A waking first end paid a new rate for the days that it had slept.
-- [spec-3](spec-3.md): Preflights with no token ran a node out of memory.
-- [spec-4](spec-4.md): A card that `replica admit` refused kept a replica's rights.
-- [spec-5](spec-5.md): One frame of pings killed a hub's node.
+- [twin-1](twin-1.md): Every takeover revoked the operator's token, once it had been replaced.
+- [twin-4](twin-4.md): A replaced copy answered about tokens and the audit trail from its old state.
+- [twin-5](twin-5.md): A client with both addresses went to a replaced copy that answered first.
+- [twin-8](twin-8.md): A standby gave final answers from its old file of tokens.
 - [twin-10](twin-10.md): An agent ran any JVM flags that it was sent.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
+- [wild-4](wild-4.md): A slow clock made a forward mature late.
 - [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.
+- [yield-1](yield-1.md): yield-1: a starting copy could fence the copy that had just beaten it.
 
 ## Bugs of 0.6.0, by kind
 
