@@ -152,8 +152,7 @@ public final class ForwardRules implements ContractRules {
     return Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())
         && terms.step() == 1
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
-        && new Timing(alone(params), fixings).doubt().isEmpty()
-        && doubt(params, fixings).isEmpty();
+        && OpenDoubts.of(alone(params), fixings).isEmpty();
   }
 
   @Override

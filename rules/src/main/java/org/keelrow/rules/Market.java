@@ -1,6 +1,8 @@
 package org.keelrow.rules;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Fixings;
 
 /**
@@ -19,6 +21,32 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
   /** An open is near the market if settling it at once for nothing would be. */
   public boolean hasOpen() {
     return hasGain(terms.opening(), 0);
+  }
+
+  /**
+   * Whether an open is far from the market, to an end's loss. Its price is also weighed with no cap
+   * by collateral, since the end could add to that later.
+   */
+  public boolean isOpenAgainst(Side end) {
+    boolean pastTheBand = Band.MIDDLES.stream().anyMatch(by -> loses(end, by, bandPpm));
+    return Stream.of(Band.NEWEST, Band.TIMELY)
+        .anyMatch(
+            by -> {
+              long gain = terms.opening().gainAt(terms, month -> by.of(month, fixings));
+              return (end.pick(gain, -gain) < 0 && !hasOpen())
+                  || (pastTheBand && loses(end, by, 0));
+            });
+  }
+
+  /** Whether an end loses by an open even if each month settles at its better edge of a band. */
+  private boolean loses(Side end, Band.Middle by, long ppm) {
+    long price = terms.first().price();
+    return terms.opening().holdings(terms).stream()
+            .map(month -> by.band(month, fixings, ppm))
+            .mapToLong(
+                band -> end == terms.first().buyer() ? band.high() - price : price - band.low())
+            .sum()
+        < 0;
   }
 
   /** For a settlement at which the first end gains this much. */

@@ -23,12 +23,20 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     return waits == null ? atCutOff() : afterWaiting(waits);
   }
 
-  /** Whether some of the dates are posted, and each is passed or is a holiday. */
+  /**
+   * Whether some of the dates are posted, and the publisher or the calendar has passed the others.
+   */
   boolean isOver() {
     List<Integer> dates = terms.dates().all();
     int reached = reached();
     return dates.stream().anyMatch(date -> !postings(date).isEmpty())
-        && dates.stream().allMatch(date -> date <= reached || !postings(date).isEmpty());
+        && dates.stream()
+            .allMatch(date -> date <= reached || hasEnded(date) || !postings(date).isEmpty());
+  }
+
+  private boolean hasEnded(int date) {
+    long end = fixings.startOf(date + 1);
+    return end != 0 && end <= fixings.height();
   }
 
   /** Whether the index has a value for a date in the last so many days of the ledger's calendar. */

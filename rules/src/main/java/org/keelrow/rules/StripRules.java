@@ -150,7 +150,7 @@ public final class StripRules implements ContractRules {
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty()
-        && new Timing(terms(params), fixings).doubt().isEmpty()
+        && OpenDoubts.of(terms(params), fixings).isEmpty()
         && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
   }
 

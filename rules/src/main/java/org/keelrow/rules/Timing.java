@@ -20,7 +20,7 @@ public record Timing(StripTerms terms, Fixings fixings) {
   /** Why opening it needs a person's yes. Empty if it does not. */
   public String doubt() {
     if (any(month -> new Pricing(month, fixings).isOver())) {
-      return "its month is posted to its end, so the settlement price is already known";
+      return "its month is over, so the settlement price is already known";
     }
     return isRehearsal() ? "" : misfit();
   }

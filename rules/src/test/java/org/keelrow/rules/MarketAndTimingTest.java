@@ -95,6 +95,24 @@ class MarketAndTimingTest {
     assertThat(market.hasOpen()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2026-01-01, 2026-01-04", "2027-01-09, 2027-01-10"})
+  void aMonthIsKnownOnceItHasEndedThoughItsLastDatesHaveNoValue(String today, String cutOff) {
+    today(today);
+    post("2025-12-24", 2_000_00);
+
+    assertThat(opensUnseen(terms(cutOff))).isFalse();
+    assertThat(new Timing(terms(cutOff), fixings).doubt()).contains("already known");
+  }
+
+  @Test
+  void trustOpensNothingAtAPriceOfNothingThoughNoValueIsPosted() {
+    today("2025-10-01");
+
+    assertThat(opensUnseen(USUAL)).isTrue();
+    assertThat(opensUnseen(terms("2026-01-04", 0))).isFalse();
+  }
+
   private boolean opensUnseen(StripTerms terms) {
     return StandardRules.FORWARD_2.mayOpenUnseen(terms.toBlob(), fixings, LEASE);
   }
@@ -115,6 +133,10 @@ class MarketAndTimingTest {
   }
 
   private static StripTerms terms(String maturity) {
+    return terms(maturity, 2_000_00);
+  }
+
+  private static StripTerms terms(String maturity, long price) {
     long cutOff = heightOf(maturity);
     PricingDates dates = PricingDates.weekdaysOf(YearMonth.of(2025, 12));
     var month =
@@ -126,7 +148,7 @@ class MarketAndTimingTest {
             cutOff,
             100,
             LotUnit.DAY,
-            2_000_00,
+            price,
             1,
             30_000_00,
             30_000_00);

@@ -105,6 +105,9 @@ class StripsTest {
 
     assertThat(scene.view(ALICE, strip).phase()).isEqualTo(ContractView.Phase.ENDED);
     assertAliceGains(strip, 1_000_00);
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(scene.view(end, strip).reason()).isEqualTo("settled at maturity");
+    }
   }
 
   @Test

@@ -43,7 +43,7 @@ class ExitCodesTest {
     keelrow("up --fast").done();
     as(
             "shipowner",
-            "policy --trust charterer --trust-publishers publisher --trust-any-price true --trust-limit 5,000,000")
+            "policy --trust charterer --trust-publishers publisher,singapore --trust-any-price true --trust-limit 5,000,000")
         .done();
   }
 
@@ -62,6 +62,27 @@ class ExitCodesTest {
         .contains("More than one contract");
     assertThat(as("charterer", "contract show " + first).done()).containsPattern("Phase +live");
     as("charterer", "contract settle " + second + " --price 15,000").done();
+  }
+
+  @Test
+  void aRepeatHasItsFirstOutcomeThoughTheIndexHasMoved() throws IOException {
+    Path marks = Files.writeString(folder.resolve("moved.csv"), "contract,price\nmoved,16100\n");
+    List<String> commands =
+        List.of(
+            "contract open buy --with shipowner --index MOVED --month 2099-03 --matures-in 30d"
+                + " --publisher singapore --lots 1 --unit day --price 16,000 --collateral 10,000"
+                + " --ref moved --request-id moved-open",
+            "contract mark moved 16,200 --request-id moved-mark",
+            "bulk mark " + marks + " --request-id moved-marks");
+    for (String value : List.of("2020-01-06,15000", "2020-01-07,13000")) {
+      Path file = folder.resolve("values.csv");
+      Files.writeString(file, "index,date,value,unit\nMOVED," + value + ",day\n");
+      as("singapore", "fixings post " + file).done();
+      await("charterer", "fixings list --index MOVED", value.split(",")[0]);
+      commands.forEach(command -> as("charterer", command).done());
+    }
+    assertThat(as("charterer", "contract mark moved 16,200 --request-id moved-anew").failed(1))
+        .contains("looks like a slip");
   }
 
   @Test

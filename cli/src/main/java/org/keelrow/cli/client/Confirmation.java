@@ -32,7 +32,8 @@ final class Confirmation {
   /** Returns only if all may be sent. */
   void require(List<Order.Part> parts, Order order) {
     Session session = order.session();
-    int doubts = confirmed ? 0 : noteDoubts(parts, session);
+    int doubts =
+        confirmed ? 0 : noteDoubts(parts.stream().map(order::underItsId).toList(), session);
     if (doubts == 0) {
       return;
     }

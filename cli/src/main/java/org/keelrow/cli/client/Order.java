@@ -163,12 +163,23 @@ public final class Order {
    *
    * @param id is added to the command's request id, so a repeat must give it again
    */
-  record Part(String label, String id, Request.Builder request) {}
+  record Part(String label, String id, Request.Builder request) {
+    private String suffix() {
+      return id.isEmpty() ? "" : "/" + id;
+    }
+  }
+
+  /** With the id under which an earlier run may have sent it. */
+  Part underItsId(Part part) {
+    return requestId.isEmpty()
+        ? part
+        : new Part(part.label, part.id, part.request.clone().setRequestId(idOf(part.suffix())));
+  }
 
   /** Sends all before any is waited for, and says how each ended. Returns only if all are done. */
   void sendAll(List<Part> parts, Function<Result, String> done) {
     List<Request> requests =
-        parts.stream().map(part -> identified(part.request, "/" + part.id)).toList();
+        parts.stream().map(part -> identified(part.request, part.suffix())).toList();
     var client = session.client();
     session.screen().effects().sending(advice());
     long giveUp = System.nanoTime() + patience.toNanos();

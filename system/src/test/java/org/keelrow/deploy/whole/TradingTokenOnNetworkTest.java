@@ -1,13 +1,17 @@
 package org.keelrow.deploy.whole;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.ErrorCode;
@@ -76,10 +80,42 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
     done("alice", "post_fixings { values { index: 'LOW' date: '2020-01-06' value: 7 unit: DAY } }");
     await(
         "the value",
-        () -> calls("alice").listFixings(FixingQuery.getDefaultInstance()).getFixingsCount() > 0);
+        () ->
+            calls("alice")
+                    .listFixings(FixingQuery.newBuilder().setIndex("LOW").build())
+                    .getFixingsCount()
+                > 0);
     String open =
         "open { peer: 'bob' terms { forward { buyer: FIRST index: 'LOW' publisher: 'alice' month: '2035-03' cut_off: 500000 lots: 1 price: 70 buyer_collateral: 100 seller_collateral: 100 } } }";
     assertThat(run(open).getDetail()).contains("over 10% worse");
+    String bare = open.replace("buyer_collateral: 100", "buyer_collateral: 0");
+    assertThat(run(bare).getDetail()).contains("over 10% worse");
+  }
+
+  @Test
+  void norDoesItEnterSuchAPriceInABlotter() throws Exception {
+    done(
+        "alice",
+        "post_fixings { values { index: 'ROW' date: '2020-01-06' value: 1000 unit: DAY } }");
+    var posted = FixingQuery.newBuilder().setIndex("ROW").build();
+    await("the value", () -> calls("alice").listFixings(posted).getFixingsCount() > 0);
+
+    assertThatThrownBy(() -> enter("R1", "buy", "11.01")).hasMessageContaining("over 10% worse");
+    assertThatThrownBy(() -> enter("R1", "sell", "8.99")).hasMessageContaining("'R1'");
+    assertThat(enter("R1", "buy", "11.00").getAdded()).isOne();
+    assertThat(enter("R2", "sell", "50.00").getAdded()).isOne();
+    calls("alice")
+        .updateToken(AccessToken.newBuilder().setId(token.getId()).setAnyPrice(true).build());
+    assertThat(enter("R3", "buy", "50.00").getAdded()).isOne();
+  }
+
+  private BlotterReceipt enter(String id, String side, String price) {
+    String csv =
+        "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n"
+            + "%s,bob,%s,ROW,2035-03,1,day,%s,10,10\n".formatted(id, side, price);
+    var upload =
+        BlotterUpload.newBuilder().setPublisher("alice").setCsv(ByteString.copyFromUtf8(csv));
+    return thief.calls().importBlotter(upload.build());
   }
 
   @Test

@@ -3,12 +3,15 @@ package org.keelrow.node.api.access;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.common.Inputs;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.contract.StepCost;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.Market;
 import org.keelrow.rules.StripOperation;
@@ -27,6 +30,8 @@ import org.keelrow.rules.StripTerms;
  */
 public record TradingLimits(Params params, boolean anyPrice) {
   private static final long BAND_PPM = Policy.DEFAULT.trading().markBandPpm();
+  private static final String TOO_BAD =
+      "is over 10% worse than the published one, which needs the role ADMIN";
 
   public static boolean applyTo(Caller caller) {
     return caller.token().getRole() == Role.TRADING;
@@ -55,6 +60,15 @@ public record TradingLimits(Params params, boolean anyPrice) {
     return token.toBuilder().setAtRisk(saved + earlier).build();
   }
 
+  /** Refuses a blotter's row at a price at which the token could not open its trade. */
+  public static void weighRow(
+      Caller caller, String id, StripTerms terms, boolean buying, Fixings fixings) {
+    Side end = buying ? terms.first().buyer() : terms.first().buyer().other();
+    Refusal.FORBIDDEN.unless(
+        caller.token().getAnyPrice() || !new Market(terms, fixings, BAND_PPM).isOpenAgainst(end),
+        "the price of " + Inputs.quoted(id) + " " + TOO_BAD);
+  }
+
   private long weigh(Deal deal) {
     Step step = deal.step();
     Refusal.FORBIDDEN.unless(
@@ -63,19 +77,18 @@ public record TradingLimits(Params params, boolean anyPrice) {
             || StripRules.isStripOrForward(deal.terms().rules()),
         "a trading token deals only in forwards; this needs the role ADMIN");
     Refusal.FORBIDDEN.unless(
-        step == null || anyPrice || isWithinTheBand(deal, step),
-        "the price is over 10% worse than the published one, which needs the role ADMIN");
+        step == null || anyPrice || isWithinTheBand(deal, step), "the price " + TOO_BAD);
     return StepCost.of(deal, params).total();
   }
 
   /** A change of collateral has no price, and counts against the limit for all that it moves. */
   private static boolean isWithinTheBand(Deal deal, Step step) {
-    if (deal.effect().gainOf(deal.side()) >= 0) {
-      return true;
-    }
     Market market = new Market(StripTerms.of(deal.terms().params()), deal.fixings(), BAND_PPM);
     if (deal.opens()) {
-      return market.hasOpen();
+      return !market.isOpenAgainst(deal.side());
+    }
+    if (deal.effect().gainOf(deal.side()) >= 0) {
+      return true;
     }
     StripState now = StripState.of(deal.version().state());
     return step.kind() == Step.Kind.SETTLE

@@ -99,6 +99,13 @@ public final class Blotters implements AutoCloseable {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
     if (TradingLimits.applyTo(caller)) {
+      var fixings = host.directory().datedFixings(host.network().params().blockMs());
+      for (TradeNote row : change.changes()) {
+        if (change.starts(row)) {
+          TradingLimits.weighRow(
+              caller, row.id(), change.terms(row), row.trade().buying(), fixings);
+        }
+      }
       count(
           caller, account, List.of(), change.riskAtRate(change.changes(), host.network().params()));
     }

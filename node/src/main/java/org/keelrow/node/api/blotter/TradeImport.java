@@ -125,6 +125,10 @@ final class TradeImport {
     return commitments.containsKey(change.id());
   }
 
+  StripTerms terms(TradeNote change) {
+    return matching.terms(change.trade());
+  }
+
   Iterable<String> tradeIds() {
     return tradeIds;
   }

@@ -15,11 +15,10 @@ import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Market;
-import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.OpenDoubts;
 import org.keelrow.rules.StripOperation;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
-import org.keelrow.rules.Timing;
 
 /**
  * Why a deal in a forward needs a person's yes, in words, or else the empty text. The end that asks
@@ -36,12 +35,9 @@ record ForwardDoubts(StripTerms terms, Fixings fixings) {
   }
 
   String ofOpen() {
-    return Stream.of(
-            terms.first().price() == 0
-                ? "its price is 0"
-                : unless(market().hasOpen(), terms.opening()),
-            new Timing(terms, fixings).doubt(),
-            StandardRules.BOOK.named(terms.rules()).doubt(terms.toBlob(), fixings))
+    return Stream.concat(
+            Stream.of(unless(market().hasOpen(), terms.opening())),
+            OpenDoubts.of(terms, fixings).stream())
         .filter(words -> !words.isEmpty())
         .collect(joining("; "));
   }

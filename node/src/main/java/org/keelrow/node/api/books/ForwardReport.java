@@ -128,7 +128,8 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
   private void addOutcome(Contract.Builder shown, ContractView view, StripState state) {
     ForwardTerms terms = strip.first();
     if (!view.reason().equals(ContractView.BY_AGREEMENT)
-        && strip.months().stream().allMatch(this::hasMatured)
+        && state.holdings(strip).stream()
+            .allMatch(month -> month.lots() == 0 || hasMatured(month.terms()))
         && state.gainAt(strip, month -> byIndex(month.terms(), state).getPrice())
             == view.side().pick(shown.getValue(), -shown.getValue())) {
       shown.setOutcome(

@@ -1,6 +1,7 @@
 package org.keelrow.node.api.books;
 
 import java.util.function.BiFunction;
+import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.DoubtQuery;
 import org.keelrow.api.v1.Doubts;
@@ -12,10 +13,13 @@ import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.MarkTrace;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
@@ -33,6 +37,9 @@ public record RequestDoubts(Host host, Names names, int account) {
 
   private String of(Request request) {
     try {
+      if (isRepeat(request)) {
+        return "";
+      }
       return switch (request.getCommandCase()) {
         case OPEN -> of(request.getOpen().getTerms());
         case UPDATE -> of(request.getUpdate());
@@ -48,6 +55,23 @@ public record RequestDoubts(Host host, Names names, int account) {
       // Sending it says what is wrong with it or, for a repeat, how it has ended.
       return "";
     }
+  }
+
+  /**
+   * A request under an id that the party has starts nothing, so today's market is beside the point.
+   */
+  private boolean isRepeat(Request request) {
+    String id = Inputs.text("request_id", request.getRequestId(), RequestIds.MAX_BYTES);
+    if (id.isEmpty()) {
+      return false;
+    }
+    Views views = host.views(account);
+    if (!MarkAges.mayBeMark(request)) {
+      return views.knows(id);
+    }
+    ContractView view = Listings.named(views, request.getUpdate().getContract());
+    return views.knows(id)
+        || (view != null && views.traceOf(id, view.address()) == MarkTrace.FOUND);
   }
 
   private String of(Terms terms) {

@@ -199,7 +199,7 @@ final class ContractOutcomes {
       contract.waits.optionEnded();
     }
     if (step.kind() == Step.Kind.SETTLE) {
-      contract.explain(StepEvents.howSettled(step, asked));
+      contract.explain(StepEvents.howSettled(c, contract, step, asked));
     }
     if (!version.settled()) {
       Resizes.onStep(c, contract, before, step, mayRestart);

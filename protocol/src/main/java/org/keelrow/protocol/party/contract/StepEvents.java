@@ -24,14 +24,14 @@ final class StepEvents {
     List<Untold> events = List.of();
     for (Step step : steps) {
       if (!ContractRepeats.isMark(c, contract, step)) {
-        events = ShortLived.add(events, of(contract, version, step, opens));
+        events = ShortLived.add(events, of(c, contract, version, step, opens));
       }
     }
     return events;
   }
 
-  static String howSettled(Step step, boolean asked) {
-    return !asked && Contracts.isAtMaturity(step)
+  static String howSettled(ContractContext c, ContractState contract, Step step, boolean asked) {
+    return (asked ? DueOperations.isDue(c, contract, step) : Contracts.isAtMaturity(step))
         ? "settled at maturity"
         : ContractView.BY_AGREEMENT;
   }
@@ -79,7 +79,11 @@ final class StepEvents {
   }
 
   private static Untold of(
-      ContractState contract, ContractVersion version, Step step, boolean opens) {
+      ContractContext c,
+      ContractState contract,
+      ContractVersion version,
+      Step step,
+      boolean opens) {
 
     long number = version.number();
     long gain = contract.side.pick(version.gain(), -version.gain());
@@ -92,7 +96,7 @@ final class StepEvents {
               number,
               Event.Kind.CONTRACT_SETTLED,
               gain,
-              howSettled(step, contract.asks.get(StepId.of(step)) != null));
+              howSettled(c, contract, step, contract.asks.get(StepId.of(step)) != null));
     };
   }
 }

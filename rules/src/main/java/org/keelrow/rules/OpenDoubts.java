@@ -1,0 +1,19 @@
+package org.keelrow.rules;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.keelrow.protocol.rules.Fixings;
+
+/** What makes an open need a person's yes, whatever the band. Trust approves none of it. */
+public final class OpenDoubts {
+  private OpenDoubts() {}
+
+  public static List<String> of(StripTerms terms, Fixings fixings) {
+    return Stream.of(
+            terms.first().price() == 0 ? "its price is 0" : "",
+            new Timing(terms, fixings).doubt(),
+            StandardRules.BOOK.named(terms.rules()).doubt(terms.toBlob(), fixings))
+        .filter(words -> !words.isEmpty())
+        .toList();
+  }
+}
