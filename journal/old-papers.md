@@ -18,9 +18,12 @@ Each mutation puts back a rule of 0.7.0. `sim/mutate` found each by its own sear
 
 | mutation | check that fails | first seed |
 |---|---|---|
-| `r8-pack-lease` | `DEFENCES_KEPT` | 281 |
-| `r8-pack-contract` | `DEFENCES_KEPT` | 281 |
+| `r8-pack-lease` | `DEFENCES_KEPT` | 90 |
+| `r8-pack-contract` | `DEFENCES_KEPT` | 90 |
 | `claim-acts-twice` | `ACTS_ONCE` | 857 |
+
+The search missed `thaw-before-expiry` in 6,000 seeds, of which few run under edition 3, so that mutation names a scripted test. With no mutation,
+`sim/run --count 12000` passed, and so did the 6,330 schedules of `sim/run --copies --from 13000 --count 40000`.
 
 Seed 6958 also showed what had only been read: under edition 3, a copy of a hub's `ClaimLease` claims a later pot, for a second fee of a cent. Edition 4 refuses
 it, and edition 3 cannot change. So the count of a hub's fees allows for copies of the three items that [seam-1](bugs/seam-1.md) names, under edition 3 alone.

@@ -9,6 +9,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
@@ -23,9 +24,17 @@ import org.keelrow.protocol.message.ContractMessage;
 class OwnClaimsTest {
   private final List<Tx> claims = new ArrayList<>();
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aCopyOfAClaimDoesNothingAfterTheThaw(int edition) {
+  @Test
+  void theLedgerRefusesACopyOfAClaimAfterTheThaw() {
+    sendACopyAfterTheThaw(4);
+  }
+
+  @Test
+  void underEdition3TheThawWaitsUntilTheClaimHasExpired() {
+    sendACopyAfterTheThaw(3);
+  }
+
+  private void sendACopyAfterTheThaw(int edition) {
     Scene scene = under(edition);
     Hash contract = thawATornOpen(scene);
     Clients.Request payment = scene.pay(BOB, contract, 5_000_00);
