@@ -1,17 +1,14 @@
-# teller-1: After any standstill of the ledger, `keelrow events` gives every earlier event a wrong time, for good
+# teller-1: after a standstill of the ledger, `keelrow events` gave earlier events a wrong time
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+**Found by** a model that tested real processes. It paused the replicas for 45 s. The statement still dated an earlier transfer 23:53:41, and `events`
+now said 23:54:26.
 
-**Severity:** wrong answer. **Takes:** one ordinary fault (the ledger makes no blocks for a while).
+**Cause.** The command counted back from the present, with every block at its usual length, although each event carries its block's time. The console's
+latest events did the same.
 
-**Promise:** G1 (a pause may cost time, but never a right answer), and B1 and B3 (the statement agrees with the events, and a row's time is its block's).
+**Fix.** Both print the event's own time. For other past heights, such as a fixing's or a pot's, clients have only the height. They now say "at least 20 s
+ago" with the block, and give no date. The exact time there would need a new field in each of those messages.
 
-**Steps.** Transfer $50,000. Pause the replicas for 45 s, and resume them. Run `keelrow events` and `keelrow statement`.
+**Test.** `PastTimesTest`.
 
-**Got.** Before the pause both date the transfer 23:53:41. Afterwards the statement still does, and `events` prints 23:54:26 under "time (UTC)". By the code the error is the sum of all standstills since the event, so a night's outage moves payments to another day.
-
-**Cause.** `MoneyCommands.withEvents` prints `Times.clock(height)`: this machine's clock, less the blocks since then at their usual length. It ignores the ledger's block times, which the node's `BlockClock` has. By reading, `--follow` takes its `Times` once, so events after a standstill are dated too early, and `Times.when` and `relative` misdate any past height. It is a relative of caller-7 and wild-4, but here every clock and height is right.
-
-**A fix must** print the block's own time for anything in the past.
-
-**Runs.** It showed in 2 of 2, and the control held.
+**Cost.** A past height that is not an event's no longer shows a date.

@@ -1,17 +1,15 @@
-# teller-4: After the replicas' clocks were wrong, a day's statement does not add up to its closing balance
+# teller-4: after the replicas' clocks were wrong, a day's statement did not add up
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+**Found by** a model that tested real processes. Two replicas' clocks were two days back during a transfer of $50,000. The day's closing balance was then
+$50,000.01 below its opening balance and rows, and nothing said why.
 
-**Severity:** wrong answer. **Takes:** wrong clocks on two of three replicas for a few seconds, as from one bad time server.
+**Cause.** A statement of some days leaves out events in their middle that are dated on other days, but its balances count them.
 
-**Promise:** B1 and B5: a statement has every movement between its opening and closing balances, to the cent.
+**Fix.** A row `OTHER_DAYS` stands for them, with their sum for each account.
 
-**Steps.** Transfer $100. Set two replicas' clocks back two days, and transfer $50,000. Put them right, and transfer $200. Run `keelrow statement --from TODAY`.
+**Other options.** Showing their own rows would book each gain in two days' statements, and the earlier day would get two whole days of rows. Keeping
+times from going back would change rows that users already have.
 
-**Got.** The closing balance is $50,000.01 below the opening balance plus the rows. The command exits with 0, and nothing says that a row is left out. In the control the clocks are right.
+**Test.** `ResultsTest.aRowStandsForWhatWrongClocksDatedOnOtherDays`.
 
-**Cause.** `EventRange.within` makes gaps of events that are dated on other days. `Statement.show` drops their rows, but `Statement.sum` counts them in the balances.
-
-**A fix must** show those rows, or one that stands for them, or keep the times in the books from going back.
-
-**Runs.** It showed in 2 of 2, and the control held.
+**Cost.** A program that reads statements may meet a new kind of row, whose columns for the parts are empty, as a balance's are.

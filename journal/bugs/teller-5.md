@@ -1,15 +1,14 @@
-# teller-5: A node without a rules jar says "Your node collects at maturity", gives block 0 for it, and does not collect
+# teller-5: a node without a contract's rules never collected its pot
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+**Found by** a model that tested real processes. With the other end off and the jar lost, `contract settle-alone` said that the node collects at
+maturity, at block 0. Nothing was collected.
 
-**Severity:** wrong answer, and money stays locked. **Takes:** an operator's slip (a lost jar), with the other end off.
+**Cause.** A node asks the ledger to pay a frozen contract's pot once the contract is mature, and without the rules it never was. The command printed the
+API's 0 for an unknown maturity as a time.
 
-**Promise:** `contract settle-alone` "pays at maturity", and G1. writing-rules.md allows a freeze without the jar and admits the zeros in listings, but not that the pot is never collected.
+**Fix.** A node that cannot tell asks the ledger, which has the rules, and repeats that once a window. An early request is refused and costs nothing.
+The command line no longer prints a height of 0 as a time.
 
-**Steps.** Open a `deposit.1` of $60,000. Stop the other end. Restart this node without the jar, and run `keelrow contract settle-alone`. Wait until 50 s (about seven windows) past maturity.
+**Test.** `MissingRulesTest.itCollectsAloneAtMaturity`.
 
-**Got.** It exits with 0, and says that the node collects at maturity, at block 0. Nothing is collected. In the control the node keeps its jar.
-
-**Cause.** `ViewMapping.show` gives a maturity of 0 without the rules, which `ContractCommands.settleAlone` prints as a time. `ContractReading.isMature` is false without them (ADMITTED.md), so the node never asks the ledger, which has the jar, to pay.
-
-**Runs.** It showed in 2 of 2, and the control held.
+**Cost.** One refused item a window for each such contract, until it matures or the jar is back.

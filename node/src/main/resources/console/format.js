@@ -114,7 +114,7 @@ function span(ms) {
   return `${Math.ceil(ms / MS.s)} s`;
 }
 
-/** The ledger has no wall clock, so times are estimates from its height and block interval. */
+/** Estimates from the height and the block interval. The ledger may have stood still since a past block. */
 export const clock = {
   height: 0,
   blockMs: 1,
@@ -125,7 +125,7 @@ export const clock = {
   relative(block) {
     const ahead = Number(block) - this.height;
     if (ahead === 0) return 'now';
-    return ahead > 0 ? `in ${this.length(ahead)}` : `${this.length(-ahead)} ago`;
+    return ahead > 0 ? `in ${this.length(ahead)}` : `at least ${this.length(-ahead)} ago`;
   },
   /** For what has happened, which may be in a block newer than the height known here. */
   ago(block) {

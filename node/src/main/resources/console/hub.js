@@ -31,7 +31,7 @@ async function capital(party) {
     tiles(
       ['Free', usable(summary), `in ${plural(summary.channels, 'channel')}`],
       ['Lent', dollars(summary.lent), `in ${plural(summary.leases, 'lease')}`],
-      ['Being installed', dollars(summary.installing), `in ${plural(summary.installing_leases, 'lease')}`],
+      ['Being installed', dollars(BigInt(summary.installing) + BigInt(summary.half_signed)), `in ${plural(summary.installing_leases, 'lease')}`],
       ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
       ['On the ledger', dollars(summary.ledger.free), `${dollars(summary.fee_reserve)} covers leaving every lease and channel`]),
   ];

@@ -3,6 +3,7 @@
 import { call, shared, statement } from './api.js';
 import { html } from './dom.js';
 import { clock, dollars, plural, readDollars, shortId, words } from './format.js';
+import { timeOf } from './history.js';
 import { action, ask } from './forms.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
@@ -33,7 +34,7 @@ export const moneyView = (party) => [
   eventsPanel(party),
 ];
 
-export const usable = (summary) => dollars(BigInt(summary.free) - BigInt(summary.closing));
+export const usable = (summary) => dollars(BigInt(summary.free) - BigInt(summary.closing) - BigInt(summary.half_signed));
 
 export const feeWarning = (summary) =>
   summary.low_on_fees &&
@@ -50,7 +51,7 @@ async function totals(party) {
   return [feeWarning(summary), tiles(
     ['Free in channels', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
-    ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing)), `and ${dollars(summary.reserved)} for interest`],
+    ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing) + BigInt(summary.half_signed)), `and ${dollars(summary.reserved)} for interest`],
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
     ['Leaving channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
     ['In handed-off contracts', dollars(summary.in_pots), 'at their stakes'],
@@ -77,7 +78,7 @@ export function channelsPanel(party, width) {
     content: paged('ListChannels', 'channels', { party }, (channels) =>
       table(channels, {
         With: (row) => [row.peer.name, html('small', {}, `channel ${row.id}`)],
-        '>Free': (row) => [dollars(row.free), html('small', {}, `theirs ${dollars(row.peer_free)}`),
+        '>Free': (row) => [dollars(BigInt(row.free) - BigInt(row.half_signed)), html('small', {}, `theirs ${dollars(row.peer_free)}`),
           row.dispute?.kind === 'LONE_WITHDRAWAL' ? html('small', {}, `${row.dispute.sender.name} is withdrawing alone`)
           : row.free < 0 && html('small', {}, 'withdrawn ahead of repayment')],
         '>Proxies': (row) => `${row.proxies}`,
@@ -112,7 +113,7 @@ export const eventsPanel = (party) =>
       const after = Math.max(0, (await shared('GetSummary', { party })).last_event - EVENTS_SHOWN);
       const { events } = await call('ListEvents', { party, page_size: EVENTS_SHOWN, after });
       return table(events.reverse(), {
-        When: (event) => [clock.ago(event.height), event.or_earlier && ' or earlier'],
+        When: timeOf,
         What: ({ kind, text }) => (kind === 'ASK_REJECTED' && WITHDRAWAL.test(text) ? 'ask withdrawn' : words(kind)),
         About: ({ kind, subject: id, trade }) =>
           trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })

@@ -48,6 +48,8 @@ enum Check {
   BOOKS_AGREE,
   /** A request acted twice, or its client was told something that is not so. */
   REPLIES_TRUE,
+  /** A party's totals differ from its records, or money is not back by the height that it gave. */
+  REPORTS_TRUE,
   PROGRESS;
 
   /** A failed check. */

@@ -73,6 +73,16 @@ class CollateralAlertsTest {
     assertThat(warnings(BOB)).map(Event::subject).containsExactly(small, contract);
   }
 
+  @Test
+  void aTopUpIsWarnedOfAgain() {
+    publish(-JUST_PAST);
+    Blob more = new ForwardOperation.Collateral(2 * STAKE, STAKE).toBlob();
+    scene.done(scene.clients.ask(ALICE, new Command.Update(contract, more)));
+    world.run(3);
+    publish(-2 * JUST_PAST);
+    assertThat(warnings(BOB)).map(Event::amount).containsExactly(10 * JUST_PAST, 20 * JUST_PAST);
+  }
+
   private void publish(long... moves) {
     for (long move : moves) {
       world.chain.submitNow(

@@ -213,6 +213,10 @@ final class Host {
         process -> process.give(engine -> engine.onBulkUpdate(account, ticket, requestId, update)));
   }
 
+  boolean isRetired() {
+    return retired;
+  }
+
   boolean isWorking() {
     return current != null && current.isWorking();
   }

@@ -131,6 +131,21 @@ class LoneWithdrawalsTest {
   }
 
   @Test
+  void moneyThatHasBeenWithdrawnAloneIsNotLockedAgainByAClaim() {
+    Hash lease = lend();
+    emptyTheHubsSide();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(5 * WINDOW);
+    scene.clients.ask(HUB, new Command.CloseChannel(id, ""));
+    for (int block = 0; block < 3 * WINDOW; block++) {
+      world.run(1);
+      assertThat(world.host(HUB).leases()).allMatch(shown -> shown.withdrawn() == shown.locked());
+    }
+    assertThat(channel().closed()).isTrue();
+  }
+
+  @Test
   void interestAloneIsWithdrawnOnceItIsOverdue() {
     Hash lease = lend();
     world.host(ALICE).kill();

@@ -70,6 +70,17 @@ class MissingRulesTest {
     scene.audit();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void itCollectsAloneAtMaturity(int end) {
+    Hash balance = scene.open(2 * LEASE);
+    scene.world.host(ALICE + BOB - end).kill();
+    restartWith(NO_BALANCES, end);
+    scene.done(scene.clients.ask(end, new Command.Freeze(balance)));
+    scene.world.run(3 * LEASE);
+    assertThat(scene.view(end, balance).payout()).isEqualTo(Scene.STAKE);
+  }
+
   @Test
   void aPaymentWaitsUntilTheRulesAreBack() {
     Hash balance = scene.open(2 * LEASE);

@@ -67,6 +67,7 @@ final class Schedule {
     }
     world.run(world.plan.blocks());
     faults.heal();
+    new ReportAudit(world).watch();
     new CashOut(world, clients).tradeAgain();
     world.runUntil(Long.MAX_VALUE, () -> !cheats.isActive());
     harms.checkPaths();

@@ -149,6 +149,22 @@ class WakingEndTest {
     assertThat(channel().isUsable()).isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void whatItPromisesOnWakingAllowsForItsWaits(Absence absence) {
+    beOwedAPayout();
+    world.run(leave(absence, NAP) + 3 - world.height());
+    assertRefundedBy(world.host(ALICE).leases().getFirst().backBy());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatItPromisesOnWakingToATornOpenAllowsForItsWaits(Absence absence) {
+    tearAnOpen();
+    world.run(leave(absence, NAP) + 3 - world.height());
+    assertRefundedBy(world.host(ALICE).leases().getFirst().backBy());
+  }
+
   private LeaseView tearAnOpen() {
     world.run(PATIENCE);
     isLost = letter -> letter.to() == ALICE && letter.message() instanceof LeaseMessage.Signatures;

@@ -31,7 +31,7 @@ public final class ChannelCommands {
       table.row(
           channel.getId(),
           channel.getPeer().getName(),
-          Dollars.of(channel.getFree()),
+          Dollars.of(usable(channel)),
           Dollars.of(channel.getPeerFree()),
           Dollars.of(channel.getHolds()),
           Words.number(channel.getProxies()),
@@ -67,7 +67,10 @@ public final class ChannelCommands {
         "Transferred",
         Split.newBuilder().setFirst(channel.getNet()).setSecond(-channel.getNet()).build());
     addSplit(sides, channel, "Locked or handed off", channel.getLocked());
-    sides.row("Free", Dollars.of(channel.getFree()), Dollars.of(channel.getPeerFree()));
+    sides.row("Free", Dollars.of(usable(channel)), Dollars.of(channel.getPeerFree()));
+    if (channel.getHalfSigned() > 0) {
+      sides.row("Half signed", Dollars.of(channel.getHalfSigned()));
+    }
     session.print(
         channel,
         screen -> {
@@ -144,5 +147,9 @@ public final class ChannelCommands {
         name,
         Dollars.of(first ? split.getFirst() : split.getSecond()),
         Dollars.of(first ? split.getSecond() : split.getFirst()));
+  }
+
+  private static long usable(Channel channel) {
+    return channel.getFree() - channel.getHalfSigned();
   }
 }

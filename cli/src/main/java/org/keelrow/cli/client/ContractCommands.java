@@ -326,8 +326,8 @@ public final class ContractCommands {
     order.send(
         Request.newBuilder().setFreeze(FreezeContract.newBuilder().setContract(contract.getId())),
         _ ->
-            "The claim is on the ledger. Your node collects at maturity, "
-                + order.session().times().when(contract.getMaturity())
+            "The claim is on the ledger. Your node collects at maturity"
+                + (contract.getMaturity() == 0 ? "" : ", " + order.session().times().when(contract.getMaturity()))
                 + ".");
   }
 

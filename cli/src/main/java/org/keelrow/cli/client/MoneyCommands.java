@@ -93,11 +93,11 @@ public final class MoneyCommands {
                 "the fee reserve is " + Dollars.of(summary.getFeeReserve()))
             .row(
                 "Free in channels",
-                Dollars.of(summary.getFree() - summary.getClosing()),
+                Dollars.of(summary.getFree() - summary.getClosing() - summary.getHalfSigned()),
                 Words.count(summary.getChannels(), "channel"))
             .row(
                 "Being installed",
-                Dollars.of(summary.getInstalling()),
+                Dollars.of(summary.getInstalling() + summary.getHalfSigned()),
                 Words.count(summary.getInstallingLeases(), "lease"))
             .row(
                 HubCommands.isHub(summary) ? "Lent" : "Collateral in leases",
@@ -227,7 +227,6 @@ public final class MoneyCommands {
           Optional<Long> after,
       @Option(names = "--follow", description = "Go on printing new events") boolean follow,
       @Mixin Session session) {
-    Times times = session.times();
     long last = session.summary().getLastEvent();
     var query =
         EventQuery.newBuilder()
@@ -240,7 +239,7 @@ public final class MoneyCommands {
       EventPage page =
           follow ? awaitEvents(session, query.build()) : session.calls().listEvents(query.build());
       if (page.getEventsCount() > 0) {
-        session.print(page, screen -> screen.show(withEvents(table, page, times)));
+        session.print(page, screen -> screen.show(withEvents(table, page)));
         table.goOn();
       } else if (!follow) {
         session.print(page, screen -> screen.say("No events."));
@@ -267,13 +266,13 @@ public final class MoneyCommands {
     }
   }
 
-  private static Table withEvents(Table table, EventPage page, Times times) {
+  private static Table withEvents(Table table, EventPage page) {
     for (PartyEvent event : page.getEventsList()) {
       boolean moved = event.getChange() != 0;
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
       table.row(
           event.getNumber(),
-          times.clock(event.getHeight()) + (event.getOrEarlier() ? " or earlier" : ""),
+          timeOf(event) + (event.getOrEarlier() ? " or earlier" : ""),
           Words.of(event.getKind()),
           Words.id(event.getSubject()),
           place,
@@ -281,6 +280,11 @@ public final class MoneyCommands {
           event.hasPayment() ? noteOf(event) : event.getText());
     }
     return table;
+  }
+
+  /** A ledger at edition 1 keeps no times. */
+  static String timeOf(PartyEvent event) {
+    return event.getTime().isEmpty() ? "block " + Words.number(event.getHeight()) : Times.clock(event.getTime());
   }
 
   private static String noteOf(PartyEvent event) {

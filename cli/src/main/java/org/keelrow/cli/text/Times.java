@@ -48,25 +48,33 @@ public record Times(Instant now, long height, int blockMs) {
     return span(lengthOf(count));
   }
 
-  /** "in 47 h", "now" or "20 s ago". */
+  /** "in 47 h", "now" or "at least 20 s ago", since the ledger may have stood still meanwhile. */
   public String relative(long block) {
     if (block == height) {
       return "now";
     }
-    return block > height ? "in " + blocks(block - height) : blocks(height - block) + " ago";
+    return block > height ? "in " + blocks(block - height) : "at least " + blocks(height - block) + " ago";
   }
 
-  /** "in 47 h (block 86,412)", with the date too once it is counted in days. */
+  /** "in 47 h (block 86,412)", with the date too if it is days ahead. The API gives 0 for "not known". */
   public String when(long block) {
+    if (block == 0) {
+      return "not known";
+    }
     Duration away = lengthOf(block - height);
     String date =
-        away.abs().toDays() > 2 ? LocalDate.ofInstant(now.plus(away), ZoneOffset.UTC) + ", " : "";
+        away.toDays() > 2 ? LocalDate.ofInstant(now.plus(away), ZoneOffset.UTC) + ", " : "";
     return relative(block) + " (" + date + "block " + Words.number(block) + ")";
   }
 
-  /** In UTC, if every block between then and now takes its usual time. */
+  /** When a block is due in UTC, if every one until then takes its usual time. */
   public String clock(long block) {
     return CLOCK.format(now.plus(lengthOf(block - height)));
+  }
+
+  /** A time as the API gives it, in the same form. */
+  public static String clock(String time) {
+    return CLOCK.format(Instant.parse(time));
   }
 
   /** Rounded up, and no more than a policy can hold. */

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.command;
 
+import org.keelrow.protocol.crypto.Hash;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.ChannelVersion;
@@ -12,6 +14,8 @@ import org.keelrow.protocol.doc.Side;
  * @param version the latest that counts
  * @param signed the latest complete version; null while that is version 0
  * @param free this party's free balance, less a withdrawal that it has signed; 0 once closed
+ * @param halfSigned the part of {@code free} that a version which does not count yet would take
+ * @param changing the leases whose proxies such versions change
  * @param owed what the closed channel will pay this party if a pending hand-off comes back
  * @param withdrawing what that withdrawal takes, until it is in a block or expires
  * @param pendingVersions how many versions it has signed that are not complete
@@ -26,6 +30,8 @@ public record ChannelView(
     @Nullable Cosigned<ChannelVersion> signed,
     long free,
     long peerFree,
+    long halfSigned,
+ List<Hash> changing,
     long owed,
     long withdrawing,
     long withdrawalExpiry,

@@ -23,6 +23,7 @@ import org.keelrow.protocol.chain.Status;
  * @param trustUsed how much of its limit on trust is at stake or has been lost
  * @param closing the part of {@code free} that is being withdrawn, or is in channels which are
  *     being closed
+ * @param halfSigned the part of {@code free} that versions which do not count yet would take
  * @param owed what closed channels have been too short to pay it, and may yet pay
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
@@ -52,6 +53,7 @@ public record Summary(
     Policy policy,
     long trustUsed,
     long closing,
+    long halfSigned,
     long owed,
     long inPots,
     int unjudgedPots,

@@ -164,7 +164,7 @@ public final class Party {
       time.cannotSave();
       c.self.uptime.wasAbsent(height, c.params.window() + 1L, c.margins);
     } else if (first || skipped) {
-      c.self.uptime.wasAbsent(height, 0, c.margins);
+      c.self.uptime.resumed(height, 0, c.margins);
     }
   }
 
@@ -356,9 +356,9 @@ public final class Party {
     // A start finds visits that were made long ago, since a visit alone is not saved.
     long asleepBy = c.height() - c.margins.wakingWait();
     if (behind && asleepBy >= c.startedAt() && hasWorkFrom(asleepBy)) {
-      c.self.uptime.wasAbsent(c.height(), c.margins.wakingWait() + 1, c.margins);
+      c.self.uptime.resumed(c.height(), c.margins.wakingWait() + 1, c.margins);
     } else if (behind && time.blocksBehind() <= c.margins.patience()) {
-      c.self.uptime.wasAbsent(c.height(), 0, c.margins);
+      c.self.uptime.resumed(c.height(), 0, c.margins);
     } else {
       c.self.uptime.ran(c.height(), c.margins);
     }

@@ -74,10 +74,12 @@ final class Summaries {
     long free = 0;
     long closing = 0;
     long owed = 0;
+ long halfSigned = 0;
     int open = 0;
     for (ChannelFacts channel : machines.channels.all()) {
       if (!channel.status().closed()) {
         long own = channel.ownFree();
+ halfSigned += channel.halfSigned();
         free += own + channel.withdrawing();
         closing += channel.withdrawing() + (channel.isUsable() ? 0 : own);
         open++;
@@ -107,6 +109,7 @@ final class Summaries {
         c.policy(),
         machines.contracts.trustUsed(),
         closing,
+        halfSigned,
         owed,
         leases.inPots(),
         leases.unjudgedPots(),

@@ -76,6 +76,12 @@ public final class MoneyReport {
                     ? "the lone withdrawal's window to end"
                     : "the neighbour's signature and a block, or else its expiry"),
         Math.max(view.withdrawalExpiry(), window == null ? 0 : window.end()));
+    if (view.halfSigned() > 0) {
+      add(lock(Lock.Kind.CHANNEL, view.halfSigned()).setId(id)
+          .setWhy("in a half-signed version of the channel with " + names.nameOf(view.peer()))
+          .setWaitingFor("the neighbour to sign or replace it, or else the channel to close"),
+          views.halfSignedBackBy(view, clock.height()));
+    }
     if (view.claiming()) {
       add(
           lock(Lock.Kind.CHANNEL, view.free())

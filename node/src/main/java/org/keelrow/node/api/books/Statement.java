@@ -37,6 +37,13 @@ public final class Statement {
   /** Events, each with its account's balance after it. */
   private record Chunk(List<Event> events, long[] balances) {}
 
+  /** What a run of events that are dated on other days did to one account. */
+  private record LeftOut(long change, long balance) {
+    LeftOut then(LeftOut later) {
+      return new LeftOut(change + later.change, later.balance);
+    }
+  }
+
   private final Host host;
   private final Names names;
   private final int account;
@@ -187,9 +194,17 @@ public final class Statement {
 
   private String show(Chunk chunk, EventRange range) {
     StatementRows rows = rows(chunk.events.size());
+    Map<Integer, LeftOut> leftOut = new TreeMap<>();
     for (int i = 0; i < chunk.balances.length; i++) {
-      if (!range.leavesOut(chunk.events.get(i).number())) {
-        rows.addEvent(chunk.events.get(i), chunk.balances[i]);
+      Event event = chunk.events.get(i);
+      if (!range.leavesOut(event.number())) {
+        rows.addEvent(event, chunk.balances[i]);
+        continue;
+      }
+      leftOut.merge(event.channel(), new LeftOut(event.change(), chunk.balances[i]), LeftOut::then);
+      if (i + 1 == chunk.balances.length || !range.leavesOut(event.number() + 1)) {
+        leftOut.forEach((channel, sum) -> rows.addOtherDays(event.number(), channel, sum.change, sum.balance));
+        leftOut.clear();
       }
     }
     return rows.text();

@@ -95,6 +95,19 @@ final class StatementRows {
     csv.append(",,,,,,,,,,").append(END);
   }
 
+  /** Stands for events that are left out, so that the rows still lead to the closing balance. */
+  void addOtherDays(long lastEvent, int channel, long change, long balance) {
+    if (change != 0) {
+      csv.append(lastEvent).append(",,,");
+      addAccount(channel);
+      csv.append("OTHER_DAYS,,");
+      addDollars(change);
+      csv.append(',');
+      addDollars(balance);
+      csv.append("movements that the ledger dated on other days,,,,,,,,,,").append(END);
+    }
+  }
+
   String text() {
     return csv.toString();
   }

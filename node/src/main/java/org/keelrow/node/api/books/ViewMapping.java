@@ -50,7 +50,7 @@ public record ViewMapping(Host host, Names names) {
             .setEnd(end(view.side()))
             .setStage(stageOf(status))
             .setVersion(view.version().number())
-            .setFree(view.free())
+            .setFree(view.free()).setHalfSigned(view.halfSigned())
             .setPeerFree(view.peerFree())
             .setNet(view.version().net())
             .setLocked(split(view.version().locked()))

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.commands;
 
+import org.keelrow.protocol.chain.Status;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -284,6 +286,20 @@ class ResultsTest extends ScriptedApiTestBase {
         .filteredOn(line -> line.contains("LEDGER_BALANCE"))
         .map(line -> line.substring(line.lastIndexOf(',') + 1))
         .containsExactly("yes", "");
+  }
+
+  @Test
+  void aRowStandsForWhatWrongClocksDatedOnOtherDays() throws Exception {
+    long noon = Instant.parse("2030-01-10T12:00:00Z").toEpochMilli();
+    host.directory().times().add(new Status.Time(1, noon));
+    host.directory().times().add(new Status.Time(2, noon - Duration.ofDays(2).toMillis()));
+    host.directory().times().add(new Status.Time(4, noon + 6000));
+    host.events = LongStream.rangeClosed(1, 4).mapToObj(n -> new Event(n, n, Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, n, 0, 0, "")).toList();
+    String csv = http("/statement.csv?party=alice&from=2030-01-10", host.operatorToken(), null).body();
+    assertThat(csv.lines().skip(1).map(line -> line.split(",", -1)))
+        .allMatch(cells -> cells.length == 21)
+        .map(cells -> String.join(",", cells[5], cells[7], cells[9]))
+        .containsExactly("OPENING_BALANCE,,0.00", "LEDGER_BALANCE,0.01,0.01", "OTHER_DAYS,0.05,0.06", "LEDGER_BALANCE,0.04,0.10", "CLOSING_BALANCE,,0.10");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.channel;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -55,6 +56,8 @@ public final class ChannelRecord {
         channel.versions.complete(),
         free.of(channel.side),
         free.of(channel.side.other()),
+        applied.isPresent() ? channel.halfSigned(counted, channel.versions.pending()) : channel.halfSigned(),
+        Stream.concat(channel.counted.unapplied().stream(), Stream.concat(channel.counted.overtaken().stream(), channel.versions.pending().stream()).flatMap(proposal -> proposal.changes().stream())).map(Change::lease).distinct().toList(),
         channel.owed(),
         channel.withdrawing(),
         own != null ? own.expiry() : alone != null ? alone.expiry() : 0,

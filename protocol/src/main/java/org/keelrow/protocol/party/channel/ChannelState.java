@@ -207,8 +207,12 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   /** The least that a side has free in any version that could still stand. */
   long leastFree(Side of) {
-    long least = Math.min(free(counted.version()).of(of), free(versions.held()).of(of));
-    for (Proposal<ChannelVersion, Change> proposal : proposalsThatCouldStand()) {
+    return leastFree(of, counted.version(), proposalsThatCouldStand());
+  }
+
+  private long leastFree(Side of, ChannelVersion counts, List<Proposal<ChannelVersion, Change>> proposals) {
+    long least = Math.min(free(counts).of(of), free(versions.held()).of(of));
+    for (Proposal<ChannelVersion, Change> proposal : proposals) {
       least = Math.min(least, free(proposal.version()).of(of));
     }
     return least;
@@ -223,6 +227,16 @@ final class ChannelState extends Defended implements ChannelFacts {
   @Override
   public long ownFree() {
     return free(counted.version()).of(side);
+  }
+
+  @Override
+  public long halfSigned() {
+    return halfSigned(counted.version(), proposalsThatCouldStand());
+  }
+
+  /** The same, for a reader that knows better than the record which version counts. */
+  long halfSigned(ChannelVersion counts, List<Proposal<ChannelVersion, Change>> proposals) {
+    return isUsable() ? Math.max(0, free(counts).of(side)) - Math.max(0, leastFree(side, counts, proposals)) : 0;
   }
 
   @Override
@@ -245,7 +259,7 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   @Override
   public boolean hasWithdrawnFor(int slot) {
-    return isUsable() && advances.isPaid(slot);
+    return advances.isPaid(slot);
   }
 
   @Override

@@ -59,8 +59,8 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
   }
 
   @Override
-  public boolean isMature() {
-    return !c.lacksRules(contract) && ContractSteps.isMature(c, contract);
+  public boolean mayBeMature() {
+    return c.lacksRules(contract) || ContractSteps.isMature(c, contract);
   }
 
   @Override

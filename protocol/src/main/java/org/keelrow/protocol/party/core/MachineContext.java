@@ -133,9 +133,7 @@ public class MachineContext {
    * reach it. Time in which it is behind with its work does not count.
    */
   public final long afterWaking(long due) {
-    return wokeAt() == 0
-        ? due
-        : putOff(due, self.uptime.afterRunning(Math.min(wokeAt(), due), margins.wakingWait()));
+    return putOff(due, self.uptime.afterWaking(due, margins));
   }
 
   private long putOff(long due, long until) {

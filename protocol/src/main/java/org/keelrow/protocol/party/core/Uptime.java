@@ -59,6 +59,25 @@ public final class Uptime extends Stored.Part implements Writable {
     }
   }
 
+  /** As {@link #wasAbsent}, and saved at once, since reports say when the waits after it end. */
+  public void resumed(long height, long blocks, Margins margins) {
+    List<Absence> before = absences;
+    wasAbsent(height, blocks, margins);
+    if (!absences.equals(before)) {
+      save();
+    }
+  }
+
+  /** The end of its last absence, or 0. */
+  public long resumedAt() {
+    return absences.isEmpty() ? 0 : absences.getLast().until;
+  }
+
+  /** When an end acts on what is due at a height, once it has given its hub time after a sleep. */
+  public long afterWaking(long due, Margins margins) {
+    return wokeAt == 0 ? due : Math.max(due, afterRunning(Math.min(wokeAt, due), margins.wakingWait()));
+  }
+
   /** It was absent until now, since it last ran and for at least so many blocks. */
   public void wasAbsent(long height, long blocks, Margins margins) {
     long from = Math.clamp(height - blocks, 0, knownUntil);
@@ -98,7 +117,7 @@ public final class Uptime extends Stored.Part implements Writable {
   }
 
   /** The end of its last sleep, which is an absence of over {@link Margins#wakingWait}, or 0. */
-  long wokeAt() {
+  public long wokeAt() {
     return wokeAt;
   }
 

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.Uptime;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -217,16 +220,39 @@ final class Arrears {
    */
   private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
-    long least =
-        Math.max(c.margins.leastPatience(), wokeToIt(c, lease) ? c.margins.patience() / 2 : 0);
-    return caughtUpAt(c, lease, Math.max(from + wait, lease.since() + least));
+    long least = maySleep(c, lease) ? afterAnEndsVerdict(lease.since(), c.self.uptime, c.margins) : lease.since() + c.margins.leastPatience();
+    return caughtUpAt(c, lease, Math.max(from + wait, least));
   }
 
-  /** Whether an end may have read the verdict only on waking. */
-  private static boolean wokeToIt(LeaseContext c, LeaseState lease) {
-    return maySleep(c, lease)
-        && c.wokeAt() > 0
-        && lease.since() <= c.wokeAt() + c.margins.wakingWait();
+  /** It is later if the end may have read the verdict only on waking. */
+  private static long afterAnEndsVerdict(long readAt, Uptime uptime, Margins margins) {
+    boolean wokeToIt = uptime.wokeAt() > 0 && readAt <= uptime.wokeAt() + margins.wakingWait();
+    return readAt + Math.max(margins.leastPatience(), wokeToIt ? margins.patience() / 2 : 0);
+  }
+
+  /**
+   * The latest height at which the waits above are over, if the party runs from now on. The window of grace after a restart comes on top.
+   *
+   * @param decided the latest height at which the lease's end is known
+   */
+  static long latestClaim(LeaseState lease, long decided, Uptime uptime, Margins margins) {
+    Verdict verdict = Grounds.likelyVerdict(lease, margins.params());
+    // Until there is a verdict, any hub may come to be owed only interest by an absent neighbour.
+    boolean onlyInterest =
+        verdict == null
+            ? lease.isHub()
+            : Arrays.stream(lease.hops())
+                .filter(hop -> lease.proxy(hop) != null)
+                .anyMatch(hop -> isOwedOnlyInterest(lease, hop, verdict));
+    long wait = Math.max(margins.patience(), onlyInterest ? margins.params().lease() : 0);
+    long due = Math.max(decided + wait, uptime.resumedAt());
+    long readAt = mayAwaitTheRation(lease) ? due + margins.window() : Math.max(decided, lease.since());
+    due = Math.max(due, readAt + margins.leastPatience());
+    if (lease.isHub()) {
+      return Math.max(due, uptime.resumedAt() + margins.leastPatience());
+    }
+    long readOnWaking = Math.min(readAt + margins.window(), uptime.wokeAt() + margins.wakingWait());
+    return uptime.afterWaking(Math.max(due, afterAnEndsVerdict(readOnWaking, uptime, margins)), margins);
   }
 
   /**

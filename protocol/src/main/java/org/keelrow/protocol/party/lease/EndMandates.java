@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -93,11 +94,15 @@ final class EndMandates {
     if (c.height() <= term.deadline() || !mayHaveBeenExtended(lease, term)) {
       return false;
     }
-    long until = c.afterGrace(term.deadline(), 2L * c.margins.window());
+    long until = c.afterGrace(term.deadline(), catchUpWait(c.margins));
     if (c.height() < until) {
       lease.wakeBy(until);
     }
     return c.height() < until;
+  }
+
+  static long catchUpWait(Margins margins) {
+    return 2L * margins.window();
   }
 
   /** Whether there can be a later deadline than this term's, of which an end knows nothing. */

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.party.core.PartyState;
+import org.keelrow.protocol.party.core.Uptime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -31,6 +34,7 @@ public final class LeaseViews implements SavedProxies {
   private final Margins margins;
   private final IntFunction<ChannelFacts> channels;
   private final Int2ObjectMap<ChannelFacts> byChannel = new Int2ObjectOpenHashMap<>();
+  private @Nullable Uptime uptime;
 
   /**
    * Reads from the store.
@@ -62,6 +66,20 @@ public final class LeaseViews implements SavedProxies {
     LeaseState lease = LeaseRecord.load(store, account, address, params);
     Placed placed = lease == null ? null : lease.proxies.on(lease.hopIn(channel));
     return placed == null ? null : new Saved(placed.proxy(), placed.addedIn());
+  }
+
+  /** A hub closes no channel on a neighbour that is merely away, for as long as it keeps records. */
+  public long halfSignedBackBy(Hash address) {
+    byte[] record = store.get(Records.key(account, Records.Kind.LEASE, address));
+    LeaseState lease = record == null ? null : read(address, record);
+    return lease == null ? 0 : backBy(lease) + (lease.isHub() ? margins.retention() : 0);
+  }
+
+  private Uptime uptime() {
+    if (uptime == null) {
+      uptime = PartyState.load(store, account).uptime;
+    }
+    return uptime;
   }
 
   private @Nullable LeaseState read(Hash address, byte[] record) {
@@ -172,23 +190,13 @@ public final class LeaseViews implements SavedProxies {
     Status.Window window = lease.window();
     long decided =
         switch (lease.inFlight.counted.stage()) {
-          case INSTALLING, ACTIVE, LEAVING -> latestDeadline(lease) + 3L * params.window();
+          case INSTALLING, ACTIVE, LEAVING -> Math.max(latestDeadline(lease), uptime().resumedAt() + EndMandates.catchUpWait(margins)) + 3L * params.window();
           case RECOVERING, ENDED ->
               Math.max(window == null ? lease.since() : window.end(), lease.terms.armBy());
         };
-    long ownClaim =
-        Arrears.mayAwaitTheRation(lease) ? params.window() + margins.leastPatience() : 0;
     Verdict verdict = Grounds.likelyVerdict(lease, params);
-    // Until there is a verdict, any hub may come to be owed only interest by an absent neighbour.
-    boolean onlyInterest =
-        verdict == null
-            ? lease.isHub()
-            : Arrays.stream(lease.hops())
-                .filter(hop -> lease.proxy(hop) != null)
-                .anyMatch(hop -> Arrears.isOwedOnlyInterest(lease, hop, verdict));
-    long wait = Math.max(margins.patience(), onlyInterest ? params.lease() : 0);
     // A hub sends a refund's payout without waiting for its neighbour.
     long turn = lease.isHub() && verdict instanceof Verdict.Voided ? 0 : params.window();
-    return decided + wait + ownClaim + turn + 3L * params.window();
+    return Arrears.latestClaim(lease, decided, uptime(), margins) + turn + 3L * params.window();
   }
 }

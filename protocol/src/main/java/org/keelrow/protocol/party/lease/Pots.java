@@ -112,7 +112,7 @@ final class Pots {
     boolean act = lease.isFirst() || repeat;
     List<Long> shares = contract.releaseShares(lease.address, lease.terms);
     long since = Math.max(lease.since(), contract.since());
-    if (contract.isFrozen() && (Pots.leftShare(c, lease) != null || contract.isMature())) {
+    if (contract.isFrozen() && (Pots.leftShare(c, lease) != null || contract.mayBeMature())) {
       if (act) {
         c.submit(new Item.CollectPot(lease.address));
       }

@@ -31,7 +31,8 @@ public interface ContractFacts {
 
   boolean isFrozen();
 
-  boolean isMature();
+  /** Without its rules only the ledger can tell, and that refuses an early collection for free. */
+  boolean mayBeMature();
 
   long earliestMaturity();
 

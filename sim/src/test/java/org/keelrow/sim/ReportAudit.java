@@ -1,0 +1,105 @@
+package org.keelrow.sim;
+
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Summary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.party.Views;
+
+/**
+ * Checks that honest parties' locks add up to their totals, and that they have their money by the heights that their reports give. Those are
+ * promised only while a party runs and the ledger has room, so it begins once the faults are over.
+ */
+final class ReportAudit {
+  private static final long TICKET = -2;
+
+  /** The blocks by which locks may follow the totals, as the API says. */
+  private static final int MOST_LAG = 12;
+
+  private record Gap(long free, long locked, long since) {}
+
+  private final World world;
+  private final Map<Host, Gap> gaps = new HashMap<>();
+
+  /** For each party and lock, the first height that it was promised. */
+  private final Map<Host, Map<String, Long>> promised = new HashMap<>();
+
+  ReportAudit(World world) {
+    this.world = world;
+  }
+
+  void watch() {
+    long from = world.height() + world.window();
+    world.chain.watchers.add(
+        block -> {
+          if (block.height() >= from) {
+            world.honest().stream().filter(host -> !host.isRetired()).forEach(this::check);
+          }
+        });
+  }
+
+  /** Asks each party for its totals in every block. Its records may lag, but not for long. */
+  void watchTotals() {
+    for (Host host : world.honest()) {
+      var others = host.onReply;
+      host.onReply = (ticket, reply) -> {
+        if (ticket == TICKET && reply instanceof Summary totals) { checkTotals(host, totals); }
+        else if (ticket != TICKET) { others.accept(ticket, reply); }
+      };
+      world.chain.watchers.add(_ -> host.command(TICKET, "", new Command.Summarise(true)));
+    }
+  }
+
+  private void checkTotals(Host host, Summary totals) {
+    long free = totals.free() - totals.halfSigned();
+    long locked = totals.halfSigned() + totals.installing() + totals.lent() + totals.recovering() + totals.reserved() + totals.inPots();
+    for (LeaseView lease : host.leases()) {
+      locked -= lease.locked() + lease.inPot();
+    }
+    for (ChannelView channel : channelsOf(host)) {
+      free -= channel.free() - channel.halfSigned() + channel.withdrawing();
+      locked -= channel.halfSigned();
+    }
+    Gap now = new Gap(free, locked, world.height());
+    Gap gap = gaps.merge(host, now, (old, _) -> old.free == now.free && old.locked == now.locked ? old : now);
+    Check.REPORTS_TRUE.that((free == 0 && locked == 0) || world.height() <= gap.since + MOST_LAG, "%s has totals above its locks by %s", host, gap);
+  }
+
+  private static List<ChannelView> channelsOf(Host host) {
+    List<ChannelView> channels = new ArrayList<>();
+    host.views().channels(0, channels::add);
+    return channels;
+  }
+
+  private void check(Host host) {
+    Map<String, Long> locks = locksOf(host);
+    locks.replaceAll(promised.getOrDefault(host, Map.of())::getOrDefault);
+    promised.put(host, locks);
+    locks.forEach(
+        (lock, backBy) ->
+            Check.REPORTS_TRUE.that(
+                world.height() <= backBy, "%s promised %s by %d", host, lock, backBy));
+  }
+
+  private Map<String, Long> locksOf(Host host) {
+    Views views = host.views();
+    Map<String, Long> locks = new HashMap<>();
+    for (LeaseView lease : host.leases()) {
+      if (lease.stage() == LeaseView.Stage.RECOVERING && lease.locked() > lease.withdrawn()) {
+        locks.put("lease " + lease.address(), lease.backBy());
+      }
+    }
+    for (ChannelView channel : channelsOf(host)) {
+      if (channel.halfSigned() > 0) {
+        locks.put(
+            "what is half signed on " + channel.version() + " for " + channel.changing(),
+            views.halfSignedBackBy(channel, world.height()));
+      }
+    }
+    return locks;
+  }
+}
