@@ -73,11 +73,13 @@ class MissingRulesTest {
   @ParameterizedTest
   @ValueSource(ints = {ALICE, BOB})
   void itCollectsAloneAtMaturity(int end) {
+    Scene scene = new Scene(1, 40, false, 100 * LEASE); // No renewal wakes the lease.
     Hash balance = scene.open(2 * LEASE);
     scene.world.host(ALICE + BOB - end).kill();
-    restartWith(NO_BALANCES, end);
+    scene.world.host(end).rules = NO_BALANCES;
+    scene.restart(end);
     scene.done(scene.clients.ask(end, new Command.Freeze(balance)));
-    scene.world.run(3 * LEASE);
+    scene.world.run(2 * LEASE + 2 * Scene.WINDOW);
     assertThat(scene.view(end, balance).payout()).isEqualTo(Scene.STAKE);
   }
 

@@ -35,7 +35,7 @@ final class EndMandates {
 
   /**
    * The first end chooses the last height for a draft. Each lease may take only its share of what
-   * is free in the channel, so that long mandates never leave another lease unable to renew.
+   * is free in the channel, so that long mandates never leave another lease unable to renew. What short mandates lack is shared out first, by that lack, and only the rest by size.
    */
   static void plan(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     Proxy proxy = lease.proxy(0);
@@ -44,7 +44,10 @@ final class EndMandates {
             - (proxy == null ? lease.terms.stakes().first() : 0);
     long all = c.totals.borrowedThrough(lease) + (proxy == null ? lease.terms.total() : 0);
     double share = Math.min(1, (double) lease.terms.total() / all);
-    long budget = (proxy == null ? 0 : proxy.funded()) + (long) (share * Math.max(0, free));
+    long lacks = lease.inFlight.counted.reserveLacking();
+    long allLack = c.totals.reserveLackingThrough(lease);
+    long more = free >= allLack ? lacks + (long) (share * (free - allLack)) : (long) ((double) lacks * Math.max(0, free) / Math.max(1, allLack));
+    long budget = (proxy == null ? 0 : proxy.funded()) + more;
     lease.mandates.plan(affordable(c, lease, draft, fullUntil(c, lease, c.height()), budget));
   }
 
@@ -71,9 +74,12 @@ final class EndMandates {
   private static void warnIfShort(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, Mandate mandate) {
     long full = fullUntil(c, lease, term.from());
-    if (mandate.last() < full - c.params.lease() / 2) {
-      long lacks =
-          interestUntil(c, lease, term, full) - interestUntil(c, lease, term, mandate.last());
+    boolean isShort = mandate.last() < full - c.params.lease() / 2;
+    // The next renewal comes by the deadline, and reaches that much further.
+    long wanted = isShort ? interestUntil(c, lease, term, fullUntil(c, lease, term.deadline())) : 0;
+    lease.mandates.wantReserve(wanted);
+    if (isShort) {
+      long lacks = wanted - interestUntil(c, lease, term, mandate.last());
       Bookings.note(
           c,
           Event.Kind.MANDATE_SHORT,

@@ -13,6 +13,7 @@ import org.keelrow.protocol.doc.Verdict;
  * @param placed the part of the principal that proxies hold, while the lease is being installed
  * @param reserve after a verdict, its unspent reserve and the interest that it is still owed
  * @param hops a bit for each hop whose channel carries it, or is about to
+ * @param reserveLacking what a first end with a short mandate has asked its owner to deposit
  * @param coversNoFee whether a hub's interest by the end of the term would not pay for a hand-off
  */
 record Exposure(
@@ -27,9 +28,9 @@ record Exposure(
     int unjudgedPots,
     int potBonds,
     int hops,
-    boolean coversNoFee) {
+    boolean coversNoFee, long reserveLacking) {
   static final Exposure NONE =
-      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false);
+      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0);
 
   private static final int EVERY_HOP = -1;
 
@@ -41,8 +42,8 @@ record Exposure(
       boolean atRisk,
       long inPot,
       int hops,
-      boolean coversNoFee) {
-    this(stage, principal, 0, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee);
+      boolean coversNoFee, long reserveLacking) {
+    this(stage, principal, 0, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee, reserveLacking);
   }
 
   static Exposure of(LeaseState lease, Params params) {
@@ -85,7 +86,7 @@ record Exposure(
           0,
           0,
           EVERY_HOP,
-          coversNoFee);
+          coversNoFee, 0);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -94,7 +95,7 @@ record Exposure(
             ? LeaseView.Stage.LEAVING
             : LeaseView.Stage.ACTIVE;
     return new Exposure(
-        stage, principal, reserve, active.deadline(), atRisk, 0, EVERY_HOP, coversNoFee);
+        stage, principal, reserve, active.deadline(), atRisk, 0, EVERY_HOP, coversNoFee, right == null ? 0 : Math.max(0, lease.mandates.reserveWanted() - right.proxy().funded()));
   }
 
   private static Exposure after(LeaseState lease, Verdict verdict) {
@@ -116,9 +117,9 @@ record Exposure(
             : 0;
     if (hops != 0) {
       return new Exposure(
-          LeaseView.Stage.RECOVERING, owed, withInterest - owed, 0, false, inPot, hops, false);
+          LeaseView.Stage.RECOVERING, owed, withInterest - owed, 0, false, inPot, hops, false, 0);
     }
-    return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false) : NONE;
+    return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false, 0) : NONE;
   }
 
   /** The sender's reserve stays until the pot is judged, since its bond is out until then. */
@@ -135,6 +136,6 @@ record Exposure(
         1,
         own ? 1 : 0,
         hops,
-        coversNoFee);
+        coversNoFee, reserveLacking);
   }
 }

@@ -36,6 +36,8 @@ final class LeaseRecord {
   /** Release 0.7.0 counted an end's wait here, in two numbers. The party's uptime has it now. */
   private static final int HAS_WAITED = 4;
 
+  private static final int WANTS_RESERVE = 16;
+
   private LeaseRecord() {}
 
   static @Nullable LeaseState load(Store store, int account, Hash address, Params params) {
@@ -59,12 +61,12 @@ final class LeaseRecord {
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
     long signedRank = in.count();
     long greatestDeadline = in.count();
-    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED);
+    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED | WANTS_RESERVE);
     boolean abandoned = (bits & ABANDONED) != 0;
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
             ? Mandates.none()
-            : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read));
+            : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read), (bits & WANTS_RESERVE) == 0 ? 0 : in.count());
     if ((bits & HAS_WAITED) != 0) {
       in.count();
       in.count();
@@ -141,9 +143,12 @@ final class LeaseRecord {
     out.maybe(round.draft()).maybe(round.offered()).maybe(round.signedTerm());
     out.maybe(agreement.signedClose()).count(round.signedRank()).count(round.greatestDeadline());
     Mandates mandates = lease.mandates;
-    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES));
+    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES) | (mandates.reserveWanted() == 0 ? 0 : WANTS_RESERVE));
     if (!mandates.isEmpty()) {
       out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
+      if (mandates.reserveWanted() > 0) {
+        out.count(mandates.reserveWanted());
+      }
     }
     out.flag(ending.hasSeenAPot());
     out.flag(lease.isReleased()).flag(lease.isCollected()).flag(lease.isLeaving());

@@ -18,6 +18,9 @@ final class LeaseTotals {
   /** By channel, the totals of the running leases on which this party pays the interest. */
   private final Int2LongMap borrowed = new Int2LongOpenHashMap(0);
 
+  /** By channel, what those leases lack for full mandates. */
+  private final Int2LongMap lacking = new Int2LongOpenHashMap(0);
+
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
   final Crossings crossings = new Crossings();
@@ -69,6 +72,7 @@ final class LeaseTotals {
         && exposure.stage() != LeaseView.Stage.RECOVERING
         && exposure.stage() != LeaseView.Stage.ENDED) {
       Counts.sum(borrowed, lease.terms.channels().getFirst(), sign * lease.terms.total());
+      Counts.sum(lacking, lease.terms.channels().getFirst(), sign * exposure.reserveLacking());
     }
     switch (exposure.stage()) {
       case INSTALLING -> {
@@ -98,6 +102,10 @@ final class LeaseTotals {
   /** What this party borrows, as a first end, through a lease's first channel. */
   long borrowedThrough(LeaseState lease) {
     return borrowed.get(lease.terms.channels().getFirst().intValue());
+  }
+
+  long reserveLackingThrough(LeaseState lease) {
+    return lacking.get(lease.terms.channels().getFirst().intValue());
   }
 
   int openLeases() {

@@ -8,16 +8,18 @@ import org.keelrow.protocol.party.core.Stored;
 final class Mandates extends Stored.Part {
   private long signedUntil;
   private long plannedUntil;
+  private long reserveWanted;
   private Mandate.@Nullable Signed next;
 
-  Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next) {
+  Mandates(long signedUntil, long plannedUntil, Mandate.@Nullable Signed next, long reserveWanted) {
+    this.reserveWanted = reserveWanted;
     this.signedUntil = signedUntil;
     this.plannedUntil = plannedUntil;
     this.next = next;
   }
 
   static Mandates none() {
-    return new Mandates(0, 0, null);
+    return new Mandates(0, 0, null, 0);
   }
 
   boolean isEmpty() {
@@ -40,6 +42,16 @@ final class Mandates extends Stored.Part {
    */
   Mandate.@Nullable Signed next() {
     return next;
+  }
+
+  /** What the first end's proxy needs for its next mandate, if its last was short. Otherwise 0. */
+  long reserveWanted() {
+    return reserveWanted;
+  }
+
+  void wantReserve(long cents) {
+    reserveWanted = cents;
+    save();
   }
 
   void plan(long until) {
