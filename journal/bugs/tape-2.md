@@ -7,7 +7,8 @@ and had it at 432.
 
 **Fix.** The sum is now `Arrears.latestClaim`, beside the waits, and calls the functions that they call. Those read the party's `Uptime`, which is now
 saved as soon as the party resumes, since reports read only what is saved. A lease whose deadline passed during the absence counts from the end of the
-wait for its present term.
+wait for its present term. The new audit then found, in one of 7,000 schedules, a party that had claimed its channel late and still gave the old height. So the
+height also counts from the claim, once there is one.
 
 **A wrong guess.** At first only a start or a skipped block saved the uptime. A paused node that is then given every block notices its sleep elsewhere, and
 the test failed for that case.

@@ -29,7 +29,8 @@ class MoneyReportsTest {
     assertThat(scene.summary(ALICE).halfSigned()).isEqualTo(channel.halfSigned());
     long backBy = world.host(ALICE).views().halfSignedBackBy(channel, world.height());
     long free = channel.free() - channel.halfSigned();
-    assertThat(scene.ended(scene.clients.ask(ALICE, new Command.Withdraw(id, free + 1))).isDone()).isFalse();
+    assertThat(scene.ended(scene.clients.ask(ALICE, new Command.Withdraw(id, free + 1))).isDone())
+        .isFalse();
     scene.done(scene.clients.ask(ALICE, new Command.Withdraw(id, free)));
 
     world.run(backBy - world.height());
@@ -39,7 +40,10 @@ class MoneyReportsTest {
   @Test
   void reportsHoldWhenOnePartyGoesForGoodAndAnotherSleeps() {
     Stream<String> failures =
-        LongStream.range(0, Integer.getInteger("reports.seeds", 100)).parallel().boxed().flatMap(MoneyReportsTest::failureOf);
+        LongStream.range(0, Integer.getInteger("reports.seeds", 100))
+            .parallel()
+            .boxed()
+            .flatMap(MoneyReportsTest::failureOf);
     assertThat(failures).isEmpty();
   }
 

@@ -236,10 +236,13 @@ class SleepTest {
     }
     int channel = scene.channel(ALICE, 2).id();
     long free = requireNonNull(scene.world.host(ALICE).views().channel(channel)).free();
-    scene.done(scene.clients.ask(ALICE, new Command.Withdraw(channel, free - 12 * STAKE - 400_00)));
+    scene.done(scene.clients.ask(ALICE, new Command.Withdraw(channel, free - 12 * STAKE - 60_00)));
     open(List.of(2), 2 * STAKE, 60 * DAY);
     open(List.of(2), 10 * STAKE, 60 * DAY);
-    List<Event> warnings = scene.world.host(ALICE).events().stream().filter(event -> event.kind() == Event.Kind.MANDATE_SHORT).toList();
+    List<Event> warnings =
+        scene.world.host(ALICE).events().stream()
+            .filter(event -> event.kind() == Event.Kind.MANDATE_SHORT)
+            .toList();
     for (Event warning : warnings) {
       long cents = Long.parseLong(warning.text().replaceAll(" more.*|\\D", ""));
       scene.done(scene.clients.ask(ALICE, new Command.Deposit(channel, cents)));
@@ -247,10 +250,17 @@ class SleepTest {
     scene.restart(ALICE);
     scene.world.run(DAY + 2);
 
-    assertThat(warnings).isNotEmpty().allSatisfy(warning -> {
-      SignedLease held = requireNonNull(requireNonNull(scene.world.host(ALICE).views().lease(warning.subject())).term());
-      assertThat(held.mandates().getFirst().last()).isEqualTo(((LeaseVersion.Active) held.version()).from() + 17 * DAY);
-    });
+    assertThat(warnings)
+        .isNotEmpty()
+        .allSatisfy(
+            warning -> {
+              SignedLease held =
+                  requireNonNull(
+                      requireNonNull(scene.world.host(ALICE).views().lease(warning.subject()))
+                          .term());
+              assertThat(held.mandates().getFirst().last())
+                  .isEqualTo(((LeaseVersion.Active) held.version()).from() + 17 * DAY);
+            });
   }
 
   @Test

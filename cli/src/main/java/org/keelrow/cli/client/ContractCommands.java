@@ -327,7 +327,9 @@ public final class ContractCommands {
         Request.newBuilder().setFreeze(FreezeContract.newBuilder().setContract(contract.getId())),
         _ ->
             "The claim is on the ledger. Your node collects at maturity"
-                + (contract.getMaturity() == 0 ? "" : ", " + order.session().times().when(contract.getMaturity()))
+                + (contract.getMaturity() == 0
+                    ? ""
+                    : ", " + order.session().times().when(contract.getMaturity()))
                 + ".");
   }
 

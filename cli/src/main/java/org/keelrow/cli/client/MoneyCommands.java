@@ -284,7 +284,9 @@ public final class MoneyCommands {
 
   /** A ledger at edition 1 keeps no times. */
   static String timeOf(PartyEvent event) {
-    return event.getTime().isEmpty() ? "block " + Words.number(event.getHeight()) : Times.clock(event.getTime());
+    return event.getTime().isEmpty()
+        ? "block " + Words.number(event.getHeight())
+        : Times.clock(event.getTime());
   }
 
   private static String noteOf(PartyEvent event) {

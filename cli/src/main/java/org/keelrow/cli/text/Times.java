@@ -53,10 +53,15 @@ public record Times(Instant now, long height, int blockMs) {
     if (block == height) {
       return "now";
     }
-    return block > height ? "in " + blocks(block - height) : "at least " + blocks(height - block) + " ago";
+    return block > height
+        ? "in " + blocks(block - height)
+        : "at least " + blocks(height - block) + " ago";
   }
 
-  /** "in 47 h (block 86,412)", with the date too if it is days ahead. The API gives 0 for "not known". */
+  /**
+   * "in 47 h (block 86,412)", with the date too if it is days ahead. The API gives 0 for "not
+   * known".
+   */
   public String when(long block) {
     if (block == 0) {
       return "not known";

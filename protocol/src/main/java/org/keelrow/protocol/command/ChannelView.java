@@ -1,9 +1,9 @@
 package org.keelrow.protocol.command;
 
-import org.keelrow.protocol.crypto.Hash;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
@@ -31,7 +31,7 @@ public record ChannelView(
     long free,
     long peerFree,
     long halfSigned,
- List<Hash> changing,
+    List<Hash> changing,
     long owed,
     long withdrawing,
     long withdrawalExpiry,

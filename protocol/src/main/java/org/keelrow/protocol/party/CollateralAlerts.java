@@ -83,7 +83,8 @@ final class CollateralAlerts {
   void onEvent(Event event) {
     if (fixingsSeen > 0) {
       switch (event.kind()) {
-        case CONTRACT_OPENED, CONTRACT_UPDATED, CONTRACT_MOVED, CONTRACT_THAWED -> changed.add(event.subject());
+        case CONTRACT_OPENED, CONTRACT_UPDATED, CONTRACT_MOVED, CONTRACT_THAWED ->
+            changed.add(event.subject());
         case CONTRACT_SETTLED, CONTRACT_ENDED -> forget(event.subject());
         default -> {}
       }

@@ -74,12 +74,12 @@ final class Summaries {
     long free = 0;
     long closing = 0;
     long owed = 0;
- long halfSigned = 0;
+    long halfSigned = 0;
     int open = 0;
     for (ChannelFacts channel : machines.channels.all()) {
       if (!channel.status().closed()) {
         long own = channel.ownFree();
- halfSigned += channel.halfSigned();
+        halfSigned += channel.halfSigned();
         free += own + channel.withdrawing();
         closing += channel.withdrawing() + (channel.isUsable() ? 0 : own);
         open++;

@@ -218,7 +218,11 @@ public final class Views {
 
   /** By when a channel's half-signed money is free again, if no such version comes to count. */
   public long halfSignedBackBy(ChannelView channel, long height) {
-    return channel.changing().stream().mapToLong(leaseViews()::halfSignedBackBy).filter(backBy -> backBy > 0).max().orElse(height);
+    return channel.changing().stream()
+        .mapToLong(leaseViews()::halfSignedBackBy)
+        .filter(backBy -> backBy > 0)
+        .max()
+        .orElse(height);
   }
 
   static Hash address(byte[] key) {

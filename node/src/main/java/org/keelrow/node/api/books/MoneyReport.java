@@ -77,9 +77,11 @@ public final class MoneyReport {
                     : "the neighbour's signature and a block, or else its expiry"),
         Math.max(view.withdrawalExpiry(), window == null ? 0 : window.end()));
     if (view.halfSigned() > 0) {
-      add(lock(Lock.Kind.CHANNEL, view.halfSigned()).setId(id)
-          .setWhy("in a half-signed version of the channel with " + names.nameOf(view.peer()))
-          .setWaitingFor("the neighbour to sign or replace it, or else the channel to close"),
+      add(
+          lock(Lock.Kind.CHANNEL, view.halfSigned())
+              .setId(id)
+              .setWhy("in a half-signed version of the channel with " + names.nameOf(view.peer()))
+              .setWaitingFor("the neighbour to sign or replace it, or else the channel to close"),
           views.halfSignedBackBy(view, clock.height()));
     }
     if (view.claiming()) {

@@ -203,7 +203,8 @@ public final class Statement {
       }
       leftOut.merge(event.channel(), new LeftOut(event.change(), chunk.balances[i]), LeftOut::then);
       if (i + 1 == chunk.balances.length || !range.leavesOut(event.number() + 1)) {
-        leftOut.forEach((channel, sum) -> rows.addOtherDays(event.number(), channel, sum.change, sum.balance));
+        leftOut.forEach(
+            (channel, sum) -> rows.addOtherDays(event.number(), channel, sum.change, sum.balance));
         leftOut.clear();
       }
     }

@@ -1,13 +1,12 @@
 package org.keelrow.node.api.commands;
 
-import org.keelrow.protocol.chain.Status;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.MatchResult;
@@ -33,6 +32,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.node.api.ScriptedHost;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -294,12 +294,24 @@ class ResultsTest extends ScriptedApiTestBase {
     host.directory().times().add(new Status.Time(1, noon));
     host.directory().times().add(new Status.Time(2, noon - Duration.ofDays(2).toMillis()));
     host.directory().times().add(new Status.Time(4, noon + 6000));
-    host.events = LongStream.rangeClosed(1, 4).mapToObj(n -> new Event(n, n, Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, n, 0, 0, "")).toList();
-    String csv = http("/statement.csv?party=alice&from=2030-01-10", host.operatorToken(), null).body();
+    host.events =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(
+                n ->
+                    new Event(
+                        n, n, Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, n, 0, 0, ""))
+            .toList();
+    String csv =
+        http("/statement.csv?party=alice&from=2030-01-10", host.operatorToken(), null).body();
     assertThat(csv.lines().skip(1).map(line -> line.split(",", -1)))
         .allMatch(cells -> cells.length == 21)
         .map(cells -> String.join(",", cells[5], cells[7], cells[9]))
-        .containsExactly("OPENING_BALANCE,,0.00", "LEDGER_BALANCE,0.01,0.01", "OTHER_DAYS,0.05,0.06", "LEDGER_BALANCE,0.04,0.10", "CLOSING_BALANCE,,0.10");
+        .containsExactly(
+            "OPENING_BALANCE,,0.00",
+            "LEDGER_BALANCE,0.01,0.01",
+            "OTHER_DAYS,0.05,0.06",
+            "LEDGER_BALANCE,0.04,0.10",
+            "CLOSING_BALANCE,,0.10");
   }
 
   @Test

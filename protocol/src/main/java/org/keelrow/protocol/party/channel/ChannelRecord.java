@@ -1,11 +1,11 @@
 package org.keelrow.protocol.party.channel;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -56,8 +56,17 @@ public final class ChannelRecord {
         channel.versions.complete(),
         free.of(channel.side),
         free.of(channel.side.other()),
-        applied.isPresent() ? channel.halfSigned(counted, channel.versions.pending()) : channel.halfSigned(),
-        Stream.concat(channel.counted.unapplied().stream(), Stream.concat(channel.counted.overtaken().stream(), channel.versions.pending().stream()).flatMap(proposal -> proposal.changes().stream())).map(Change::lease).distinct().toList(),
+        applied.isPresent()
+            ? channel.halfSigned(counted, channel.versions.pending())
+            : channel.halfSigned(),
+        Stream.concat(
+                channel.counted.unapplied().stream(),
+                Stream.concat(
+                        channel.counted.overtaken().stream(), channel.versions.pending().stream())
+                    .flatMap(proposal -> proposal.changes().stream()))
+            .map(Change::lease)
+            .distinct()
+            .toList(),
         channel.owed(),
         channel.withdrawing(),
         own != null ? own.expiry() : alone != null ? alone.expiry() : 0,

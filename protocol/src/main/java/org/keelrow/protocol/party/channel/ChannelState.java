@@ -210,7 +210,8 @@ final class ChannelState extends Defended implements ChannelFacts {
     return leastFree(of, counted.version(), proposalsThatCouldStand());
   }
 
-  private long leastFree(Side of, ChannelVersion counts, List<Proposal<ChannelVersion, Change>> proposals) {
+  private long leastFree(
+      Side of, ChannelVersion counts, List<Proposal<ChannelVersion, Change>> proposals) {
     long least = Math.min(free(counts).of(of), free(versions.held()).of(of));
     for (Proposal<ChannelVersion, Change> proposal : proposals) {
       least = Math.min(least, free(proposal.version()).of(of));
@@ -236,7 +237,9 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   /** The same, for a reader that knows better than the record which version counts. */
   long halfSigned(ChannelVersion counts, List<Proposal<ChannelVersion, Change>> proposals) {
-    return isUsable() ? Math.max(0, free(counts).of(side)) - Math.max(0, leastFree(side, counts, proposals)) : 0;
+    return isUsable()
+        ? Math.max(0, free(counts).of(side)) - Math.max(0, leastFree(side, counts, proposals))
+        : 0;
   }
 
   @Override

@@ -75,7 +75,9 @@ public final class Uptime extends Stored.Part implements Writable {
 
   /** When an end acts on what is due at a height, once it has given its hub time after a sleep. */
   public long afterWaking(long due, Margins margins) {
-    return wokeAt == 0 ? due : Math.max(due, afterRunning(Math.min(wokeAt, due), margins.wakingWait()));
+    return wokeAt == 0
+        ? due
+        : Math.max(due, afterRunning(Math.min(wokeAt, due), margins.wakingWait()));
   }
 
   /** It was absent until now, since it last ran and for at least so many blocks. */

@@ -1,15 +1,15 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.core.Margins;
-import org.keelrow.protocol.party.core.Uptime;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.Uptime;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 
@@ -220,7 +220,10 @@ final class Arrears {
    */
   private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
     long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
-    long least = maySleep(c, lease) ? afterAnEndsVerdict(lease.since(), c.self.uptime, c.margins) : lease.since() + c.margins.leastPatience();
+    long least =
+        maySleep(c, lease)
+            ? afterAnEndsVerdict(lease.since(), c.self.uptime, c.margins)
+            : lease.since() + c.margins.leastPatience();
     return caughtUpAt(c, lease, Math.max(from + wait, least));
   }
 
@@ -231,7 +234,8 @@ final class Arrears {
   }
 
   /**
-   * The latest height at which the waits above are over, if the party runs from now on. The window of grace after a restart comes on top.
+   * The latest height at which the waits above are over, if the party runs from now on. The window
+   * of grace after a restart comes on top.
    *
    * @param decided the latest height at which the lease's end is known
    */
@@ -246,13 +250,15 @@ final class Arrears {
                 .anyMatch(hop -> isOwedOnlyInterest(lease, hop, verdict));
     long wait = Math.max(margins.patience(), onlyInterest ? margins.params().lease() : 0);
     long due = Math.max(decided + wait, uptime.resumedAt());
-    long readAt = mayAwaitTheRation(lease) ? due + margins.window() : Math.max(decided, lease.since());
+    long readAt =
+        mayAwaitTheRation(lease) ? due + margins.window() : Math.max(decided, lease.since());
     due = Math.max(due, readAt + margins.leastPatience());
     if (lease.isHub()) {
       return Math.max(due, uptime.resumedAt() + margins.leastPatience());
     }
     long readOnWaking = Math.min(readAt + margins.window(), uptime.wokeAt() + margins.wakingWait());
-    return uptime.afterWaking(Math.max(due, afterAnEndsVerdict(readOnWaking, uptime, margins)), margins);
+    return uptime.afterWaking(
+        Math.max(due, afterAnEndsVerdict(readOnWaking, uptime, margins)), margins);
   }
 
   /**

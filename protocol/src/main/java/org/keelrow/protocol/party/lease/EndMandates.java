@@ -1,12 +1,12 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.core.Margins;
 
 /** An end's mandates: how far they reach, when it renews them, and how it catches up on waking. */
 final class EndMandates {
@@ -35,7 +35,8 @@ final class EndMandates {
 
   /**
    * The first end chooses the last height for a draft. Each lease may take only its share of what
-   * is free in the channel, so that long mandates never leave another lease unable to renew. What short mandates lack is shared out first, by that lack, and only the rest by size.
+   * is free in the channel, so that long mandates never leave another lease unable to renew. What
+   * short mandates lack is shared out first, by that lack, and only the rest by size.
    */
   static void plan(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     Proxy proxy = lease.proxy(0);
@@ -46,7 +47,10 @@ final class EndMandates {
     double share = Math.min(1, (double) lease.terms.total() / all);
     long lacks = lease.inFlight.counted.reserveLacking();
     long allLack = c.totals.reserveLackingThrough(lease);
-    long more = free >= allLack ? lacks + (long) (share * (free - allLack)) : (long) ((double) lacks * Math.max(0, free) / Math.max(1, allLack));
+    long more =
+        free >= allLack
+            ? lacks + (long) (share * (free - allLack))
+            : (long) ((double) lacks * Math.max(0, free) / Math.max(1, allLack));
     long budget = (proxy == null ? 0 : proxy.funded()) + more;
     lease.mandates.plan(affordable(c, lease, draft, fullUntil(c, lease, c.height()), budget));
   }

@@ -28,7 +28,8 @@ record Exposure(
     int unjudgedPots,
     int potBonds,
     int hops,
-    boolean coversNoFee, long reserveLacking) {
+    boolean coversNoFee,
+    long reserveLacking) {
   static final Exposure NONE =
       new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0);
 
@@ -42,8 +43,22 @@ record Exposure(
       boolean atRisk,
       long inPot,
       int hops,
-      boolean coversNoFee, long reserveLacking) {
-    this(stage, principal, 0, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee, reserveLacking);
+      boolean coversNoFee,
+      long reserveLacking) {
+    this(
+        stage,
+        principal,
+        0,
+        reserve,
+        deadline,
+        atRisk,
+        true,
+        inPot,
+        0,
+        0,
+        hops,
+        coversNoFee,
+        reserveLacking);
   }
 
   static Exposure of(LeaseState lease, Params params) {
@@ -86,7 +101,8 @@ record Exposure(
           0,
           0,
           EVERY_HOP,
-          coversNoFee, 0);
+          coversNoFee,
+          0);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -95,7 +111,15 @@ record Exposure(
             ? LeaseView.Stage.LEAVING
             : LeaseView.Stage.ACTIVE;
     return new Exposure(
-        stage, principal, reserve, active.deadline(), atRisk, 0, EVERY_HOP, coversNoFee, right == null ? 0 : Math.max(0, lease.mandates.reserveWanted() - right.proxy().funded()));
+        stage,
+        principal,
+        reserve,
+        active.deadline(),
+        atRisk,
+        0,
+        EVERY_HOP,
+        coversNoFee,
+        right == null ? 0 : Math.max(0, lease.mandates.reserveWanted() - right.proxy().funded()));
   }
 
   private static Exposure after(LeaseState lease, Verdict verdict) {
@@ -119,7 +143,9 @@ record Exposure(
       return new Exposure(
           LeaseView.Stage.RECOVERING, owed, withInterest - owed, 0, false, inPot, hops, false, 0);
     }
-    return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false, 0) : NONE;
+    return unpaidEnd
+        ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false, 0)
+        : NONE;
   }
 
   /** The sender's reserve stays until the pot is judged, since its bond is out until then. */
@@ -136,6 +162,7 @@ record Exposure(
         1,
         own ? 1 : 0,
         hops,
-        coversNoFee, reserveLacking);
+        coversNoFee,
+        reserveLacking);
   }
 }

@@ -66,7 +66,11 @@ final class LeaseRecord {
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
             ? Mandates.none()
-            : new Mandates(in.count(), in.count(), in.maybe(Mandate.Signed::read), (bits & WANTS_RESERVE) == 0 ? 0 : in.count());
+            : new Mandates(
+                in.count(),
+                in.count(),
+                in.maybe(Mandate.Signed::read),
+                (bits & WANTS_RESERVE) == 0 ? 0 : in.count());
     if ((bits & HAS_WAITED) != 0) {
       in.count();
       in.count();
@@ -143,7 +147,10 @@ final class LeaseRecord {
     out.maybe(round.draft()).maybe(round.offered()).maybe(round.signedTerm());
     out.maybe(agreement.signedClose()).count(round.signedRank()).count(round.greatestDeadline());
     Mandates mandates = lease.mandates;
-    out.count((lease.isAbandoned() ? ABANDONED : 0) | (mandates.isEmpty() ? 0 : HAS_MANDATES) | (mandates.reserveWanted() == 0 ? 0 : WANTS_RESERVE));
+    out.count(
+        (lease.isAbandoned() ? ABANDONED : 0)
+            | (mandates.isEmpty() ? 0 : HAS_MANDATES)
+            | (mandates.reserveWanted() == 0 ? 0 : WANTS_RESERVE));
     if (!mandates.isEmpty()) {
       out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
       if (mandates.reserveWanted() > 0) {

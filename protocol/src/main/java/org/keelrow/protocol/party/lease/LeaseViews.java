@@ -1,11 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.store.Records;
-import org.keelrow.protocol.party.core.PartyState;
-import org.keelrow.protocol.party.core.Uptime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
@@ -17,10 +13,13 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.PartyState;
+import org.keelrow.protocol.party.core.Uptime;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.party.seam.Removals;
 import org.keelrow.protocol.party.seam.SavedProxies;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /**
@@ -68,7 +67,9 @@ public final class LeaseViews implements SavedProxies {
     return placed == null ? null : new Saved(placed.proxy(), placed.addedIn());
   }
 
-  /** A hub closes no channel on a neighbour that is merely away, for as long as it keeps records. */
+  /**
+   * A hub closes no channel on a neighbour that is merely away, for as long as it keeps records.
+   */
   public long halfSignedBackBy(Hash address) {
     byte[] record = store.get(Records.key(account, Records.Kind.LEASE, address));
     LeaseState lease = record == null ? null : read(address, record);
@@ -190,13 +191,25 @@ public final class LeaseViews implements SavedProxies {
     Status.Window window = lease.window();
     long decided =
         switch (lease.inFlight.counted.stage()) {
-          case INSTALLING, ACTIVE, LEAVING -> Math.max(latestDeadline(lease), uptime().resumedAt() + EndMandates.catchUpWait(margins)) + 3L * params.window();
+          case INSTALLING, ACTIVE, LEAVING ->
+              Math.max(
+                      latestDeadline(lease),
+                      uptime().resumedAt() + EndMandates.catchUpWait(margins))
+                  + 3L * params.window();
           case RECOVERING, ENDED ->
               Math.max(window == null ? lease.since() : window.end(), lease.terms.armBy());
         };
     Verdict verdict = Grounds.likelyVerdict(lease, params);
     // A hub sends a refund's payout without waiting for its neighbour.
     long turn = lease.isHub() && verdict instanceof Verdict.Voided ? 0 : params.window();
-    return Arrears.latestClaim(lease, decided, uptime(), margins) + turn + 3L * params.window();
+    long claimed = Arrears.latestClaim(lease, decided, uptime(), margins);
+    for (int hop : lease.hops()) {
+      int id = lease.terms.channels().get(hop);
+      // A party that was held up has claimed later than it meant to.
+      if (lease.proxy(hop) != null && !channel(id).isUsable()) {
+        claimed = Math.max(claimed, channel(id).claimedAt() - params.window());
+      }
+    }
+    return claimed + turn + 3L * params.window();
   }
 }

@@ -32,7 +32,9 @@ public interface ChannelFacts {
   /** What this party has free in the version that counts. */
   long ownFree();
 
-  /** The part of that which it cannot use, since a version that does not count yet would take it. */
+  /**
+   * The part of that which it cannot use, since a version that does not count yet would take it.
+   */
   long halfSigned();
 
   /** What it has signed away from that in a withdrawal which is in no block yet. */
