@@ -164,6 +164,25 @@ class UnsavedWaitsTest {
     scene.assertEveryChannelIsOpen();
   }
 
+  /** Each reply comes while the write for the next ping is unsaved. */
+  @Test
+  void aPaymentIsSignedThoughSavesAndMailEachTakeOverHalfABlock() {
+    long lag = 560;
+    for (long tick = 0; tick < 4L * WINDOW * Clock.BLOCK; tick += 10) {
+      world.clock.after(
+          tick,
+          () -> List.of(ALICE, BOB).forEach(end -> world.host(end).savesStalledUntil = world.clock.now() + lag));
+    }
+    world.wires.gates.add(
+        letter -> {
+          world.clock.after(lag, () -> world.wires.deliver(letter));
+          return false;
+        });
+    world.run(4);
+    scene.pay(ALICE, contract, 100);
+    assertThat(world.runUntil(WINDOW, () -> scene.gain(BOB, contract) != 0)).isTrue();
+  }
+
   /** The keepers stop just as the payment is signed, and are about to come back. */
   private Clients.Request payWithNoKeepers() {
     long stall = MARGINS.optionWait() + 2 * WINDOW;

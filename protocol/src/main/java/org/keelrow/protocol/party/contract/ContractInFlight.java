@@ -53,6 +53,12 @@ final class ContractInFlight {
   /** The batch whose save lets the last such ping leave. */
   long pingedAfter = Long.MAX_VALUE;
 
+  /** The same for the ping before, if that was so recent that its reply may still be on the way. */
+  long earlierPingedAfter = Long.MAX_VALUE;
+
+  /** The height of the last such ping. */
+  long pingedAt;
+
   /** The earliest height at which the first end asks again for an operation that is due. */
   long dueAskAt;
 

@@ -10,7 +10,10 @@ import org.keelrow.protocol.party.seam.LeaseFacts;
  * cannot be taken back, so if no higher version comes, only a claim can decide it.
  */
 final class Unanswered {
-  private Unanswered() {}
+  /** A save that is so many blocks old still stands for the ping that waited for it. */
+private static final int RECENT_PING = 3;
+
+private Unanswered() {}
 
   /**
    * Claims the contract once a step that is worth something has been undecided for too long. The
@@ -44,7 +47,7 @@ final class Unanswered {
     long newFrom = c.mailIsNewFrom.getAsLong();
     boolean mailIsNew = c.height() >= newFrom;
     boolean saves =
-        c.batches.hasJustSaved(c.height()) || c.batches.isSaved(contract.inFlight.pingedAfter);
+        c.batches.hasJustSaved(c.height()) || c.batches.isSaved(contract.inFlight.pingedAfter) || c.batches.isSaved(contract.inFlight.earlierPingedAfter);
     if ((mailIsNew && saves && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || contract.versions.anyPending(step -> isAnOption(c, contract, step))
@@ -53,6 +56,7 @@ final class Unanswered {
         || ContractSteps.isMature(c, contract)) {
       contract.inFlight.nextPing = OptionalLong.empty();
       contract.inFlight.pingedAfter = Long.MAX_VALUE;
+contract.inFlight.earlierPingedAfter = Long.MAX_VALUE;
       return false;
     }
     if (!mailIsNew) {
@@ -60,8 +64,9 @@ final class Unanswered {
     } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
-      contract.inFlight.pingedAfter =
-          showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
+      contract.inFlight.earlierPingedAfter = c.height() - contract.inFlight.pingedAt <= RECENT_PING ? contract.inFlight.pingedAfter : Long.MAX_VALUE;
+contract.inFlight.pingedAt = c.height();
+contract.inFlight.pingedAfter = showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
       ping(c, contract, true);
     }
     return true;
