@@ -86,6 +86,24 @@ class LedgerArchiveTest {
   }
 
   @Test
+  void aFileThatIsLostLaterIsNotCopiedIntoTheReserveEither() throws Exception {
+    try (var ledger = new ArchivingReplicas(folder)) {
+      ledger.spareBytes = Long.MAX_VALUE;
+      ledger.start(0, 1, 2);
+      ledger.pay(3);
+      Await.until("a first pass", () -> Files.exists(ledger.archive(0).resolve("scrubbed")));
+      ledger.pay(2);
+      Path lost = ledger.archive(0).resolve("0000000000.blocks");
+      Files.delete(lost);
+
+      Await.until("its warning", () -> ledger.problems(0).contains("archive_filling"));
+      ledger.pay(1);
+      assertThat(lost).doesNotExist();
+      assertThat(ledger.postingsAt(0)).isEqualTo(ledger.paid);
+    }
+  }
+
+  @Test
   void runningReplicasMendEachOtherThoughAllHaveDamage() throws Exception {
     try (var ledger = new ArchivingReplicas(folder)) {
       ledger.start(0, 1, 2);

@@ -48,6 +48,9 @@ final class Repairs {
 
   private volatile boolean filling;
 
+  /** Whether the scrubber has yet to get past damage that it has found. */
+  private volatile boolean mending;
+
   /** Where the latest gap that a snapshot left ends. Guarded by this. */
   private long gapEnd;
 
@@ -81,12 +84,12 @@ final class Repairs {
 
   /** Whether it has found, since it started, that it has all that the others can give it. */
   boolean isWhole() {
-    return checked && !filling;
+    return checked && !isFilling();
   }
 
   boolean isFilling() {
-    return filling;
-  }
+    return filling || mending;
+}
 
   /**
    * Notes at once whether a snapshot has left a gap, so that the replica is never ready with one.
@@ -103,8 +106,8 @@ final class Repairs {
    * An operator goes on to the next disk once this replica is ready, so the first two prevent that.
    */
   @Nullable Problem problem() {
-    if (filling) {
-      return Problem.waitingFor(
+    if (isFilling()) {
+return Problem.waitingFor(
           "archive_filling",
           hasRoom.getAsBoolean()
               ? "a copy of part of its archive from the others"
@@ -163,9 +166,7 @@ final class Repairs {
       long whole = RecordFrames.size(copies.readOwn(at, Copies.PAGE_BYTES));
       if (whole == 0) {
         filling = true;
-        if (!hasRoom.getAsBoolean()) {
-          throw new IOException("the rest of its disk is kept for new blocks");
-        }
+        
         at = mend(at, end);
         wholeTo.write(at, false);
       }
@@ -192,6 +193,7 @@ final class Repairs {
 
   /** Writes the records at an offset again, and returns the offset of a later one. */
   private long mend(long offset, long end) throws IOException {
+requireRoom();
     Out bytes = new Out();
     try {
       for (Blob record : copies.read(offset, Copies.PAGE_BYTES)) {
@@ -209,6 +211,12 @@ final class Repairs {
       writer.sync();
     }
     return offset + bytes.size();
+  }
+
+  private void requireRoom() throws IOException {
+    if (!hasRoom.getAsBoolean()) {
+      throw new IOException("the rest of its disk is kept for new blocks");
+    }
   }
 
   /** Past a record that is lost, only a state says where another begins. */
@@ -251,6 +259,7 @@ final class Repairs {
         }
       }
       scrubbed.write(0, false);
+mending = false;
       if (from == first && lostNanos - began < 0) {
         lost = null;
       }
@@ -265,14 +274,16 @@ final class Repairs {
     try (InputStream in = stream.open(from, Reads.FROM_DISK)) {
       while (at < end && stream.segmentOf(at) == stream.segmentOf(from)) {
         at += paced(RecordFrames.read(in, at));
-      }
-      return at;
+}
+mending = false;
+return at;
     } catch (IOException damage) {
       Thread.sleep(0); // An interrupt also fails a read.
       warnings.warn(
           "Mending segment {} of the archive: {}", stream.segmentOf(at), damage.toString());
-      return mend(at, end);
-    }
+      noteDamage();
+return mend(at, end);
+}
   }
 
   private void scrubState(long segment) throws IOException, InterruptedException {
@@ -288,10 +299,17 @@ final class Repairs {
       Thread.sleep(0);
       warnings.warn(
           "Mending the state in segment {} of the archive: {}", segment, damage.toString());
-      if (!retention.hasExpired(state.offset()) && !copies.copyState(segment)) {
+      noteDamage();
+requireRoom();
+if (!retention.hasExpired(state.offset()) && !copies.copyState(segment)) {
         noteLost(state.offset(), "the state");
       }
     }
+  }
+
+  /** What no replica has is met in every round, and has its own problem. */
+  private void noteDamage() {
+    mending = lost == null;
   }
 
   /** Returns the record's size. */

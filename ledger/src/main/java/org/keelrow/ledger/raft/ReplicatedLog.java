@@ -62,6 +62,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final Delays delays = new Delays();
   private final DivisionInfo info;
   private final PeerService service;
+private final Scrubber scrubber;
   private final Loops loops = new Loops();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-", 0).factory());
@@ -142,7 +143,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.service = new PeerService(division, standing, membership, regrouping);
     Background.call(threads, () -> learnTerms(started));
     var watch = new Watch(division, standing, peers, delays, data.storage());
-    var scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
+    this.scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
     loops.repeat("disk", watch::glance);
     loops.repeat("pulse", watch::takePulse);
@@ -408,8 +409,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       return Problem.waitingFor("replicas", "the leader to take its clients' requests");
     }
     String differing = agreement.deadlock();
-    return differing == null
-        ? null
+    return differing == null ? scrubber.problem()
         : Problem.fault(
             "state_differs",
             "has another state than replicas " + differing + ", and neither has a majority");

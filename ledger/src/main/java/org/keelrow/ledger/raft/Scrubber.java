@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import org.keelrow.net.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -38,7 +39,8 @@ final class Scrubber {
   private final Standing standing;
   private final Checkpoints checkpoints;
   private final StoredLog files;
-  private Duration pause = LEAST_PAUSE;
+  private volatile boolean damaged;
+private Duration pause = LEAST_PAUSE;
   private long endedTermNanos = System.nanoTime() - BETWEEN_TERMS.toNanos();
 
   Scrubber(
@@ -55,6 +57,7 @@ final class Scrubber {
     Thread.sleep(pause);
     long started = System.nanoTime();
     if (damage() == null) {
+damaged = false;
       long nanos = (System.nanoTime() - started) * PAUSE_PER_READING;
       pause = Duration.ofNanos(Math.clamp(nanos, LEAST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
       return;
@@ -62,6 +65,7 @@ final class Scrubber {
     Thread.sleep(SECOND_LOOK);
     pause = LEAST_PAUSE;
     Exception damage = damage();
+damaged = damage != null;
     if (damage instanceof StoredLog.DamageInUse) {
       LOG.warn("A file is damaged, so a new term will close it: {}", damage.getMessage());
       endTerm();
@@ -69,6 +73,11 @@ final class Scrubber {
       LOG.warn("A file is damaged, so a new snapshot will replace it: {}", damage.getMessage());
       checkpoints.want();
     }
+  }
+
+  /** A restart now would lose its files, so nobody may count on it. */
+  @Nullable Problem problem() {
+    return damaged ? Problem.waitingFor("mending", "a damaged file of its log to be replaced") : null;
   }
 
   private @Nullable Exception damage() {
@@ -92,6 +101,11 @@ final class Scrubber {
       return;
     }
     endedTermNanos = System.nanoTime();
+    try {
+      files.provideOpenFile(log.getStartIndex());
+    } catch (IOException e) {
+      LOG.warn("Cannot make the log's open file again", e);
+    }
     if (!division.getInfo().isLeader()) {
       standing.refuseTerm(division.getInfo().getCurrentTerm());
       return;

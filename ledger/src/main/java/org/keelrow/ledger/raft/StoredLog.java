@@ -198,9 +198,8 @@ record StoredLog(Path storage) {
                 new ArrayList<>())
             .getIndex();
     if (reach < had) {
-      // Ratis stops if a new term finds no open file to close.
-      boolean closable = segments().stream().anyMatch(file -> file.end == OPEN);
-      throw closable ? new DamageInUse(endsEarly(reach, had)) : new Damage(endsEarly(reach, had));
+      boolean inOpenFile = had > closedUpTo() || segments().stream().anyMatch(file -> file.end == OPEN);
+      throw inOpenFile ? new DamageInUse(endsEarly(reach, had)) : new Damage(endsEarly(reach, had));
     }
     checkTermAndVote();
     try {
@@ -208,6 +207,21 @@ record StoredLog(Path storage) {
     } catch (IOException e) {
       throw new DamageInUse(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Ratis stops if a new term finds no open file to close, so one that is gone is made again, empty.
+   *
+   * @param first the first entry of the log
+   */
+  void provideOpenFile(long first) throws IOException {
+    if (segments().stream().noneMatch(file -> file.end == OPEN)) {
+      Files.createFile(current("log_inprogress_" + Math.max(first, closedUpTo() + 1)));
+    }
+  }
+
+  private long closedUpTo() throws IOException {
+    return segments().stream().mapToLong(Segment::end).filter(end -> end != OPEN).max().orElse(-1);
   }
 
   /** For a small file whose cached bytes have passed their check. */

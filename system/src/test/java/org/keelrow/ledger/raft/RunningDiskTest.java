@@ -79,6 +79,12 @@ class RunningDiskTest {
           });
       assertThat(group.alive(replica)).isTrue();
       assertThat(group.read(replica)).startsWith("word", "more");
+
+      Await.until("sound files", () -> group.answers(replica) && couldStart(group, replica));
+      int next = group.settle();
+      group.stop(next == replica ? leader : next);
+      assertThat(group.write(replica, "last")).startsWith("word", "more");
+      assertThat(group.alive(replica)).isTrue();
     }
   }
 
