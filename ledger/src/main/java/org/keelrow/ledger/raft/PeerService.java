@@ -88,16 +88,19 @@ final class PeerService {
     }
   }
 
-  private byte[] vote(RequestVoteRequestProto request) throws IOException, InterruptedException {
+  private synchronized byte[] vote(RequestVoteRequestProto request) throws IOException, InterruptedException {
     // Read before the vote is decided: catching up in between must not vouch for it.
     Ballot.Voter disk = standing.asVoter();
     standing.checkMayVoteIn(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
-    var reply =
-        (isOutsider()
+    standing.endorsement().checkAllows(request);
+var reply = (isOutsider()
                 ? RequestVoteReplyProto.parseFrom(
                     inTurn(() -> voteAsOutsider(request).toByteArray()))
                 : server.requestVote(request))
             .toBuilder();
+    if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+      standing.endorse(Endorsement.of(request));
+    }
     if (disk == Ballot.Voter.DAMAGED) {
       disk = reply.getServerReply().getSuccess() ? disk : Ballot.Voter.IN_DOUBT;
       reply.getServerReplyBuilder().setSuccess(false);

@@ -37,6 +37,7 @@ final class Standing {
   private final Set<Integer> heardEarly = new HashSet<>();
   private boolean knowsTerms;
   private volatile boolean newcomer;
+private volatile Endorsement endorsement = Endorsement.NONE;
   private long highestTerm;
   private boolean blank;
   private volatile long abstainsUntilNanos = System.nanoTime();
@@ -114,6 +115,14 @@ final class Standing {
   synchronized void voteIn(long term) throws IOException {
     checkMayVoteIn(term);
     highestTerm = term;
+  }
+
+  void endorse(Endorsement granted) {
+    endorsement = granted;
+  }
+
+  Endorsement endorsement() {
+    return endorsement;
   }
 
   /** Follows no leader of this term any more, which makes that leader step down. */

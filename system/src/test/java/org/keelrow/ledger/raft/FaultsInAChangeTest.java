@@ -170,6 +170,39 @@ class FaultsInAChangeTest {
     }
   }
 
+  /** The leavers never get the change, since a new leader of Ratis goes by the new group alone. */
+  @Test
+  void aRemovalThatANewLeaderFinishesLeavesNoSecondMajority() throws Exception {
+    try (var group = new LogGroup(folder, 5, 1000)) {
+      int leader = group.settle();
+      int[] all = IntStream.range(0, 5).map(i -> (leader + i) % 5).toArray();
+      Seats next = LogGroup.seats(1, all[0], all[1], all[2]);
+      var begun = new AtomicInteger();
+      group.tap(
+          (receiver, request) -> {
+            if (ChangingGroupTest.hasJointEntry(request)) {
+              group.cut(all[2]);
+              group.cut(all[4]);
+              assertThat(receiver).isEqualTo(all[1]);
+              begun.incrementAndGet();
+            }
+            assertThat(Call.of(request)).isNotEqualTo(Call.TERM);
+          });
+      group.change(leader, next);
+      assertThat(begun).hasPositiveValue();
+      group.write(leader, "confirmed");
+
+      group.stop(all[0], all[1]);
+      group.heal();
+      for (int tries = 0; tries < 3; tries++) {
+        assertThat(group.offer(all[2], "rival")).isEmpty();
+      }
+      group.tap((_, _) -> {});
+      group.start(all[0], all[1]);
+      assertThat(group.read(all[2])).contains("confirmed");
+    }
+  }
+
   private static String refusalOf(LogGroup group, Seats next) throws Exception {
     var why = new CompletableFuture<String>();
     Await.until(

@@ -277,20 +277,20 @@ class ReplicatedLogTest {
 
   @Test
   void aDistantFollowerKeepsUpWhileTheOthersCommitWithoutIt() throws Exception {
-    try (var group = new LogGroup(folder, 3, 100_000);
-        var load = new Loops()) {
+    try (var group = new LogGroup(folder, 3, 100_000)) {
       int leader = group.settle();
       int far = (leader + 1) % 3;
+      // The others commit once in each of its round trips.
       group.tap(
           (to, request) -> {
             if (to == far && Call.of(request) == Call.APPEND) {
-              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+              var _ = Background.call(Runnable::run, () -> group.answers(leader));
             }
           });
-      load.repeat("load", () -> group.answers(leader));
       for (String word : List.of("a", "b", "c")) {
         assertThat(group.write(far, word)).contains(word);
       }
+      group.tap((_, _) -> {});
     }
   }
 }
