@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.ledger.client.KnownSeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -66,6 +67,10 @@ public record Backup(
     own.put(
         nameIn(home, settings.keys()),
         new Blob(EncryptedText.read(settings.keys(), keysPassphrase).getBytes(UTF_8)));
+    KnownSeats known = KnownSeats.of(config);
+    if (known.isLearnt()) {
+      own.put(nameIn(home, KnownSeats.copyBeside(home.data())), new Blob(known.stored()));
+    }
     Map<String, Blob> rules = new TreeMap<>();
     if (Files.isDirectory(home.addedRules())) {
       try (var jars = Files.newDirectoryStream(home.addedRules(), "*.jar")) {

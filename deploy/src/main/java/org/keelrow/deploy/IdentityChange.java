@@ -1,7 +1,11 @@
 package org.keelrow.deploy;
 
+import org.keelrow.ledger.client.KnownSeats;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.concurrent.Future;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +42,11 @@ import org.keelrow.protocol.crypto.Signer;
  * under the log's own key, so neither they nor the old identity are needed.
  */
 public final class IdentityChange {
+  /** For each step forward, however many there are. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** Well within what a replica takes from one connection. */
+  private static final int PARTIES_AT_ONCE = 512;
 
   private IdentityChange() {}
 
@@ -55,12 +63,12 @@ public final class IdentityChange {
     List<Identity> logKeys = keys.logKeysUnder(identity);
     Network network = site.genesis().network();
     try (var transport = new Transport(identity, config.proxy(), 1);
-        var ledger = new LedgerClient(transport, config.ledger(), network)) {
+        var ledger = new LedgerClient(transport, KnownSeats.of(config).seats().replicas(), network)) {
       publish(
           ledger,
           network,
           keys.signers(),
-          identity.fingerprint(),
+          identity.fingerprint(), PATIENCE,
           () -> {
             begun.run();
             node.noteLogKeys(logKeys);
@@ -70,15 +78,13 @@ public final class IdentityChange {
   }
 
   /** A party that is listed anew is cut off until all are, so none begins unless all can. */
-  private static void requireFee(LedgerClient ledger, Network network, Status.Listing party)
+  private static void requireFee(Future<Optional<Held>> lookUp, Network network, Status.Listing party)
       throws InterruptedException {
     String name = party.profile().name();
     Optional<Held> account;
     try {
       account =
-          ledger
-              .lookUp(new Subject.Account(party.account()))
-              .get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+          lookUp.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException e) {
       throw new DeployException(
           "The ledger did not give the balance of " + name + ". Check that it runs.");
@@ -90,17 +96,18 @@ public final class IdentityChange {
     }
   }
 
-  private static void publish(
+  /** Lists these keys' parties under an identity, and gives up only if none is listed for so long. */
+public static void publish(
       LedgerClient ledger,
       Network network,
       Map<Blob, Signer> keys,
-      Fingerprint next,
+      Fingerprint next, Duration patience,
       Runnable beforeSending)
       throws InterruptedException {
     Hash node = In.decode(next.bytes(), Hash::read);
     Map<Blob, Status.Listing> behind = new HashMap<>();
     BlockingQueue<Block> blocks = new LinkedBlockingQueue<>();
-    long giveUp = System.nanoTime() + PATIENCE.toNanos();
+    long giveUp = System.nanoTime() + patience.toNanos();
     boolean checked = false;
     try (var _ = ledger.follow(List.of(), blocks::add)) {
       do {
@@ -116,25 +123,28 @@ public final class IdentityChange {
             behind.put(listing.key(), listing);
           }
         }
-        behind.values().removeIf(listing -> listing.profile().node().equals(node));
+        if (behind.values().removeIf(listing -> listing.profile().node().equals(node))) {
+          giveUp = System.nanoTime() + patience.toNanos();
+        }
         if (!checked) {
-          for (Status.Listing listing : behind.values()) {
-            requireFee(ledger, network, listing);
+          for (List<Status.Listing> some : Lists.partition(List.copyOf(behind.values()), PARTIES_AT_ONCE)) {
+            var lookUps = some.stream().map(party -> ledger.lookUp(new Subject.Account(party.account()))).toList();
+            for (int i = 0; i < some.size(); i++) {
+              requireFee(lookUps.get(i), network, some.get(i));
+            }
           }
           beforeSending.run();
           checked = true;
+          giveUp = System.nanoTime() + patience.toNanos();
         }
         long expiry = block.height() + network.params().window();
-        behind.forEach(
-            (key, listing) -> {
-              Profile old = listing.profile();
-
-              Profile profile = new Profile(old.name(), old.address(), node, old.offer());
-              List<Item> items = List.of(new Item.Publish(listing.revision() + 1, profile));
-              Signer signer = requireNonNull(keys.get(key));
-              var _ =
-                  ledger.submit(Tx.sign(network.id(), listing.account(), signer, expiry, items));
-            });
+        for (Status.Listing listing : Iterables.limit(behind.values(), PARTIES_AT_ONCE)) {
+          Profile old = listing.profile();
+          Profile profile = new Profile(old.name(), old.address(), node, old.offer());
+          List<Item> items = List.of(new Item.Publish(listing.revision() + 1, profile));
+          Signer signer = requireNonNull(keys.get(listing.key()));
+          var _ = ledger.submit(Tx.sign(network.id(), listing.account(), signer, expiry, items));
+        }
       } while (!behind.isEmpty());
     }
   }

@@ -50,12 +50,7 @@ public record Invitation(Path genesis, List<Endpoint> ledger, List<Endpoint> kee
   }
 
   public static Invitation of(Site site) {
-    List<Home> homes = site.homes();
-    if (homes.isEmpty()) {
-      throw new DeployException(site.folder() + " holds no process.");
-    }
-    return new Invitation(
-        site.genesisFile(), KnownSeats.of(homes.getFirst().config()).seats().replicas());
+    return new Invitation(site.genesisFile(), new LedgerSeats(site).known().seats().replicas());
   }
 
   public static Invitation read(Path folder) {

@@ -142,18 +142,16 @@ public record Restoration(Backup backup) {
             "genesis",
             old.genesis(),
             "data",
-            old.data(),
-            "ledger",
-            old.ledger()),
+            old.data()),
         Map.of(
             "listen",
             requireNonNullElse(listen, old.listen()),
             "genesis",
             site.genesisFile(),
             "data",
-            home.data(),
-            "ledger",
-            Invitation.of(site).upToDateFor(site).ledger()));
+            home.data()));
+    // Only now does it find the replicas that the backup has beside its data.
+    TomlFiles.change(home.configFile(), Map.of("ledger", old.ledger()), Map.of("ledger", Invitation.of(site).upToDateFor(site).ledger()));
     if (listen != null && !listen.equals(old.listen()) && Standbys.isDiallable(listen)) {
       changeHost(home, old.listen().host(), listen.host());
     }

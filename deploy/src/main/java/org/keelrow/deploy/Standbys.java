@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import org.keelrow.net.Endpoint;
+import org.keelrow.ledger.client.KnownSeats;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,8 @@ public final class Standbys {
       throw new DeployException(
           site.folder() + " already has a process called " + server.name() + ".");
     }
-    new Invitation(config.genesis(), config.ledger()).copyGenesisTo(site);
+    List<Endpoint> ledger = KnownSeats.of(config).seats().replicas();
+new Invitation(config.genesis(), ledger).copyGenesisTo(site);
     copy(config.identity(), home.identityFile());
     copy(old.keys(), home.keysFile());
     copy(
@@ -83,7 +86,7 @@ public final class Standbys {
             site,
             ProcessConfig.Role.NODE,
             server,
-            config.ledger(),
+            ledger,
             config.keepers(),
             List.of(),
             settings)

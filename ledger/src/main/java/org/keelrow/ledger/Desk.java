@@ -200,7 +200,7 @@ final class Desk implements AutoCloseable {
     Membership membership = seats.membership();
     return membership.wasRemoved()
         ? CompletableFuture.completedFuture(membership.settled())
-        : probe().thenApply(_ -> membership.settled());
+        : probe().thenApply(_ -> membership.dated());
   }
 
   CompletableFuture<ReplicaState> probe() {

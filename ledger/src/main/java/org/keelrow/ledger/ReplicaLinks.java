@@ -112,15 +112,14 @@ final class ReplicaLinks implements Peers {
   }
 
   <T> CompletableFuture<T> ask(int seat, Request request, Function<In, T> reader) {
-    return ask(seat, request, reader, CALL_LIMIT);
+    return at(seat, holder -> holder.transfer(request, reader, CALL_LIMIT));
   }
 
-  private <T> CompletableFuture<T> ask(
-      int seat, Request request, Function<In, T> reader, Duration limit) {
+  private <T> CompletableFuture<T> at(int seat, Function<Caller, CompletableFuture<T>> call) {
     Caller holder = others.get(seat);
     return holder == null
         ? CompletableFuture.failedFuture(new IOException("nobody has seat " + seat))
-        : holder.call(request, reader, limit);
+        : call.apply(holder);
   }
 
   CompletableFuture<Editions> editionsAt(int seat) {
@@ -129,7 +128,7 @@ final class ReplicaLinks implements Peers {
 
   /** Asks what a client asks to learn whether a replica can serve it. */
   CompletableFuture<ReplicaState> probe(int seat, Duration limit) {
-    return ask(seat, new Request.Probe(), ReplicaState::read, limit);
+    return at(seat, holder -> holder.call(new Request.Probe(), ReplicaState::read, limit));
   }
 
   CompletableFuture<Long> timeAt(int seat) {
@@ -178,8 +177,7 @@ final class ReplicaLinks implements Peers {
             peer,
             Call.of(request) == Call.TERM ? new Request.Greet() : new Request.FromReplica(request),
             in -> in.bytes(Frames.MAX_BYTES))
-        : relay
-            .call(request, CALL_LIMIT)
+        : relay.call(request, CALL_LIMIT.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
             .thenApply(reply -> believed(relay, Call.of(request), reply));
   }
 
@@ -212,8 +210,7 @@ final class ReplicaLinks implements Peers {
 
   private void collectFrom(Caller holder, Function<byte[], CompletableFuture<byte[]>> server) {
     holder
-        .call(
-            new Request.Collect(),
+        .transfer(new Request.Collect(),
             in -> Optional.ofNullable(in.maybe(Relay.Parcel::read)),
             CALL_LIMIT)
         .whenComplete(
@@ -238,6 +235,6 @@ final class ReplicaLinks implements Peers {
         .handle(
             (reply, _) ->
                 new Request.Return(parcel.number(), reply == null ? null : new Blob(reply)))
-        .thenCompose(reply -> from.call(reply, In::isDone, CALL_LIMIT));
+        .thenCompose(reply -> from.transfer(reply, In::isDone, CALL_LIMIT));
   }
 }

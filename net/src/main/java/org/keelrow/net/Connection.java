@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -34,6 +35,9 @@ public final class Connection {
 
   /** Used on the connection's thread only. */
   private final Liveness liveness;
+
+  /** When bytes last came, if they have left a frame incomplete. */
+  private volatile @Nullable Long midFrameNanos;
 
   /** What Netty holds. Used on the connection's thread only. */
   private int writingBytes;
@@ -100,6 +104,16 @@ public final class Connection {
   /** Bytes sent that the operating system has not yet taken. */
   public long queuedBytes() {
     return queuedBytes.get();
+  }
+
+  void onRead(boolean midFrame) {
+    midFrameNanos = midFrame ? System.nanoTime() : null;
+  }
+
+  /** Whether a frame has begun to arrive, and more of it has come within this time. */
+  public boolean isReceiving(Duration within) {
+    Long last = midFrameNanos;
+    return last != null && System.nanoTime() - last < within.toNanos();
   }
 
   /** False while the backlog is long. Bulk senders wait for {@link FrameHandler#onWritable}. */

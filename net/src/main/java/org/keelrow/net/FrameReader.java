@@ -147,7 +147,8 @@ final class FrameReader extends ByteToMessageDecoder {
     share.add(held - bufferBytes);
     bufferBytes = held;
     if (connection != null && !failed) {
-      handler.onReadComplete(connection);
+      connection.onRead(actualReadableBytes() > 0);
+handler.onReadComplete(connection);
     }
   }
 

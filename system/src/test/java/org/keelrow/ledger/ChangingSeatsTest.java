@@ -113,6 +113,23 @@ class ChangingSeatsTest {
     }
   }
 
+  @Test
+  void aReplacementHasServedOnlySinceItTookItsSeat() throws Exception {
+    try (var net = new TestNetwork(folder, 3, 2, TestNetwork.params(100, 60))) {
+      start(net, 0, 1, 2);
+      net.settle();
+      stop(0, 1, 2);
+      net.replace(2);
+      start(net, 0, 1, 2);
+      net.settle();
+      var growth = SeatChange.admitting(List.of(net.addNewcomer(), net.addNewcomer()));
+      start(net, 3, 4);
+      change(net, 2, growth);
+      assertThatThrownBy(() -> change(net, 2, SeatChange.removing(net.seats.subList(0, 2), false)))
+          .hasMessageContaining("14 days");
+    }
+  }
+
   private static Verification.Report verify(
       TestNetwork net, ByteArrayOutputStream export, KnownSeats known) throws WrongExport {
     var trust =

@@ -253,14 +253,26 @@ public final class Following implements AutoCloseable {
         byte[] frame = inbox.next(Math.ceilDiv(freshness.quietNanos(ViewClock.now()), 1_000_000));
         if (frame != null) {
           receive(new In(frame));
-        } else if (freshness.isOverdue(ViewClock.now(), replicas.patience(failures))) {
-          throw new IOException("it does not confirm its height");
-        } else if (withholdsBlocks()) {
-          throw new IOException("it does not send the blocks that it confirms");
+        } else if (!isInMidTransfer()) {
+          requireService();
         }
         if (accepted && covering.isDone() && covering.equals(covered)) {
           freshness.delivered(height).ifPresent(follower::onCurrent);
         }
+      }
+    }
+
+    /** On a slow line a probe's reply waits behind the block, and the view ages meanwhile. */
+    private boolean isInMidTransfer() {
+      Duration patience = replicas.patience(failures);
+      return inbox.isReceiving(patience) || (midBlock && ViewClock.now() - lastPartNanos < patience.toNanos());
+    }
+
+    private void requireService() throws IOException {
+      if (freshness.isOverdue(ViewClock.now(), replicas.patience(failures))) {
+        throw new IOException("it does not confirm its height");
+      } else if (withholdsBlocks()) {
+        throw new IOException("it does not send the blocks that it confirms");
       }
     }
 
@@ -389,11 +401,10 @@ public final class Following implements AutoCloseable {
         throw why;
       }
       accepted = true;
-      failures = 0;
     }
 
     private void onProbeAnswered(ReplicaState state) {
-      failures = accepted ? 0 : failures;
+      failures = accepted && covering.isDone() && state.height() <= height + 1 && !midBlock ? 0 : failures;
       freshness.answered(state.height());
       if (accepted) {
         replicas.onServed(roomToSpare);

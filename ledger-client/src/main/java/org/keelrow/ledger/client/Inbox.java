@@ -1,5 +1,6 @@
 package org.keelrow.ledger.client;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -56,6 +57,11 @@ final class Inbox implements FrameHandler {
   @Override
   public boolean mayRest(Fingerprint peer) {
     return true;
+  }
+
+  boolean isReceiving(Duration within) {
+    Connection open = connection;
+    return open != null && open.isReceiving(within);
   }
 
   /** Ends a wait for the next frame. */

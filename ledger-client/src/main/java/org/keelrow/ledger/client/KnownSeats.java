@@ -133,8 +133,7 @@ public final class KnownSeats {
     }
     seats = next;
     LOG.info("The ledger's replicas are now {}", next.replicas());
-    Out out = new Out().u8(FORMAT).put(Seats.founding(configured)).put(seats).list(earlier);
-    byte[] stored = RecordFrames.frame(0, out.toBytes());
+    byte[] stored = stored();
     PlainFiles.write(file, stored);
     try {
       PlainFiles.write(copy, stored);
@@ -143,6 +142,12 @@ public final class KnownSeats {
           "If its data is lost, this process needs today's replicas in its config: {}",
           e.getMessage());
     }
+  }
+
+  /** What its file holds once it {@link #isLearnt}. */
+  public synchronized byte[] stored() {
+    Out out = new Out().u8(FORMAT).put(Seats.founding(configured)).put(seats).list(earlier);
+    return RecordFrames.frame(0, out.toBytes());
   }
 
   /** Takes an edit of the config. A new card that fits no seat makes it go by the config alone. */

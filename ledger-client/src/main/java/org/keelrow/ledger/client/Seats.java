@@ -32,7 +32,7 @@ public record Seats(long version, List<Seat> seats) implements Writable {
 
   /**
    * @param number what the log knows it by. A replacement takes it over.
-   * @param sinceMs when it was admitted, or 0 for a founder
+   * @param sinceMs when its holder took it, as far as is known, or 0 for a founder
    */
   public record Seat(int number, Endpoint holder, long sinceMs) implements Writable {
     /** Its number comes from its identity, so that newcomers need not agree on theirs. */

@@ -1,5 +1,7 @@
 package org.keelrow.ledger.wire;
 
+import java.util.function.BiConsumer;
+import java.util.concurrent.TimeoutException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -21,7 +23,11 @@ import org.keelrow.protocol.crypto.Hash;
 
 /** A connection to one replica, for requests that have one reply each. */
 public final class Caller implements AutoCloseable {
-  private final Hash network;
+  /** A quarter of a megabit a second. */
+private static final int LEAST_BYTES_A_MS = 32;
+
+private final Hash network;
+private final AtomicLong unansweredBytes = new AtomicLong();
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
   private final Link link;
@@ -78,15 +84,59 @@ public final class Caller implements AutoCloseable {
 
   /** Fails with the replica's refusal, a lost or missing connection, or a timeout. */
   public <T> CompletableFuture<T> call(Request request, Function<In, T> reader, Duration limit) {
+    return send(request, reader, (reply, _) -> reply.orTimeout(limit.toMillis(), MILLISECONDS));
+  }
+
+  /**
+   * The same, but the limit leaves out the time that a slow line needs for this request and those
+   * before it, and does not end while a reply is arriving. A silent connection closes by itself.
+   */
+  public <T> CompletableFuture<T> transfer(Request request, Function<In, T> reader, Duration limit) {
+    return send(request, reader, (reply, bytes) -> expire(reply, limit.plus(timeToCarry(bytes)), limit));
+  }
+
+  /** How long the slowest line that a replica may have takes for so many bytes. */
+  public static Duration timeToCarry(long bytes) {
+    return Duration.ofMillis(bytes / LEAST_BYTES_A_MS);
+  }
+
+  private void expire(CompletableFuture<In> reply, Duration after, Duration limit) {
+    var _ =
+        reply
+            .copy()
+            .orTimeout(after.toMillis(), MILLISECONDS)
+            .whenComplete(
+                (_, _) -> {
+                  Connection open = link.connection();
+                  if (reply.isDone()) {
+                    return;
+                  } else if (open != null && open.isReceiving(limit)) {
+                    expire(reply, limit, limit);
+                  } else {
+                    reply.completeExceptionally(new TimeoutException());
+                  }
+                });
+  }
+
+  /**
+   * @param limiter gets the reply, and the bytes of all requests that are unanswered
+   */
+  private <T> CompletableFuture<T> send(
+      Request request, Function<In, T> reader, BiConsumer<CompletableFuture<In>, Long> limiter) {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<In>();
+    byte[] frame = Frames.request(id, network, request);
     waiting.put(id, reply);
-    if (!mayAnswer() || !link.send(Frames.request(id, network, request))) {
+    limiter.accept(reply, unansweredBytes.addAndGet(frame.length));
+    if (!mayAnswer() || !link.send(frame)) {
       reply.completeExceptionally(unreachable());
     }
     return reply
-        .orTimeout(limit.toMillis(), MILLISECONDS)
-        .whenComplete((_, _) -> waiting.remove(id))
+        .whenComplete(
+            (_, _) -> {
+              waiting.remove(id);
+              unansweredBytes.addAndGet(-frame.length);
+            })
         .thenApply(in -> Frames.readResult(in, reader));
   }
 

@@ -23,6 +23,11 @@ public enum Call {
   /** No body; the reply is a {@link Progress}. */
   PROGRESS;
 
+  /** About the most that a reply holds. */
+  public long replyBytes() {
+    return this == ARCHIVE || this == FINISHED ? 1 << 20 : 0;
+  }
+
   public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);
   }

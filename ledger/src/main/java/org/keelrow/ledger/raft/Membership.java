@@ -22,6 +22,7 @@ import org.keelrow.protocol.codec.In;
  */
 public final class Membership {
   private final KnownSeats known;
+private final Tenures tenures;
   private final Fingerprint identity;
   private final int self;
   private final boolean founder;
@@ -40,7 +41,8 @@ public final class Membership {
       Path data, List<Endpoint> listed, Fingerprint identity, @Nullable Integer seat) {
     requireDistinct(listed);
     this.known = KnownSeats.ofReplica(data, listed);
-    this.identity = identity;
+    this.tenures = new Tenures(data.resolve("tenures"));
+this.identity = identity;
     this.founder = seat == null;
     this.configured = listed.size();
     this.self =
@@ -76,6 +78,16 @@ public final class Membership {
     return knowsSeats()
         ? known.seats()
         : new Seats(0, seats.replicas().stream().map(this::guess).toList());
+  }
+
+  /** The settled seats, each with the time since which its present card has held it. */
+  public Seats dated() {
+    return dated(List.of());
+  }
+
+  /** The same, having heard another replica's times. */
+  Seats dated(List<Seats.Seat> heard) {
+    return knowsSeats() ? tenures.date(this::settled, heard) : settled();
   }
 
   private Seats.Seat guess(Endpoint card) {
@@ -204,7 +216,7 @@ public final class Membership {
   Greeting greeting(long term) {
     // In this order, since a change is settled before a later one takes its place in the log.
     List<Seats> change = inOwnLog();
-    return new Greeting(term, self, knowsSeats() ? settled() : null, change);
+    return new Greeting(term, self, knowsSeats() ? dated() : null, change);
   }
 
   /** Whether these seats give this replica's own to another, which may still be voting in it. */
