@@ -13,6 +13,7 @@ also serves [chain-11](chain-11.md). A disk that is emptied later is marked agai
 **What failed.** Waiting until the newcomer had loaded the snapshot was not enough. Ratis takes a snapshot within 1,000 entries of the end for having
 caught up, and seated a replica that halted on the next entry. It now hears of no snapshot, and only goes on with the log.
 
-**Test.** `FaultsInAChangeTest.newcomersThatRestartAsSoonAsTheyHaveSeatsStillVote`. The script was ported to gather a majority's approvals first.
+**Test.** `FaultsInAChangeTest.newcomersThatRestartAsSoonAsTheyHaveSeatsStillVote`. The script was ported to gather a majority's approvals first,
+and a second model checked the port.
 
 **Cost.** `admit` takes as long as the newcomer's replay and copy, which blocks might otherwise have had to wait for.

@@ -8,6 +8,7 @@ A model that tested 0.7.0 found it. Three newcomers without an added kind's jar 
 [the leader's gate](chain-1.md), and the command gives that cause. Its own status now says `halted` before `no_seat`.
 
 **Test.** `UpgradeTest.aNewcomerThatLacksTheRulesInForceIsRefused` and `FaultsInAChangeTest.aNewcomerThatHaltsGetsNoSeatAndTheOperatorIsToldWhy`. The
-script was ported to gather a majority's approvals first.
+script was ported to gather a majority's approvals first,
+and a second model checked the port.
 
 **Cost.** One more call for each newcomer.

@@ -9,6 +9,7 @@ dialled only removed replicas, and `keys new-identity` failed.
 process on its machine that has heard of the latest change, and no longer by the first.
 
 **Test.** `TodaysReplicasTest`. Its last test reads the commands' sources, and fails if another uses a config's list. The accessor could not be hidden,
-since the config is a record that TOML is mapped to. The script of member-7 was ported to gather a majority's approvals.
+since the config is a record that TOML is mapped to. The script of member-7 was ported to gather a majority's approvals,
+and a second model checked the port.
 
 **Cost.** None. A backup of 0.7.0 still has only its config's list.

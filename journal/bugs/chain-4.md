@@ -12,6 +12,7 @@ to a later one.
 **What failed.** Telling Ratis that a slow newcomer was well also put off its heartbeats, and a repeat on a quiet log hung. An older test caught that.
 
 **Test.** `FaultsInAChangeTest.aChangeWhoseNewcomerDiesIsGivenUpOnABusyLog` and `aNewcomerThatNeverGetsItsWholeStateHasNoSeatAndGivesWayToAnother`. The
-script was ported to gather a majority's approvals first.
+script was ported to gather a majority's approvals first,
+and a second model checked the port.
 
 **Cost.** Ten small calls a second to each newcomer, while it copies.

@@ -15,6 +15,8 @@ newcomer can stand without a leader's word.
 | Give a leaver an endless election timeout | It would sleep on if the change were overruled. |
 
 **Test.** `FaultsInAChangeTest.theLogGoesOnWhoeverStopsInMidChange` stops the leader, the leavers or newcomers, or all, at three points of a growth and
-of a removal. The script was ported to gather a majority's approvals first.
+of a removal. The script was ported to gather a majority's approvals first,
+and a second model checked the port. The script of a power cut in a removal now cuts once the leader has the change, since the leavers no longer
+get it first.
 
 **Cost.** `Candidacy` reaches two private members of Ratis. A leaver may get an entry one round trip later during a change.

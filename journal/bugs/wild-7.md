@@ -8,6 +8,6 @@ longer, and so always came while the next ping's write was unsaved.
 **Fix.** The save of the ping before counts too, if that was at most three blocks earlier. Any fixed pause between pings would only have moved the round
 trip that is caught.
 
-**Test.** `UnsavedWaitsTest.aPaymentIsSignedThoughSavesAndMailEachTakeOverHalfABlock`.
+**Test.** `UnsavedWaitsTest.aPaymentIsSignedThoughSavesAndMailEachTakeAboutHalfABlock`.
 
 **Cost.** The proof that a payer's keepers work can be one ping older.

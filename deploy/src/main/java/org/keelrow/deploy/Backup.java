@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.ledger.client.KnownSeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;

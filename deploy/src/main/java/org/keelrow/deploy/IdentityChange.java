@@ -1,11 +1,9 @@
 package org.keelrow.deploy;
 
-import org.keelrow.ledger.client.KnownSeats;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.concurrent.Future;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,10 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.keelrow.ledger.client.Held;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.net.Fingerprint;
@@ -63,12 +63,14 @@ public final class IdentityChange {
     List<Identity> logKeys = keys.logKeysUnder(identity);
     Network network = site.genesis().network();
     try (var transport = new Transport(identity, config.proxy(), 1);
-        var ledger = new LedgerClient(transport, KnownSeats.of(config).seats().replicas(), network)) {
+        var ledger =
+            new LedgerClient(transport, KnownSeats.of(config).seats().replicas(), network)) {
       publish(
           ledger,
           network,
           keys.signers(),
-          identity.fingerprint(), PATIENCE,
+          identity.fingerprint(),
+          PATIENCE,
           () -> {
             begun.run();
             node.noteLogKeys(logKeys);
@@ -78,13 +80,13 @@ public final class IdentityChange {
   }
 
   /** A party that is listed anew is cut off until all are, so none begins unless all can. */
-  private static void requireFee(Future<Optional<Held>> lookUp, Network network, Status.Listing party)
+  private static void requireFee(
+      Future<Optional<Held>> lookUp, Network network, Status.Listing party)
       throws InterruptedException {
     String name = party.profile().name();
     Optional<Held> account;
     try {
-      account =
-          lookUp.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+      account = lookUp.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException e) {
       throw new DeployException(
           "The ledger did not give the balance of " + name + ". Check that it runs.");
@@ -96,12 +98,15 @@ public final class IdentityChange {
     }
   }
 
-  /** Lists these keys' parties under an identity, and gives up only if none is listed for so long. */
-public static void publish(
+  /**
+   * Lists these keys' parties under an identity, and gives up only if none is listed for so long.
+   */
+  public static void publish(
       LedgerClient ledger,
       Network network,
       Map<Blob, Signer> keys,
-      Fingerprint next, Duration patience,
+      Fingerprint next,
+      Duration patience,
       Runnable beforeSending)
       throws InterruptedException {
     Hash node = In.decode(next.bytes(), Hash::read);
@@ -127,8 +132,12 @@ public static void publish(
           giveUp = System.nanoTime() + patience.toNanos();
         }
         if (!checked) {
-          for (List<Status.Listing> some : Lists.partition(List.copyOf(behind.values()), PARTIES_AT_ONCE)) {
-            var lookUps = some.stream().map(party -> ledger.lookUp(new Subject.Account(party.account()))).toList();
+          for (List<Status.Listing> some :
+              Lists.partition(List.copyOf(behind.values()), PARTIES_AT_ONCE)) {
+            var lookUps =
+                some.stream()
+                    .map(party -> ledger.lookUp(new Subject.Account(party.account())))
+                    .toList();
             for (int i = 0; i < some.size(); i++) {
               requireFee(lookUps.get(i), network, some.get(i));
             }

@@ -13,7 +13,6 @@ import java.util.SequencedMap;
 import org.keelrow.keeper.admission.KeeperOffer;
 import org.keelrow.keeper.admission.KeeperOffers;
 import org.keelrow.keeper.quorum.Membership;
-import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;

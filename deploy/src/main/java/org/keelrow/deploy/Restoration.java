@@ -136,13 +136,7 @@ public record Restoration(Backup backup) {
     ProcessConfig old = home.config();
     TomlFiles.change(
         home.configFile(),
-        Map.of(
-            "listen",
-            old.listen(),
-            "genesis",
-            old.genesis(),
-            "data",
-            old.data()),
+        Map.of("listen", old.listen(), "genesis", old.genesis(), "data", old.data()),
         Map.of(
             "listen",
             requireNonNullElse(listen, old.listen()),
@@ -151,7 +145,10 @@ public record Restoration(Backup backup) {
             "data",
             home.data()));
     // Only now does it find the replicas that the backup has beside its data.
-    TomlFiles.change(home.configFile(), Map.of("ledger", old.ledger()), Map.of("ledger", Invitation.of(site).upToDateFor(site).ledger()));
+    TomlFiles.change(
+        home.configFile(),
+        Map.of("ledger", old.ledger()),
+        Map.of("ledger", Invitation.of(site).upToDateFor(site).ledger()));
     if (listen != null && !listen.equals(old.listen()) && Standbys.isDiallable(listen)) {
       changeHost(home, old.listen().host(), listen.host());
     }

@@ -1,14 +1,14 @@
 package org.keelrow.deploy;
 
-import org.keelrow.net.Endpoint;
-import org.keelrow.ledger.client.KnownSeats;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
@@ -53,7 +53,7 @@ public final class Standbys {
           site.folder() + " already has a process called " + server.name() + ".");
     }
     List<Endpoint> ledger = KnownSeats.of(config).seats().replicas();
-new Invitation(config.genesis(), ledger).copyGenesisTo(site);
+    new Invitation(config.genesis(), ledger).copyGenesisTo(site);
     copy(config.identity(), home.identityFile());
     copy(old.keys(), home.keysFile());
     copy(
@@ -83,13 +83,7 @@ new Invitation(config.genesis(), ledger).copyGenesisTo(site);
     // Only from here on does the node confirm no change that is in its own file alone.
     copy(old.tokens(), home.tokensFile());
     Layout.configOf(
-            site,
-            ProcessConfig.Role.NODE,
-            server,
-            ledger,
-            config.keepers(),
-            List.of(),
-            settings)
+            site, ProcessConfig.Role.NODE, server, ledger, config.keepers(), List.of(), settings)
         .withStandby(new OtherCopy(dialled, apiOf(old, sameHost)))
         .write(home.configFile());
     return home;

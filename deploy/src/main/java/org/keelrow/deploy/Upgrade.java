@@ -171,7 +171,8 @@ public record Upgrade(Site site, Consumer<String> report) {
     ProcessConfig config = like.config();
     Server server = new Server(freeName(), freeAddress(above), config.proxy(), resources);
     Layout.writeIdentity(site, server);
-    Layout.writeConfig(site, Role.KEEPER, server, Invitation.of(site).ledger(), List.of(), List.of(), null);
+    Layout.writeConfig(
+        site, Role.KEEPER, server, Invitation.of(site).ledger(), List.of(), List.of(), null);
     return site.home(server.name());
   }
 

@@ -177,7 +177,10 @@ final class ReplicaLinks implements Peers {
             peer,
             Call.of(request) == Call.TERM ? new Request.Greet() : new Request.FromReplica(request),
             in -> in.bytes(Frames.MAX_BYTES))
-        : relay.call(request, CALL_LIMIT.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
+        : relay
+            .call(
+                request,
+                CALL_LIMIT.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
             .thenApply(reply -> believed(relay, Call.of(request), reply));
   }
 
@@ -210,7 +213,8 @@ final class ReplicaLinks implements Peers {
 
   private void collectFrom(Caller holder, Function<byte[], CompletableFuture<byte[]>> server) {
     holder
-        .transfer(new Request.Collect(),
+        .transfer(
+            new Request.Collect(),
             in -> Optional.ofNullable(in.maybe(Relay.Parcel::read)),
             CALL_LIMIT)
         .whenComplete(

@@ -148,7 +148,7 @@ final class FrameReader extends ByteToMessageDecoder {
     bufferBytes = held;
     if (connection != null && !failed) {
       connection.onRead(actualReadableBytes() > 0);
-handler.onReadComplete(connection);
+      handler.onReadComplete(connection);
     }
   }
 

@@ -164,14 +164,16 @@ class UnsavedWaitsTest {
     scene.assertEveryChannelIsOpen();
   }
 
-  /** Each reply comes while the write for the next ping is unsaved. */
-  @Test
-  void aPaymentIsSignedThoughSavesAndMailEachTakeOverHalfABlock() {
-    long lag = 560;
+  /** At some lags, each reply comes while the write for the next ping is unsaved. */
+  @ParameterizedTest
+  @ValueSource(longs = {400, 450, 500, 550, 600, 650})
+  void aPaymentIsSignedThoughSavesAndMailEachTakeAboutHalfABlock(long lag) {
     for (long tick = 0; tick < 4L * WINDOW * Clock.BLOCK; tick += 10) {
       world.clock.after(
           tick,
-          () -> List.of(ALICE, BOB).forEach(end -> world.host(end).savesStalledUntil = world.clock.now() + lag));
+          () ->
+              List.of(ALICE, BOB)
+                  .forEach(end -> world.host(end).savesStalledUntil = world.clock.now() + lag));
     }
     world.wires.gates.add(
         letter -> {
@@ -179,7 +181,8 @@ class UnsavedWaitsTest {
           return false;
         });
     world.run(4);
-    scene.pay(ALICE, contract, 100);
+    // Early in a block.
+    world.clock.after(100, () -> scene.pay(ALICE, contract, 100));
     assertThat(world.runUntil(WINDOW, () -> scene.gain(BOB, contract) != 0)).isTrue();
   }
 

@@ -1,23 +1,24 @@
 package org.keelrow.deploy;
 
-import org.keelrow.net.Address;
-import java.util.ArrayList;
-import org.keelrow.net.Endpoint;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import org.keelrow.net.Identity;
-import java.util.stream.IntStream;
-import org.keelrow.ledger.client.KnownSeats;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.keelrow.protocol.chain.Params;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import org.keelrow.ledger.client.Seats;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.chain.Params;
 
 /** Commands go by the replicas that a machine has learnt, and not by its configs' first list. */
 class TodaysReplicasTest {
@@ -38,7 +39,9 @@ class TodaysReplicasTest {
   @Test
   void aNewStandbyKnowsThem() {
     var server = new Blueprint.Server("second", Address.loopback(90), null, Resources.LIGHT);
-    Home standby = Standbys.add(nodeThatHasLearnt(), new Site(folder.resolve("new")), server, Address.loopback(91));
+    Home standby =
+        Standbys.add(
+            nodeThatHasLearnt(), new Site(folder.resolve("new")), server, Address.loopback(91));
     assertThat(standby.config().ledger()).isEqualTo(today);
   }
 
@@ -55,17 +58,28 @@ class TodaysReplicasTest {
         }
       }
     }
-    assertThat(readers).as("the others must use KnownSeats").containsOnly("LedgerSeats.java", "Rewiring.java");
+    assertThat(readers)
+        .as("the others must use KnownSeats")
+        .containsOnly("LedgerSeats.java", "Rewiring.java");
   }
 
   private Home nodeThatHasLearnt() {
     List<Machine> machines =
-        IntStream.of(100, 120, 140, 160).mapToObj(port -> Machine.parse("127.0.0.1:" + port, 1, 4)).toList();
+        IntStream.of(100, 120, 140, 160)
+            .mapToObj(port -> Machine.parse("127.0.0.1:" + port, 1, 4))
+            .toList();
     Market market = new Market(2, 4, 2, 4, 1, 1, 1, 1);
     var placement = new Placement(machines, 3, 4, market.nodesOfHubs(), market.nodesOfTraders());
     var site = new Site(folder.resolve("old"));
     Layout.write(
-        new Blueprint(Params.DEFAULT, null, placement.replicas(), placement.keepers(), placement.nodes(Map.of()), market.parties(), market.channels()),
+        new Blueprint(
+            Params.DEFAULT,
+            null,
+            placement.replicas(),
+            placement.keepers(),
+            placement.nodes(Map.of()),
+            market.parties(),
+            market.channels()),
         _ -> site);
     Home node = site.homes().stream().filter(Home::isNode).findFirst().orElseThrow();
     KnownSeats.of(node.config()).learn(new Seats(2, Seats.founding(today).seats()));

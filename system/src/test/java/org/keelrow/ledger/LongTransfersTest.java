@@ -1,25 +1,26 @@
 package org.keelrow.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import org.keelrow.net.Endpoint;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Identity;
-import org.keelrow.deploy.IdentityChange;
-import org.keelrow.ledger.client.LedgerClient;
 import java.util.List;
-import org.keelrow.protocol.chain.Params;
-import java.nio.file.Path;
-import org.keelrow.protocol.crypto.Signer;
-import org.keelrow.protocol.chain.Status;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.keelrow.deploy.IdentityChange;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Signer;
 
 /** What makes progress is not given up, however long it takes. */
 @Execution(ExecutionMode.CONCURRENT)

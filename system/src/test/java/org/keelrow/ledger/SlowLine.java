@@ -1,13 +1,13 @@
 package org.keelrow.ledger;
 
-import org.keelrow.net.Address;
-import org.keelrow.ledger.raft.Background;
-import java.util.concurrent.Callable;
-import org.keelrow.net.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.Callable;
+import org.keelrow.ledger.raft.Background;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
 
 /** A proxy that carries 100 KB a second on each connection, each way, and loses nothing. */
 final class SlowLine implements AutoCloseable {

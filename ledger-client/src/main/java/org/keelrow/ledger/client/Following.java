@@ -265,7 +265,8 @@ public final class Following implements AutoCloseable {
     /** On a slow line a probe's reply waits behind the block, and the view ages meanwhile. */
     private boolean isInMidTransfer() {
       Duration patience = replicas.patience(failures);
-      return inbox.isReceiving(patience) || (midBlock && ViewClock.now() - lastPartNanos < patience.toNanos());
+      return inbox.isReceiving(patience)
+          || (midBlock && ViewClock.now() - lastPartNanos < patience.toNanos());
     }
 
     private void requireService() throws IOException {
@@ -404,7 +405,8 @@ public final class Following implements AutoCloseable {
     }
 
     private void onProbeAnswered(ReplicaState state) {
-      failures = accepted && covering.isDone() && state.height() <= height + 1 && !midBlock ? 0 : failures;
+      failures =
+          accepted && covering.isDone() && state.height() <= height + 1 && !midBlock ? 0 : failures;
       freshness.answered(state.height());
       if (accepted) {
         replicas.onServed(roomToSpare);

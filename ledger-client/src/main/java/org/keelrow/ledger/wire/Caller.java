@@ -1,7 +1,5 @@
 package org.keelrow.ledger.wire;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.TimeoutException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -9,7 +7,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Connection;
@@ -24,10 +24,10 @@ import org.keelrow.protocol.crypto.Hash;
 /** A connection to one replica, for requests that have one reply each. */
 public final class Caller implements AutoCloseable {
   /** A quarter of a megabit a second. */
-private static final int LEAST_BYTES_A_MS = 32;
+  private static final int LEAST_BYTES_A_MS = 32;
 
-private final Hash network;
-private final AtomicLong unansweredBytes = new AtomicLong();
+  private final Hash network;
+  private final AtomicLong unansweredBytes = new AtomicLong();
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
   private final Link link;
@@ -91,8 +91,10 @@ private final AtomicLong unansweredBytes = new AtomicLong();
    * The same, but the limit leaves out the time that a slow line needs for this request and those
    * before it, and does not end while a reply is arriving. A silent connection closes by itself.
    */
-  public <T> CompletableFuture<T> transfer(Request request, Function<In, T> reader, Duration limit) {
-    return send(request, reader, (reply, bytes) -> expire(reply, limit.plus(timeToCarry(bytes)), limit));
+  public <T> CompletableFuture<T> transfer(
+      Request request, Function<In, T> reader, Duration limit) {
+    return send(
+        request, reader, (reply, bytes) -> expire(reply, limit.plus(timeToCarry(bytes)), limit));
   }
 
   /** How long the slowest line that a replica may have takes for so many bytes. */

@@ -89,7 +89,7 @@ final class Repairs {
 
   boolean isFilling() {
     return filling || mending;
-}
+  }
 
   /**
    * Notes at once whether a snapshot has left a gap, so that the replica is never ready with one.
@@ -107,7 +107,7 @@ final class Repairs {
    */
   @Nullable Problem problem() {
     if (isFilling()) {
-return Problem.waitingFor(
+      return Problem.waitingFor(
           "archive_filling",
           hasRoom.getAsBoolean()
               ? "a copy of part of its archive from the others"
@@ -166,7 +166,7 @@ return Problem.waitingFor(
       long whole = RecordFrames.size(copies.readOwn(at, Copies.PAGE_BYTES));
       if (whole == 0) {
         filling = true;
-        
+
         at = mend(at, end);
         wholeTo.write(at, false);
       }
@@ -193,7 +193,7 @@ return Problem.waitingFor(
 
   /** Writes the records at an offset again, and returns the offset of a later one. */
   private long mend(long offset, long end) throws IOException {
-requireRoom();
+    requireRoom();
     Out bytes = new Out();
     try {
       for (Blob record : copies.read(offset, Copies.PAGE_BYTES)) {
@@ -259,7 +259,7 @@ requireRoom();
         }
       }
       scrubbed.write(0, false);
-mending = false;
+      mending = false;
       if (from == first && lostNanos - began < 0) {
         lost = null;
       }
@@ -274,16 +274,16 @@ mending = false;
     try (InputStream in = stream.open(from, Reads.FROM_DISK)) {
       while (at < end && stream.segmentOf(at) == stream.segmentOf(from)) {
         at += paced(RecordFrames.read(in, at));
-}
-mending = false;
-return at;
+      }
+      mending = false;
+      return at;
     } catch (IOException damage) {
       Thread.sleep(0); // An interrupt also fails a read.
       warnings.warn(
           "Mending segment {} of the archive: {}", stream.segmentOf(at), damage.toString());
       noteDamage();
-return mend(at, end);
-}
+      return mend(at, end);
+    }
   }
 
   private void scrubState(long segment) throws IOException, InterruptedException {
@@ -300,8 +300,8 @@ return mend(at, end);
       warnings.warn(
           "Mending the state in segment {} of the archive: {}", segment, damage.toString());
       noteDamage();
-requireRoom();
-if (!retention.hasExpired(state.offset()) && !copies.copyState(segment)) {
+      requireRoom();
+      if (!retention.hasExpired(state.offset()) && !copies.copyState(segment)) {
         noteLost(state.offset(), "the state");
       }
     }

@@ -2,6 +2,7 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
 /**
  * The last vote that this replica granted, and the version of the seats in its candidate's log.
  *

@@ -22,7 +22,7 @@ import org.keelrow.protocol.codec.In;
  */
 public final class Membership {
   private final KnownSeats known;
-private final Tenures tenures;
+  private final Tenures tenures;
   private final Fingerprint identity;
   private final int self;
   private final boolean founder;
@@ -42,7 +42,7 @@ private final Tenures tenures;
     requireDistinct(listed);
     this.known = KnownSeats.ofReplica(data, listed);
     this.tenures = new Tenures(data.resolve("tenures"));
-this.identity = identity;
+    this.identity = identity;
     this.founder = seat == null;
     this.configured = listed.size();
     this.self =

@@ -88,12 +88,14 @@ final class PeerService {
     }
   }
 
-  private synchronized byte[] vote(RequestVoteRequestProto request) throws IOException, InterruptedException {
+  private synchronized byte[] vote(RequestVoteRequestProto request)
+      throws IOException, InterruptedException {
     // Read before the vote is decided: catching up in between must not vouch for it.
     Ballot.Voter disk = standing.asVoter();
     standing.checkMayVoteIn(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
     standing.endorsement().checkAllows(request);
-var reply = (isOutsider()
+    var reply =
+        (isOutsider()
                 ? RequestVoteReplyProto.parseFrom(
                     inTurn(() -> voteAsOutsider(request).toByteArray()))
                 : server.requestVote(request))

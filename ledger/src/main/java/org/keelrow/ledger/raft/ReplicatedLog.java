@@ -62,7 +62,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final Delays delays = new Delays();
   private final DivisionInfo info;
   private final PeerService service;
-private final Scrubber scrubber;
+  private final Scrubber scrubber;
   private final Loops loops = new Loops();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-", 0).factory());
@@ -409,7 +409,8 @@ private final Scrubber scrubber;
       return Problem.waitingFor("replicas", "the leader to take its clients' requests");
     }
     String differing = agreement.deadlock();
-    return differing == null ? scrubber.problem()
+    return differing == null
+        ? scrubber.problem()
         : Problem.fault(
             "state_differs",
             "has another state than replicas " + differing + ", and neither has a majority");

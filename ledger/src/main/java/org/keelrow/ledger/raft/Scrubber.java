@@ -1,6 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import org.keelrow.net.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Problem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +40,7 @@ final class Scrubber {
   private final Checkpoints checkpoints;
   private final StoredLog files;
   private volatile boolean damaged;
-private Duration pause = LEAST_PAUSE;
+  private Duration pause = LEAST_PAUSE;
   private long endedTermNanos = System.nanoTime() - BETWEEN_TERMS.toNanos();
 
   Scrubber(
@@ -57,7 +57,7 @@ private Duration pause = LEAST_PAUSE;
     Thread.sleep(pause);
     long started = System.nanoTime();
     if (damage() == null) {
-damaged = false;
+      damaged = false;
       long nanos = (System.nanoTime() - started) * PAUSE_PER_READING;
       pause = Duration.ofNanos(Math.clamp(nanos, LEAST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
       return;
@@ -65,7 +65,7 @@ damaged = false;
     Thread.sleep(SECOND_LOOK);
     pause = LEAST_PAUSE;
     Exception damage = damage();
-damaged = damage != null;
+    damaged = damage != null;
     if (damage instanceof StoredLog.DamageInUse) {
       LOG.warn("A file is damaged, so a new term will close it: {}", damage.getMessage());
       endTerm();
@@ -77,7 +77,9 @@ damaged = damage != null;
 
   /** A restart now would lose its files, so nobody may count on it. */
   @Nullable Problem problem() {
-    return damaged ? Problem.waitingFor("mending", "a damaged file of its log to be replaced") : null;
+    return damaged
+        ? Problem.waitingFor("mending", "a damaged file of its log to be replaced")
+        : null;
   }
 
   private @Nullable Exception damage() {

@@ -37,7 +37,7 @@ final class Standing {
   private final Set<Integer> heardEarly = new HashSet<>();
   private boolean knowsTerms;
   private volatile boolean newcomer;
-private volatile Endorsement endorsement = Endorsement.NONE;
+  private volatile Endorsement endorsement = Endorsement.NONE;
   private long highestTerm;
   private boolean blank;
   private volatile long abstainsUntilNanos = System.nanoTime();

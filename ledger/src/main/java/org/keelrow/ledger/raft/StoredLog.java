@@ -198,7 +198,8 @@ record StoredLog(Path storage) {
                 new ArrayList<>())
             .getIndex();
     if (reach < had) {
-      boolean inOpenFile = had > closedUpTo() || segments().stream().anyMatch(file -> file.end == OPEN);
+      boolean inOpenFile =
+          had > closedUpTo() || segments().stream().anyMatch(file -> file.end == OPEN);
       throw inOpenFile ? new DamageInUse(endsEarly(reach, had)) : new Damage(endsEarly(reach, had));
     }
     checkTermAndVote();
@@ -210,7 +211,8 @@ record StoredLog(Path storage) {
   }
 
   /**
-   * Ratis stops if a new term finds no open file to close, so one that is gone is made again, empty.
+   * Ratis stops if a new term finds no open file to close, so one that is gone is made again,
+   * empty.
    *
    * @param first the first entry of the log
    */

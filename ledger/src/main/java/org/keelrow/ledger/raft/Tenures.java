@@ -1,19 +1,20 @@
 package org.keelrow.ledger.raft;
 
-import org.keelrow.protocol.codec.Blob;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import org.keelrow.protocol.codec.In;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.wire.RecordFrames;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.codec.Out;
-import java.nio.file.Path;
-import org.keelrow.net.PlainFiles;
-import org.keelrow.ledger.wire.RecordFrames;
-import org.keelrow.ledger.client.Seats;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
+
 /**
  * Since when each seat has had its present key and address. A replacement is an edit of configs, so
  * each replica notes when it sees one, and takes any later time that another has noted.
@@ -34,8 +35,9 @@ final class Tenures {
 
   /** The seats with their times, given those that another replica has. */
   synchronized Seats date(Supplier<Seats> settled, List<Seats.Seat> heard) {
-Seats now = settled.get();
-    var dated = new Seats(now.version(), now.seats().stream().map(seat -> date(seat, heard)).toList());
+    Seats now = settled.get();
+    var dated =
+        new Seats(now.version(), now.seats().stream().map(seat -> date(seat, heard)).toList());
     if (!dated.equals(noted)) {
       noted = dated;
       try {
@@ -51,7 +53,10 @@ Seats now = settled.get();
     long since = seat.sinceMs();
     for (Seats.Seat old : noted == null ? List.<Seats.Seat>of() : noted.seats()) {
       if (old.number() == seat.number()) {
-        since = Math.max(since, old.holder().equals(seat.holder()) ? old.sinceMs() : System.currentTimeMillis());
+        since =
+            Math.max(
+                since,
+                old.holder().equals(seat.holder()) ? old.sinceMs() : System.currentTimeMillis());
       }
     }
     for (Seats.Seat theirs : heard) {

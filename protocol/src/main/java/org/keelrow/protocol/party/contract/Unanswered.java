@@ -11,9 +11,9 @@ import org.keelrow.protocol.party.seam.LeaseFacts;
  */
 final class Unanswered {
   /** A save that is so many blocks old still stands for the ping that waited for it. */
-private static final int RECENT_PING = 3;
+  private static final int RECENT_PING = 3;
 
-private Unanswered() {}
+  private Unanswered() {}
 
   /**
    * Claims the contract once a step that is worth something has been undecided for too long. The
@@ -47,7 +47,9 @@ private Unanswered() {}
     long newFrom = c.mailIsNewFrom.getAsLong();
     boolean mailIsNew = c.height() >= newFrom;
     boolean saves =
-        c.batches.hasJustSaved(c.height()) || c.batches.isSaved(contract.inFlight.pingedAfter) || c.batches.isSaved(contract.inFlight.earlierPingedAfter);
+        c.batches.hasJustSaved(c.height())
+            || c.batches.isSaved(contract.inFlight.pingedAfter)
+            || c.batches.isSaved(contract.inFlight.earlierPingedAfter);
     if ((mailIsNew && saves && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || contract.versions.anyPending(step -> isAnOption(c, contract, step))
@@ -56,7 +58,7 @@ private Unanswered() {}
         || ContractSteps.isMature(c, contract)) {
       contract.inFlight.nextPing = OptionalLong.empty();
       contract.inFlight.pingedAfter = Long.MAX_VALUE;
-contract.inFlight.earlierPingedAfter = Long.MAX_VALUE;
+      contract.inFlight.earlierPingedAfter = Long.MAX_VALUE;
       return false;
     }
     if (!mailIsNew) {
@@ -64,9 +66,13 @@ contract.inFlight.earlierPingedAfter = Long.MAX_VALUE;
     } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
-      contract.inFlight.earlierPingedAfter = c.height() - contract.inFlight.pingedAt <= RECENT_PING ? contract.inFlight.pingedAfter : Long.MAX_VALUE;
-contract.inFlight.pingedAt = c.height();
-contract.inFlight.pingedAfter = showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
+      contract.inFlight.earlierPingedAfter =
+          c.height() - contract.inFlight.pingedAt <= RECENT_PING
+              ? contract.inFlight.pingedAfter
+              : Long.MAX_VALUE;
+      contract.inFlight.pingedAt = c.height();
+      contract.inFlight.pingedAfter =
+          showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
       ping(c, contract, true);
     }
     return true;
