@@ -16,6 +16,7 @@ signature, and copies nothing. It gives a key's latest 64 values. A log has one 
 a keeper that holds one from starting.
 
 **Tests.** Three tests of `SmallWritesTest` fail without the fix. In one, the stored tail took 365 MB more heap. The script and its control hold. So did
-a variant that had 11 million empty records saved, in 20 frames.
+a variant that had 11 million empty records saved, in 20 frames. Since [limit-1](limit-1.md) the script's entries are refused unread, so it is run as a
+copy that shows its pass. A second model checked that copy.
 
 **Cost.** An entry's writes are stepped over a few times more, and checkpoints come a little sooner. Neither was timed.

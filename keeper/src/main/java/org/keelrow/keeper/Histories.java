@@ -3,6 +3,8 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,10 @@ final class Histories implements AutoCloseable {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Histories.class));
   private static final Duration GLANCE = Duration.ofSeconds(2);
   private static final int GLANCES_A_ROUND = 30;
+  private static final int MOST_FETCHES_A_LOOK = 1 << 16;
+
+  /** Saves wait while so many are looked up. */
+  private static final int MOST_UNSEEN = 256;
 
   /** The other keepers are busy saving, so it takes at most 50 MB a second from them. */
   private static final long NANOS_PER_BYTE = 20;
@@ -63,7 +69,7 @@ final class Histories implements AutoCloseable {
     final SegmentScrubber scrubber;
     final AtomicLong bytes = new AtomicLong();
 
-    /** The end of the list at the last look, if the disk had all of it. */
+    /** How far the disk had all of the list at the last look. */
     volatile @Nullable Segment wholeTo;
 
     /** How many looks in a row have fetched none of what it lacks. */
@@ -77,14 +83,17 @@ final class Histories implements AutoCloseable {
       scrubber = new SegmentScrubber(files);
     }
 
-    /** By the list as it is now. From any thread. */
+    /**
+     * By the list as it is now, unless that has grown by much since the last look. From any thread.
+     */
     boolean isWhole() {
       long known =
           wholeTo instanceof Segment end && end.equals(committed(end.name().number()))
               ? end.name().number()
               : 0;
+      long furthest = known + MOST_UNSEEN;
       for (Segment next; (next = committed(++known)) != null; ) {
-        if (!next.isRetired() && !files.holds(next.name())) {
+        if (known > furthest || (!next.isRetired() && !files.holds(next.name()))) {
           return false;
         }
       }
@@ -105,16 +114,35 @@ final class Histories implements AutoCloseable {
     synchronized void glance() throws IOException, InterruptedException {
       boolean due = glances++ % GLANCES_A_ROUND == 0;
       if (!scrubber.step() || due || !isWhole()) {
-        List<Segment> all = Segment.all(this::committed);
+
         Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
-        List<SegmentName> lacking =
-            Segment.filesOf(all).stream().filter(name -> !held.contains(name)).toList();
-        wholeTo = lacking.isEmpty() && !all.isEmpty() ? all.getLast() : null;
+        List<SegmentName> lacking = findLacking(held);
         fruitless.updateAndGet(looks -> lacking.isEmpty() ? 0 : looks + 1);
         fetch(lacking);
       }
+    }
+
+    /** The newest first. A guest's list may be longer than the heap. */
+    private List<SegmentName> findLacking(Set<SegmentName> held) throws InterruptedException {
+      Deque<SegmentName> lacking = new ArrayDeque<>();
+      Segment whole = null;
+      for (long number = 1; committed(number) instanceof Segment next; number++) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        if (!next.isRetired() && !held.contains(next.name())) {
+          lacking.addFirst(next.name());
+        }
+        if (lacking.isEmpty()) {
+          whole = next;
+        } else if (lacking.size() > MOST_FETCHES_A_LOOK) {
+          lacking.removeLast();
+        }
+      }
+      wholeTo = whole;
+      return List.copyOf(lacking);
     }
 
     private void fetch(List<SegmentName> lacking) throws IOException, InterruptedException {
@@ -123,7 +151,7 @@ final class Histories implements AutoCloseable {
         for (SegmentName name : lacking) {
           if (room.test(id, name.size()) && copies.fetch(name)) {
             fruitless.set(0);
-            bytes.addAndGet(name.size());
+            bytes.addAndGet(Math.max(BLOCK_BYTES, name.size()));
             Thread.sleep(Duration.ofNanos(name.size() * NANOS_PER_BYTE));
           }
         }
@@ -139,7 +167,8 @@ final class Histories implements AutoCloseable {
 
     private @Nullable Segment committed(long number) {
       try {
-        return Segment.in(vault.committedValue(id, Segment.key(number)));
+        Segment listed = Segment.in(vault.committedValue(id, Segment.key(number)));
+        return listed != null && listed.name().number() == number ? listed : null;
       } catch (Malformed e) {
         return null; // A node can write anything, and must not stop a keeper that others need.
       }

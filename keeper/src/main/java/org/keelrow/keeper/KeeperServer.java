@@ -61,11 +61,13 @@ public final class KeeperServer implements AutoCloseable {
     damaged.setAside();
     vault = new Vault(data, limits);
     loop = new SyncLoop(vault, transport.identity());
-    peers = new Peers(transport, vault, loop, damaged);
+    quotas = new Quotas(vault, log -> histories().bytes(log), loop, () -> peers().roster(), data);
+    peers = new Peers(transport, vault, loop, quotas, damaged);
     peers.use(roster);
     histories = new Histories(transport, data, vault, loop, peers);
-    quotas = new Quotas(vault, histories::bytes, loop, peers::roster, data);
-    refills = new Refills(vault, loop, quotas);
+
+    quotas.start();
+    refills = new Refills(vault, loop, quotas, log -> peers.roster().isGuest(log));
     Passes passes = new Passes(transport.identity().fingerprint(), peers::roster);
     calls =
         new HistoryCalls(
@@ -128,6 +130,10 @@ public final class KeeperServer implements AutoCloseable {
 
   void takeBackReadableFiles() throws IOException, InterruptedException {
     damaged.takeBack(vault, loop, peers.roster().byLog().keySet());
+  }
+
+  Quotas quotas() {
+    return quotas;
   }
 
   Vault vault() {

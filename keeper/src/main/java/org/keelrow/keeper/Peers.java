@@ -29,12 +29,9 @@ import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.quorum.Witness;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
-import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Patience;
-import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
@@ -49,12 +46,22 @@ final class Peers implements AutoCloseable {
   private static final Warnings WARNINGS = new Warnings(LOG);
   private static final int MAX_CATCH_UPS = 3;
 
+  // Half a minute, and ten minutes.
+  private static final int GUESTS_QUIET_TICKS = 300;
+  private static final int GUESTS_MOST_TICKS = 6000;
+
   /** One log, for as long as the config names it. */
   final class ServedLog implements Acceptor.Host, Witness {
     final Fingerprint id;
     final Replica replica;
     final Acceptor acceptor;
     private final List<Path> setsAside;
+
+    /** Apart, so that its slow keepers win no time for those of other logs. */
+    private final Patience guestsPatience = new Patience();
+
+    private int quietTicks;
+    private boolean isAwaited = ticks < GUESTS_QUIET_TICKS;
     private List<Endpoint> dialled = List.of();
     private boolean announced;
     private boolean hasCaughtUp;
@@ -103,6 +110,14 @@ final class Peers implements AutoCloseable {
       return hasCaughtUp;
     }
 
+    /**
+     * Whether its problems keep the keeper from being ready. A guest can cause any of them, so its
+     * own do only while it catches up after the start.
+     */
+    boolean decidesReadiness() {
+      return isAwaited || !roster.isGuest(id);
+    }
+
     boolean isDamaged() {
       return replica.condition() == Replica.Condition.DAMAGED;
     }
@@ -114,21 +129,25 @@ final class Peers implements AutoCloseable {
 
     @Override
     public boolean send(Endpoint peer, Message.Probe probe) {
-      Link link = links.get(peer);
-      Connection connection = link == null ? null : link.connection();
-      if (connection != null) {
-        loop.afterSync(() -> connection.send(new Packet(id, probe).encode()));
+      PeerLink link = links.get(peer);
+      if (link == null || !link.isConnected()) {
+        return false;
       }
-      return connection != null;
+      loop.afterSync(() -> link.send(id, probe));
+      return true;
     }
 
     @Override
     public boolean pull(Endpoint peer) {
-      if (closed || catchingUp.size() >= MAX_CATCH_UPS || !catchingUp.add(id)) {
+      if (closed || catchingUp.contains(id) || !turns.makeRoomFor(id)) {
         return false;
       }
       logs.putLast(id, this); // So that every log gets its turn.
-      threads.execute(() -> catchUp(peer));
+      Download download =
+          new Download(transport, peer, id, roster.isGuest(id) ? guestsPatience : patience);
+      catchingUp.add(id);
+      turns.begin(id, download::close);
+      threads.execute(() -> catchUp(peer, download));
       return true;
     }
 
@@ -139,6 +158,10 @@ final class Peers implements AutoCloseable {
 
     private void tick(Predicate<Fingerprint> hasHistory) {
       acceptor.tick();
+      boolean isAtWork =
+          catchingUp.contains(id) || replica.condition() == Replica.Condition.UNCHECKED;
+      quietTicks = isAtWork ? 0 : quietTicks + 1;
+      isAwaited &= !isCurrent() && quietTicks < GUESTS_QUIET_TICKS && ticks < GUESTS_MOST_TICKS;
       announced &= isCurrent();
       if (isCurrent() && !announced && hasHistory.test(id)) {
         announced = true;
@@ -153,9 +176,9 @@ final class Peers implements AutoCloseable {
       wasDamaged = isDamaged();
     }
 
-    private void catchUp(Endpoint source) {
-      try (Download peer = new Download(transport, source, id, patience)) {
-        new StoredLog(vault, loop, id, node()).catchUpFrom(peer, proofs()).run();
+    private void catchUp(Endpoint source, Download peer) {
+      try (peer) {
+        new StoredLog(vault, loop, quotas, id, node()).catchUpFrom(peer, proofs()).run();
       } catch (IOException e) {
         WARNINGS.warn(
             "Catching up for node {} from keeper {} will be retried: {}",
@@ -168,7 +191,11 @@ final class Peers implements AutoCloseable {
       } catch (InterruptedException closing) {
         Thread.currentThread().interrupt();
       }
-      loop.execute(() -> catchingUp.remove(id));
+      loop.execute(
+          () -> {
+            catchingUp.remove(id);
+            turns.end(id);
+          });
     }
   }
 
@@ -176,9 +203,12 @@ final class Peers implements AutoCloseable {
   private final Patience patience = new Patience();
   private final Vault vault;
   private final SyncLoop loop;
+  private final Quotas quotas;
+  private final Turns turns =
+      new Turns(MAX_CATCH_UPS, log -> roster().isGuest(log), System::nanoTime);
   private final DamagedFiles damaged;
   private final RandomGenerator random = new SecureRandom();
-  private final Map<Endpoint, Link> links = new HashMap<>();
+  private final Map<Endpoint, PeerLink> links = new HashMap<>();
   private final LinkedHashMap<Fingerprint, ServedLog> logs = new LinkedHashMap<>();
   private final Set<Fingerprint> catchingUp = new HashSet<>();
   private final ExecutorService threads =
@@ -186,9 +216,11 @@ final class Peers implements AutoCloseable {
   private volatile Roster roster = Roster.of(List.of());
   private volatile Set<Fingerprint> admitted = Set.of();
   private volatile Set<Fingerprint> stalled = Set.of();
+  private long ticks;
   private boolean closed;
 
-  Peers(Transport transport, Vault vault, SyncLoop loop, DamagedFiles damaged) {
+  Peers(Transport transport, Vault vault, SyncLoop loop, Quotas quotas, DamagedFiles damaged) {
+    this.quotas = quotas;
     this.transport = transport;
     this.vault = vault;
     this.loop = loop;
@@ -228,6 +260,7 @@ final class Peers implements AutoCloseable {
   }
 
   void tick(Predicate<Fingerprint> hasHistory) {
+    ticks++;
     logs().forEach(log -> log.tick(hasHistory));
     stalled =
         logs.values().stream()
@@ -253,10 +286,9 @@ final class Peers implements AutoCloseable {
       log.dialled = log.acceptor.peers();
       wanted.addAll(log.dialled);
     }
-    for (Link link : List.copyOf(links.values())) {
-      if (!wanted.contains(link.endpoint())) {
+    for (Endpoint peer : List.copyOf(links.keySet())) {
+      if (!wanted.contains(peer) && links.remove(peer) instanceof PeerLink link) {
         link.close();
-        links.remove(link.endpoint());
       }
     }
     Set<Fingerprint> known = new HashSet<>(roster.logs().keySet());
@@ -265,20 +297,18 @@ final class Peers implements AutoCloseable {
     wanted.forEach(peer -> links.computeIfAbsent(peer, this::connect));
   }
 
-  private Link connect(Endpoint peer) {
-    return roster.configured().contains(peer)
-        ? transport.connect(peer, this::onFrame)
-        : transport.connectToListed(peer, this::onFrame);
+  private PeerLink connect(Endpoint peer) {
+    return new PeerLink(
+        handler ->
+            roster.configured().contains(peer)
+                ? transport.connect(peer, handler)
+                : transport.connectToListed(peer, handler),
+        (log, summary) -> loop.execute(() -> onSummary(peer, log, summary)));
   }
 
-  private void onFrame(Connection from, byte[] frame) {
-    Packet packet = Packet.decode(frame);
-    loop.execute(
-        () -> {
-          ServedLog log = logs.get(packet.node());
-          if (log != null && packet.message() instanceof Message.Summary summary) {
-            log.acceptor.onSummary(from.peer(), summary);
-          }
-        });
+  private void onSummary(Endpoint from, Fingerprint id, Message.Summary summary) {
+    if (logs.get(id) instanceof ServedLog log) {
+      log.acceptor.onSummary(from.fingerprint(), summary);
+    }
   }
 }

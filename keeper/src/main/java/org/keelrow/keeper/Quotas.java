@@ -43,6 +43,7 @@ final class Quotas implements AutoCloseable {
   private final Map<Fingerprint, Excess> excesses = new HashMap<>(); // On the loop.
   private final Set<Fingerprint> untold = new HashSet<>(); // On the loop.
   private final Map<Fingerprint, Long> untoldRoom = new HashMap<>(); // On the loop.
+  private final Map<Fingerprint, Long> arriving = new HashMap<>(); // Guarded by this.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("quotas").factory());
 
@@ -57,6 +58,9 @@ final class Quotas implements AutoCloseable {
     this.loop = loop;
     this.roster = roster;
     this.data = data.toFile();
+  }
+
+  void start() {
     var _ = thread.scheduleWithFixedDelay(this::check, 0, 1, SECONDS);
   }
 
@@ -100,13 +104,31 @@ final class Quotas implements AutoCloseable {
     return untold.remove(node) ? excess(node) : null;
   }
 
-  /** Whether a full copy of this size would leave the node able to save. From any thread. */
-  boolean hasRoomFor(Fingerprint node, long bytes) {
-    Excess excess = judge(bytes, roster.get().quotaMb(node), freeBytes() - bytes);
-    return excess == null || !excess.refused();
+  /**
+   * Sets disk aside for a full copy, unless the node could not save after it and its others on
+   * their way. From any thread.
+   */
+  synchronized boolean reserve(Fingerprint node, long bytes) {
+    long free = freeBytes() - arriving.values().stream().mapToLong(Long::longValue).sum() - bytes;
+    if (free < 0
+        || (judge(arriving.getOrDefault(node, 0L) + bytes, roster.get().quotaMb(node), free)
+                instanceof Excess excess
+            && excess.refused())) {
+      return false;
+    }
+    arriving.merge(node, bytes, Long::sum);
+    return true;
   }
 
-  /** The same for so many bytes beside all that it has. */
+  /** The copy has been installed or dropped. */
+  synchronized void release(Fingerprint node, long bytes) {
+    arriving.merge(node, -bytes, Long::sum);
+  }
+
+  /**
+   * Whether so many bytes beside all that it has would leave the node able to save. From any
+   * thread.
+   */
   boolean hasRoomForMore(Fingerprint node, long bytes) {
     Excess excess = judge(bytes(node) + bytes, roster.get().quotaMb(node), freeBytes() - bytes);
     return excess == null || !excess.refused();

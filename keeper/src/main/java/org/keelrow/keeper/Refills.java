@@ -5,11 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.keelrow.keeper.client.CatchUp;
+import java.util.function.Predicate;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.seal.Proofs;
-import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
@@ -30,12 +29,14 @@ final class Refills implements AutoCloseable {
   private final Vault vault;
   private final SyncLoop loop;
   private final Quotas quotas;
+  private final Turns turns;
   private final Map<Fingerprint, UnderWay> underWay = new HashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("refill-", 0).factory());
   private boolean closed;
 
-  Refills(Vault vault, SyncLoop loop, Quotas quotas) {
+  Refills(Vault vault, SyncLoop loop, Quotas quotas, Predicate<Fingerprint> isGuest) {
+    this.turns = new Turns(MOST_AT_ONCE, isGuest, System::nanoTime);
     this.vault = vault;
     this.loop = loop;
     this.quotas = quotas;
@@ -45,11 +46,12 @@ final class Refills implements AutoCloseable {
     UnderWay known = underWay.get(from.peer());
     if (known != null && known.connection().equals(from)) {
       known.download().onMessage(part);
-    } else if (known != null || closed || part.part() != 0 || underWay.size() >= MOST_AT_ONCE) {
+    } else if (known != null || closed || part.part() != 0 || !turns.makeRoomFor(proofs.log())) {
       from.close();
     } else {
       Download download = new Download(from, proofs.log());
       underWay.put(from.peer(), new UnderWay(from, download));
+      turns.begin(proofs.log(), download::close);
       threads.execute(() -> take(from.peer(), proofs, download, part));
     }
   }
@@ -72,12 +74,9 @@ final class Refills implements AutoCloseable {
   private void take(Fingerprint node, Proofs proofs, Download download, Message.Copy first) {
     Fingerprint log = proofs.log();
     try {
-      CatchUp catchUp = new StoredLog(vault, loop, log, node.brief()).catchUpFrom(download, proofs);
-      Seal seal = catchUp.sealOf(first);
-      if (seal == null || !quotas.hasRoomFor(log, seal.state().bytes())) {
-        throw new IOException("its records do not fit in its quota or on the disk");
-      }
-      if (!catchUp.copy(first)) {
+      if (!new StoredLog(vault, loop, quotas, log, node.brief())
+          .catchUpFrom(download, proofs)
+          .copy(first)) {
         throw new IOException("this keeper has come further");
       }
       download.send(new Message.NextPart()); // The node then closes the connection.
@@ -87,6 +86,10 @@ final class Refills implements AutoCloseable {
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     }
-    loop.execute(() -> underWay.remove(node));
+    loop.execute(
+        () -> {
+          underWay.remove(node);
+          turns.end(log);
+        });
   }
 }

@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One log of the vault, as the thread of a {@link CatchUp} reaches it. */
-record StoredLog(Vault vault, SyncLoop loop, Fingerprint log, String node) implements CatchUp.Disk {
+record StoredLog(Vault vault, SyncLoop loop, Quotas quotas, Fingerprint log, String node)
+    implements CatchUp.Disk {
   private static final Logger LOG = LoggerFactory.getLogger(StoredLog.class);
 
   /** The other keeper is busy saving, so one full copy takes at most 50 MB a second from it. */
@@ -60,7 +61,10 @@ record StoredLog(Vault vault, SyncLoop loop, Fingerprint log, String node) imple
   }
 
   @Override
-  public CatchUp.Incoming beginCopy() {
+  public CatchUp.Incoming beginCopy(long bytes) throws IOException {
+    if (!quotas.reserve(log, bytes)) {
+      throw new IOException("its records do not fit in its quota or on the disk");
+    }
     IncomingCopy copy = vault.beginCopy();
     return new CatchUp.Incoming() {
       @Override
@@ -87,6 +91,7 @@ record StoredLog(Vault vault, SyncLoop loop, Fingerprint log, String node) imple
       @Override
       public void close() {
         copy.close();
+        quotas.release(log, bytes);
       }
     };
   }

@@ -241,10 +241,9 @@ public final class Link implements AutoCloseable {
       handler.onClose(lost);
     }
 
-    /** A standing link goes to a process that the config names. */
     @Override
     public boolean isTrusted(Fingerprint peer) {
-      return kind != Kind.ON_DEMAND;
+      return kind.isConfigured();
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +87,24 @@ class LinkTest {
           }
         }
         System.exit(1);
+      }
+    }
+  }
+
+  @Test
+  void aLinkToAPeerThatAnotherHasListedCountsAsUntrusted() throws Exception {
+    try (Transport own = new Transport(Identity.generate(), null, 1)) {
+      Endpoint peer = new Endpoint(Address.loopback(0), Identity.generate().fingerprint());
+      for (Link.Kind kind : List.of(Link.Kind.CONFIGURED, Link.Kind.LISTED)) {
+        CompletableFuture<Boolean> trusted = new CompletableFuture<>();
+        new Link(own, own.nextLoop(), peer, (_, _) -> {}, kind)
+            .through(
+                (_, handler, _) -> {
+                  trusted.complete(handler.isTrusted(peer.fingerprint()));
+                  return () -> {};
+                })
+            .startDialing();
+        assertThat(trusted.get()).isEqualTo(kind == Link.Kind.CONFIGURED);
       }
     }
   }

@@ -222,7 +222,7 @@ public final class Keepers implements AutoCloseable {
     KeeperServer server = get(keeper);
     try (Transport transport = new Transport(node, null, 1);
         Download peer = new Download(transport, endpoints.get(from), node.fingerprint())) {
-      new StoredLog(server.vault(), server.loop(), node.fingerprint(), "node")
+      new StoredLog(server.vault(), server.loop(), server.quotas(), node.fingerprint(), "node")
           .catchUpFrom(peer, new LogKey(node).proofs())
           .run();
     }

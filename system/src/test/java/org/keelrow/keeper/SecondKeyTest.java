@@ -116,7 +116,7 @@ class SecondKeyTest {
     try (Keepers thiefs = forgedLog();
         Transport transport = new Transport(keepers.node, null, 1);
         Download liar = new Download(transport, thiefs.endpoints().getFirst(), key.id())) {
-      var log = new StoredLog(blank.vault(), blank.loop(), key.id(), "node");
+      var log = new StoredLog(blank.vault(), blank.loop(), blank.quotas(), key.id(), "node");
       assertThatThrownBy(() -> log.catchUpFrom(liar, key.proofs()).run())
           .hasMessageContaining("not the node's");
     }

@@ -296,7 +296,12 @@ class UntrustedKeepersTest {
               Optional.ofNullable(keepers.get(1).problems().holdups())
                   .map(Problem::detail)
                   .orElse("")
-                  .endsWith("nodes; the keeper at " + liar.address() + " gives no valid answer"));
+                  .endsWith(
+                      "nodes ("
+                          + keepers.node.fingerprint().brief()
+                          + "); the keeper at "
+                          + liar.address()
+                          + " gives no valid answer"));
     }
   }
 

@@ -43,7 +43,8 @@ public final class CatchUp {
     /** Keeps the records for the operator, since a copy that lacks some will replace them. */
     void keepRecordsAside() throws IOException;
 
-    Incoming beginCopy();
+    /** Throws if there is no room for the size that the node has signed. */
+    Incoming beginCopy(long bytes) throws IOException;
   }
 
   /** A full copy on its way in. Closing drops it, unless it was installed. */
@@ -106,17 +107,12 @@ public final class CatchUp {
     }
   }
 
-  /** As {@link Proofs#sealOf(Copy)}. */
-  public @Nullable Seal sealOf(Copy first) throws IOException {
-    return proofs.sealOf(first);
-  }
-
   /** Returns whether the copy has replaced the replica's records. */
   public boolean copy(Copy first) throws IOException, InterruptedException {
     if (!disk.call(replica -> replica.wantsCopy(first.position(), List.of()))) {
       return false;
     }
-    requireSameOrigin(sealOf(first));
+    requireSameOrigin(proofs.sealOf(first));
     return download(first, List.of());
   }
 
@@ -154,7 +150,7 @@ public final class CatchUp {
 
   private boolean download(Copy first, List<Entry> after) throws IOException, InterruptedException {
     Position at = first.position();
-    Seal seal = sealOf(first);
+    Seal seal = proofs.sealOf(first);
     Membership members = seal == null ? Membership.NONE : seal.members();
     boolean holdsRecords = holdsRecords();
     Lineage ofSaved = new Lineage(holdsRecords ? disk.call(_ -> disk.saved()) : Position.START);
@@ -164,8 +160,8 @@ public final class CatchUp {
     after.forEach(ofSaved::see);
     after.forEach(ofHeld::see);
     requireNoFork(ofSaved);
-    LOG.info("Copying all records of node {}", proofs.log().brief());
-    try (Incoming copy = disk.beginCopy()) {
+    try (Incoming copy = disk.beginCopy(seal == null ? 0 : seal.state().bytes())) {
+      LOG.info("Copying all records of node {}", proofs.log().brief());
       proofs.readCopy(
           peer,
           first,

@@ -167,6 +167,11 @@ public final class Download implements Source, AutoCloseable {
     }
 
     @Override
+    public int maxFrameBytes(Fingerprint peer) {
+      return Packet.MAX_REPLY_BYTES;
+    }
+
+    @Override
     public void onClose(Connection connection) {
       onMessage(null);
     }

@@ -35,7 +35,13 @@ import org.keelrow.protocol.codec.Writable;
  * @param node the fingerprint of the log's key
  */
 public record Packet(Fingerprint node, Message message) implements Writable {
-  /** Room for any message but those with entries or records. */
+  /** Room for a {@link Summary} with the longest lists and proof that a node can sign. */
+  public static final int MAX_SUMMARY_BYTES = 20 << 10;
+
+  /** Room for a part of a reply, and then the longest entry or record. */
+  static final int MAX_REPLY_BYTES = 17 << 20;
+
+  /** Room for any other message to a node but those with entries or records. */
   public static final int MAX_BRIEF_BYTES = 8 << 10;
 
   private static final int FORMAT = 2;
@@ -43,6 +49,9 @@ public record Packet(Fingerprint node, Message message) implements Writable {
 
   /** More than fit in a keeper's reply. A small entry takes far more heap than it has bytes. */
   private static final int MAX_ENTRIES = 1 << 16;
+
+  /** Keepers of release 0.7 took entries up to this number, and may hold them. */
+  private static final long LAST_SEQ = (1L << 62) + 1;
 
   private static final int MAX_FETCH_POSITIONS = 2;
   private static final int MAX_REASON = 400;
@@ -58,7 +67,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   }
 
   public static Position readPosition(In in) {
-    return new Position(in.count(), in.count());
+    return new Position(in.count(), in.upTo(LAST_SEQ));
   }
 
   public static Out put(Out out, Position position) {
@@ -86,6 +95,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   public static Entry readEntry(In in) {
     Entry entry = new Entry(readPosition(in), in.count(), readRun(in));
     Malformed.unless(entry.epoch() >= entry.previous().epoch(), "an entry's epoch goes back");
+    Malformed.unless(entry.seq() <= LAST_SEQ, "an entry's number is too high");
     return entry;
   }
 

@@ -147,7 +147,7 @@ class CatchUpTest implements Replica.Storage, CatchUp.Disk, CatchUp.Incoming {
   }
 
   @Override
-  public CatchUp.Incoming beginCopy() {
+  public CatchUp.Incoming beginCopy(long bytes) {
     copies++;
     return this;
   }

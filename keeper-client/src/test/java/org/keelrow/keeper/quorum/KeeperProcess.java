@@ -213,7 +213,7 @@ final class KeeperProcess implements Replica.Storage, Acceptor.Host, CatchUp.Dis
   public void keepRecordsAside() {}
 
   @Override
-  public CatchUp.Incoming beginCopy() {
+  public CatchUp.Incoming beginCopy(long bytes) {
     List<Write> records = new ArrayList<>();
     return new CatchUp.Incoming() {
       @Override

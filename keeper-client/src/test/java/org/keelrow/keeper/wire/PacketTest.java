@@ -88,4 +88,28 @@ class PacketTest {
     byte[] frame = new Packet(node, new Message.Entries(Position.START, 0, entries)).encode();
     assertThatThrownBy(() -> Packet.decode(frame)).isInstanceOf(Malformed.class);
   }
+
+  @Test
+  void aKeeperCanReadTheSummaryOfAnyLogThatAnotherHasTaken() {
+    Entry last = new Entry(new Position(1L << 62, 1L << 62), 1L << 62, new byte[0]);
+    List<Endpoint> longest =
+        Collections.nCopies(
+            Membership.MOST_NAMED, new Endpoint(new Address("h".repeat(255), 65535), NODE));
+    Packet summary =
+        new Packet(
+            NODE,
+            new Message.Summary(
+                1,
+                Status.CURRENT,
+                new Promise(1L << 62, new Blob(new byte[4096])),
+                last.position(),
+                new Membership(longest, longest),
+                true));
+
+    assertThat(Packet.decode(summary.encode())).isEqualTo(summary);
+    assertThat(summary.encode().length).isLessThan(Packet.MAX_SUMMARY_BYTES);
+    List<Entry> beyond = List.of(new Entry(last.position(), last.epoch(), new byte[0]));
+    byte[] frame = new Packet(NODE, new Message.Entries(AT, 0, beyond)).encode();
+    assertThatThrownBy(() -> Packet.decode(frame)).isInstanceOf(Malformed.class);
+  }
 }
