@@ -23,6 +23,7 @@ public final class KeeperMain implements AutoCloseable {
   private final KeeperServer server;
   private final LedgerClient ledger;
   private final Watch watch;
+  private final NoticeSender notices;
   private final OfferCalls offers;
   private final ConfigWatch reloader;
   private final Monitor monitor;
@@ -61,6 +62,8 @@ public final class KeeperMain implements AutoCloseable {
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.followWithoutDirectory(watch)::add);
+    notices = new NoticeSender(server.vault(), watch::height, ledger::submitToEach);
+    notices.start(network.params());
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
     reloader =
         new ConfigWatch(
@@ -116,6 +119,7 @@ public final class KeeperMain implements AutoCloseable {
     takeBack.close();
     reloader.close();
     offers.close();
+    notices.close();
     watch.close();
     ledger.close();
     server.close();

@@ -157,6 +157,10 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     freshUntilNanos = asOfNanos + staleAfterNanos;
   }
 
+  long height() {
+    return height;
+  }
+
   /** Null while it would learn of a dispute in good time. */
   @Nullable Problem problem() {
     return ViewClock.now() - freshUntilNanos < 0

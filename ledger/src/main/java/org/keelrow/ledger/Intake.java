@@ -14,13 +14,17 @@ import org.keelrow.ledger.share.SenderQuotas;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.ledger.Checked;
+import org.keelrow.protocol.ledger.Seconders;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -47,6 +51,7 @@ final class Intake {
   private final long deferMs;
   private final Batcher batcher;
   private final WaitingRoom room;
+  private final Seconders seconders = new Seconders();
 
   /** A party and its three keepers send the same answer; it is checked once. */
   private final Map<Blob, CompletableFuture<Receipt>> underWay = new ConcurrentHashMap<>();
@@ -67,9 +72,11 @@ final class Intake {
   CompletableFuture<List<Receipt>> take(Client client, Request.Submit request) {
     // Without the sync, a replica that lags would refuse the answer to a claim it has yet to see.
     CompletableFuture<Void> synced = batcher.sync(Batcher.PROMPTLY);
+    Hash caller = client.fingerprint();
     List<Job> jobs =
         request.submissions().stream()
-            .map(blob -> new Job(request.traffic(), blob, synced, new CompletableFuture<>()))
+            .map(
+                blob -> new Job(request.traffic(), blob, caller, synced, new CompletableFuture<>()))
             .toList();
     room.add(client, request.traffic(), jobs)
         .forEach(shed -> shed.receipt().completeExceptionally(NO_ROOM));
@@ -90,7 +97,7 @@ final class Intake {
   void checkNext() throws InterruptedException {
     Job job = room.take();
     job.synced()
-        .thenCompose(_ -> admitOnce(job.traffic(), job.encoded()))
+        .thenCompose(_ -> admitOnce(job.traffic(), job.encoded(), job.caller()))
         .whenComplete(
             (receipt, thrown) -> {
               room.finished(job);
@@ -122,7 +129,7 @@ final class Intake {
     return room.bytesWaiting(traffic);
   }
 
-  private CompletableFuture<Receipt> admitOnce(Traffic traffic, Blob encoded) {
+  private CompletableFuture<Receipt> admitOnce(Traffic traffic, Blob encoded, Hash caller) {
     Submission submission;
     try {
       Malformed.unless(encoded.size() <= Params.MAX_TX_BYTES, "over 16 KiB");
@@ -131,8 +138,11 @@ final class Intake {
     } catch (Malformed e) {
       return refused(Refusal.INVALID.because(String.valueOf(e.getMessage())));
     }
+    if (submission instanceof Tx tx && tx.items().getFirst() instanceof Item.Notice) {
+      return admit(submission, caller); // Each keeper's copy counts.
+    }
     var start = new CompletableFuture<Submission>();
-    CompletableFuture<Receipt> receipt = start.thenCompose(this::admit);
+    CompletableFuture<Receipt> receipt = start.thenCompose(once -> admit(once, caller));
     CompletableFuture<Receipt> earlier = underWay.putIfAbsent(encoded, receipt);
     if (earlier != null) {
       return earlier;
@@ -142,9 +152,10 @@ final class Intake {
     return receipt;
   }
 
-  private CompletableFuture<Receipt> admit(Submission submission) {
+  private CompletableFuture<Receipt> admit(Submission submission, Hash caller) {
     try {
       Admitted admitted = chain.check(submission);
+      seconders.require(admitted.checked(), caller);
       var encoded = new Blob(admitted.encode());
       return switch (admitted.checked()) {
         case Checked.Items tx -> replicateWithinQuota(tx, encoded);

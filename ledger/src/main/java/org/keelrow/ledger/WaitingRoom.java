@@ -12,6 +12,7 @@ import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.share.FairQueue;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * Submissions that wait to be checked. Each kind of {@link Traffic} has room of its own, in which
@@ -25,6 +26,7 @@ final class WaitingRoom {
   record Job(
       Traffic traffic,
       Blob encoded,
+      Hash caller,
       CompletableFuture<Void> synced,
       CompletableFuture<Receipt> receipt) {
     private static final int BOOKKEEPING = 128;

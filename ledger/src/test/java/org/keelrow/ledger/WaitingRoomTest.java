@@ -12,6 +12,7 @@ import org.keelrow.ledger.WaitingRoom.Job;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
 
 @Timeout(30)
 class WaitingRoomTest {
@@ -77,7 +78,9 @@ class WaitingRoomTest {
   /** Each counts as 1,000 bytes. */
   private static List<Job> jobs(Traffic traffic, int count, CompletableFuture<Void> synced) {
     return Stream.generate(
-            () -> new Job(traffic, new Blob(new byte[872]), synced, new CompletableFuture<>()))
+            () ->
+                new Job(
+                    traffic, new Blob(new byte[872]), Hash.ZERO, synced, new CompletableFuture<>()))
         .limit(count)
         .toList();
   }

@@ -43,11 +43,13 @@ import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.CheckedOnce;
 import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Sentry;
@@ -219,6 +221,7 @@ public final class Node implements Host, AutoCloseable {
                         policy,
                         () -> overQuota)
                     .with(invitations)
+                    .keptBy(this::keeperFingerprints)
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
     feed.followFounders(genesis);
@@ -270,6 +273,10 @@ public final class Node implements Host, AutoCloseable {
   /** Changes to these keepers, also while it starts. */
   public void useKeepers(List<Endpoint> next) {
     keepers = KeeperLog.checked(next);
+  }
+
+  private List<Hash> keeperFingerprints() {
+    return keepers.stream().map(each -> In.decode(each.fingerprint().bytes(), Hash::read)).toList();
   }
 
   /**

@@ -212,6 +212,9 @@ final class Archive {
       case Item.ClaimChannel claim -> note(claim.version());
       case Item.WithdrawAlone ask -> note(ask.version());
       case Item.ClaimLease claim -> note(note(claim.terms()), claim.version());
+      case Item.LeaseNotice notice -> note(notice.terms());
+      case Item.ContractNotice notice ->
+          note(new Item.ClaimContract(notice.terms(), notice.version()));
       case Item.ClaimContract claim -> {
         note(claim.terms());
         note(claim.version());

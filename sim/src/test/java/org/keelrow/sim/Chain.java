@@ -197,7 +197,9 @@ final class Chain {
         world.trace.log("ledger", "status", status);
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
-        } else if (status instanceof Status.Contract contract && contract.thawed()) {
+        } else if (status instanceof Status.Contract contract
+            && contract.thawed()
+            && contract.noticed() == null) {
           thaws++;
           world.archive.noteFloor(contract);
         } else if (status instanceof Status.Lease lease && lease.unjudged() != null) {

@@ -63,7 +63,7 @@ final class Copies {
   }
 
   private void check(Status status, long height) {
-    if (status instanceof Status.Contract contract) {
+    if (status instanceof Status.Contract contract && contract.noticed() == null) {
       if (contract.thawed()) {
         meant.removeIf(claim -> claim.contract().equals(contract.address()));
       } else if (contract.window() instanceof Status.Window window && window.opened() == height) {

@@ -102,7 +102,9 @@ final class Defences {
   }
 
   private void noteClaim(Status status) {
-    if (status instanceof Status.Contract contract && contract.thawed()) {
+    if (status instanceof Status.Contract contract
+        && contract.thawed()
+        && contract.noticed() == null) {
       contract
           .accounts()
           .forEach(end -> paidWhenClaimed.remove(new Holding(end, contract.address())));

@@ -46,7 +46,9 @@ final class Exits {
     }
     if (status instanceof Status.Lease lease
         && lease.pot() != null
-        && lease.pot().height() == world.height()) {
+        && lease.pot().height() == world.height()
+        // Only an end's notice makes a pot that has its verdict at once.
+        && lease.verdict() == null) {
       LeaseTerms terms = world.archive.terms(lease.address());
       int sender =
           lease.unjudged() != null

@@ -40,6 +40,7 @@ final class Keepers {
   final List<Consumer<List<Write>>> watchers = new ArrayList<>();
 
   final EarlySignatures early;
+  final LeftNotices notices;
 
   private final World world;
 
@@ -55,6 +56,7 @@ final class Keepers {
     this.account = account;
     dice = world.dice.fork();
     early = new EarlySignatures(world, account);
+    notices = new LeftNotices(world, this);
     lookout = new Lookout(world, this, "keeper" + account, this::values);
     if (!world.plan.hasAQuorum(account)) {
       world.chain.watchers.add(lookout::onBlock);

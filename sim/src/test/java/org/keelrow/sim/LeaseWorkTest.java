@@ -56,7 +56,8 @@ class LeaseWorkTest {
     open("open", 100_00, Route.via(HUBS));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "writes", 51));
+    assertThat(work)
+        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 3, "writes", 54));
     assertThat(work.get("bytes")).isLessThan(14_500);
     assertThat(network.confirmedAfter()).isEqualTo(14);
   }
@@ -163,7 +164,8 @@ class LeaseWorkTest {
     parties.get(0).party().onCommand(0, "pay", pay);
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 6, "writes", 10, "saves", 7));
+    assertThat(work)
+        .containsAllEntriesOf(Map.of("CONTRACT", 6, "NOTICES", 2, "writes", 12, "saves", 7));
     assertThat(network.confirmedAfter()).isEqualTo(6);
   }
 
@@ -189,7 +191,9 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 20, "versions", 4));
-    assertThat(work.get("bytes")).isLessThan(24_400);
+    int notices = work.getOrDefault("NOTICES bytes", 0);
+    assertThat(notices).isLessThan(1500);
+    assertThat(work.get("bytes")).isLessThan(24_400 + notices);
   }
 
   @Test

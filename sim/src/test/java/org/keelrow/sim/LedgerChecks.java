@@ -57,6 +57,10 @@ final class LedgerChecks {
     for (Status status : block.statuses()) {
       count(status);
       Subject.Dispute dispute = Subject.dispute(status);
+      if (status instanceof Status.Contract contract && contract.noticed() != null) {
+        // A notice lapses early.
+        windows.remove(contract.address());
+      }
       if (dispute != null) {
         checkWindow(dispute, block.height());
       }

@@ -306,6 +306,7 @@ class OptionsTest {
     withholdFromBob(ContractMessage.Propose.class);
     Clients.Request payment = scene.pay(ALICE, contract, 500_00);
     world.run(1);
+    world.host(ALICE).keepers.watching = false; // Or they would decide the step meanwhile.
     world.host(ALICE).feedFrozenUntil = world.clock.now() + 2L * OPTION * Clock.BLOCK;
     world.run(2 * OPTION - 1);
     world.wires.gates.clear();

@@ -103,6 +103,7 @@ final class PartyProcess {
                 host.policy,
                 () -> host.overQuota)
             .with(new InvitationRoom(() -> host.room))
+            .keptBy(() -> LeftNotices.KEEPERS)
             .reportingTo(host.onBreach);
     engine.load(log == null ? WarmCopy.takeOver(world, host, disk, cold) : cold);
     show(snapshot, Journal.bookedThrough(store, host.account).orElse(snapshot.height()));

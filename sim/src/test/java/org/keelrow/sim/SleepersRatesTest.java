@@ -3,20 +3,31 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.rules.StandardRules;
 
 /** A first end that is off pays for each block the rate that was agreed for it. */
 class SleepersRatesTest {
@@ -49,6 +60,95 @@ class SleepersRatesTest {
     assertThat(term(ALICE).loans().getFirst().ratePpm()).isEqualTo(after);
     assertThat(term(ALICE).from()).isGreaterThan(changed);
     audit();
+  }
+
+  enum Exit {
+    HAND_OFF,
+    FAST_HAND_OFF,
+    LAST_ANSWER,
+    AFTER_A_CLAIM
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepersHoldAHubToTheLowerRateThatItSigned(Exit exit) {
+    assertPaysTheLowerRate(exit, true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunningEndTakesNoExtensionOfTheDearerTerm(Exit exit) {
+    assertPaysTheLowerRate(exit, false);
+  }
+
+  /** Otherwise the ledger could change the interest after the hub had repaid a hop. */
+  @Test
+  void aHubExtendsNoTermPastARenewalAtAnotherPriceThatItHasSigned() {
+    open(DEAR);
+    LeaseVersion.Active first = term(HUB);
+    scene.reprice(HUB, CHEAP);
+    isLost = letter -> letter.from() == ALICE && letter.message() instanceof LeaseMessage.Complete;
+    scene.world.runUntil(LEASE, () -> term(ALICE).number() == 2);
+    scene.world.host(ALICE).kill();
+    scene.world.run(first.deadline() - height());
+
+    assertThat(lease(HUB).status()).isNotNull();
+    isLost = _ -> false;
+    scene.world.host(ALICE).start();
+    audit();
+  }
+
+  private void assertPaysTheLowerRate(Exit exit, boolean asleep) {
+    scene = new Scene(1, false, PARAMS, List.of(HUB), StandardRules.BOOK.latest());
+    World world = scene.world;
+    Loot loot = new Loot(world);
+    world.wires.gates.add(
+        letter -> {
+          loot.note(letter.message());
+          return true;
+        });
+    open(DEAR);
+    LeaseVersion.Active dear = term(ALICE);
+    LeaseTerms terms = lease(ALICE).terms();
+    scene.reprice(HUB, CHEAP);
+    world.runUntil(LEASE, () -> term(HUB).number() == 2);
+    LeaseVersion.Active cheap = term(ALICE);
+    world.host(HUB).keepers.watching = false;
+    world.host(HUB).retire();
+    world.host(BOB).keepers.watching = false;
+    world.host(BOB).kill();
+    if (asleep) {
+      world.host(ALICE).kill();
+    }
+    world.run(asleep ? 2 * LEASE : LEASE / 4);
+
+    SignedLease extension = loot.sign(terms, dear.endingAt(height() + LEASE), 0).orElseThrow();
+    if (!asleep) {
+      world.host(ALICE).receive(HUB, new LeaseMessage.Complete(terms, extension));
+    }
+    if (exit == Exit.AFTER_A_CLAIM) {
+      world.chain.submitNow(HUB, new Item.ClaimLease(terms, extension));
+      world.run(WINDOW + 2);
+    }
+    SignedLease shown =
+        exit == Exit.LAST_ANSWER
+            ? loot.sign(terms, cheap.endingAt(height() + LEASE - 1), 0).orElseThrow()
+            : extension;
+    world.chain.submitNow(
+        HUB,
+        exit == Exit.FAST_HAND_OFF
+            ? new Item.FastHandOff(terms, 1)
+            : new Item.HandOff(terms, 1, shown, null));
+    world.run(1);
+    Verdict fair = cheap.endingAt(height()).handedOff(1, height(), terms.total(), Plan.BLOCK_MS);
+    world.chain.submitNow(HUB, new Item.ClaimPot(terms.address(), extension));
+    world.run(WINDOW - 1);
+    world.chain.submitNow("cheat", new Answer.OnLease(terms.address(), extension, List.of()));
+    world.run(3);
+
+    Status.Lease status = requireNonNull(world.chain.ledger.lease(terms.address()));
+    assertThat(status.shown()).isEqualTo(extension.version());
+    assertThat(status.verdict()).isEqualTo(fair);
   }
 
   private Hash open(long ratePpm) {

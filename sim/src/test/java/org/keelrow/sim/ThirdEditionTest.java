@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.message.ChannelMessage;
 
 class ThirdEditionTest {
-  private static final int SEEDS = 200;
+  private static final int SEEDS = 400;
 
   @Test
   void everyPromiseHoldsUnderFaultsAndCheats() {

@@ -30,14 +30,19 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Notices;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.StandardRules;
 
 /** Whole keepers, from their config files, against a real ledger. */
 @Timeout(120)
@@ -95,6 +100,50 @@ class KeeperMainTest {
       List<Item> stale = List.of(new Item.ClaimChannel(0, null));
       client.submit(Tx.sign(network, 0, CHEAT, expiry, stale)).get();
       assertThat(answered.get().shown()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theLedgerTakesANoticeFromTheKeepersThatHoldItButNotFromOneAlone() throws Exception {
+    var params = new Params(100, 300, 60, 2400, Params.AS_MANY_AS_FIT, 1, 500);
+    var genesis =
+        new Genesis(Hash.ZERO, params, GENESIS.accounts(), List.of(), StandardRules.BOOK.latest());
+    Files.write(folder.resolve("genesis"), genesis.encode());
+    Endpoint ledger = newProcess("ledger");
+    started.push(new LedgerServer(config(Role.LEDGER, "ledger", ledger, ledger, List.of())));
+    Identity node = Identity.generate();
+    List<Endpoint> keepers = startKeepers(ledger, node);
+    var terms = new ContractTerms(0, 1, "unknown", Blob.EMPTY, Hash.ZERO);
+    List<Hash> named =
+        keepers.stream().map(each -> Hash.parse(each.fingerprint().toString())).toList();
+    Item item = new Item.ContractNotice(terms, null, 2, new Item.Notice.Due(0, named));
+    Tx notice = Tx.sign(genesis.network().id(), 1, VICTIM, 100_000, List.of(item));
+
+    Identity liar = Identity.read(folder.resolve("keeper0.key"));
+    for (Identity sender : List.of(liar, Identity.generate(), liar)) {
+      try (Transport transport = new Transport(sender, null, 1);
+          LedgerClient client = new LedgerClient(transport, List.of(ledger), genesis.network())) {
+        assertThat(client.submit(notice).get().code())
+            .isEqualTo(sender.equals(liar) ? Refusal.NOT_READY : Refusal.INVALID);
+      }
+    }
+    try (TestNode victim = new TestNode(node, keepers, MapCache.ofNewLog(node, keepers))) {
+      victim.append(List.of(Notices.write(1, terms.address(), List.of(notice))));
+      victim.awaitSaved();
+    }
+
+    try (Transport transport = new Transport(Identity.generate(), null, 1);
+        LedgerClient client = new LedgerClient(transport, List.of(ledger), genesis.network())) {
+      CompletableFuture<Status.Contract> frozen = new CompletableFuture<>();
+      client.followAll(
+          block -> {
+            for (Status status : block.statuses()) {
+              if (status instanceof Status.Contract contract && contract.isFrozen()) {
+                frozen.complete(contract);
+              }
+            }
+          });
+      assertThat(frozen.get().address()).isEqualTo(terms.address());
     }
   }
 

@@ -90,7 +90,9 @@ public final class LedgerRecord implements Observer {
           payouts.onStatus(lease, block.height());
         }
         case Status.Contract contract -> {
-          if (!contract.equals(contracts.put(contract.address(), contract)) && contract.thawed()) {
+          if (!contract.equals(contracts.put(contract.address(), contract))
+              && contract.thawed()
+              && contract.noticed() == null) {
             floors
                 .computeIfAbsent(contract.address(), _ -> new CopyOnWriteArrayList<>())
                 .add(contract.shown());

@@ -103,7 +103,7 @@ public final class RecordCipher {
     }
     // A party's own record has no id to hide.
     if (Records.mayHoldAnswer(key)
-        || Records.listsASegment(key)
+        || Records.isInClear(key)
         || Junction.of(key) != null
         || (key.length == KIND_AT + 1 && key[KIND_AT] != HIDDEN)) {
       return key;
@@ -118,7 +118,7 @@ public final class RecordCipher {
 
   private byte[] sealValue(byte[] key, byte[] value) throws GeneralSecurityException {
     int answer = Records.mayHoldAnswer(key) ? Records.answerLength(key, value) : 0;
-    int clear = Records.listsASegment(key) ? value.length : answer;
+    int clear = Records.isInClear(key) ? value.length : answer;
     byte[] tag = tag(key, clear, value);
     byte[] sealed = new byte[value.length + TRAILER];
     crypt(tag, value, clear, value.length, sealed);

@@ -231,6 +231,31 @@ final class Database implements AutoCloseable {
     return length == RocksDB.NOT_FOUND ? null : Arrays.copyOf(part, Math.min(length, part.length));
   }
 
+  /** The keys of a space's notices, up to so many. It skips each account's channels. */
+  List<byte[]> noticeKeys(int space, int most) {
+    List<byte[]> keys = new ArrayList<>();
+    try (RocksIterator each = db.newIterator(families.get(Family.CHANNELS))) {
+      each.seek(prefix(space));
+      for (int steps = 0;
+          steps < most
+              && Cursor.keyAt(each) instanceof byte[] at
+              && ByteBuffer.wrap(at).getInt() == space;
+          steps++) {
+        byte[] key = Arrays.copyOfRange(at, Integer.BYTES, at.length);
+        byte[] first = Records.prefix(Records.account(key), Records.Kind.NOTICES);
+        if (Records.holdsNotices(key)) {
+          keys.add(key);
+        }
+        if (Arrays.compareUnsigned(key, first) < 0) {
+          each.seek(key(space, first));
+        } else {
+          each.next();
+        }
+      }
+    }
+    return keys;
+  }
+
   /** Opens a node's records, if it has a checkpoint. No {@link #commit} comes in between. */
   synchronized @Nullable Contents read(Fingerprint node) {
     byte[] value = Rocks.call(() -> db.get(key(CHECKPOINTS, node.bytes())));

@@ -53,6 +53,11 @@ final class Shelf implements Replica.Storage, Watchtower.Holdings {
     return tailValues.values(key);
   }
 
+  /** From any thread. */
+  TailIndex tail() {
+    return tailValues;
+  }
+
   /**
    * Has the entries {@link #publish published} that have been in the tail since the last tick.
    * Nearly all are committed sooner, and so are never indexed.

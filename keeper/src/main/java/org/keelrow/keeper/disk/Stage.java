@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -109,11 +111,30 @@ final class Stage {
     return new Write(key, length < 0 ? null : Arrays.copyOfRange(chunk, at, at + length));
   }
 
+  /** Adds the keys of the notices that it holds, by space. */
+  void addNoticeKeys(Map<Integer, List<byte[]>> keys) {
+    for (long slot : slots) {
+      if (isIn(Family.CHANNELS, slot)) {
+        byte[] chunk = chunk(slot);
+        int at = offset(slot);
+        byte[] key =
+            Arrays.copyOfRange(chunk, at + KEY, at + KEY + (int) INT.get(chunk, at + KEY_LENGTH));
+        if (Records.holdsNotices(key) && (int) INT.get(chunk, at + VALUE_LENGTH) >= 0) {
+          keys.computeIfAbsent((int) INT.get(chunk, at + SPACE), _ -> new ArrayList<>()).add(key);
+        }
+      }
+    }
+  }
+
+  private static boolean isIn(int family, long slot) {
+    return (0x10 | family) == slot >>> 59;
+  }
+
   /** Visits the records of one {@link Family} in the order of their spaces and keys. */
   void visitSorted(int family, Visitor visitor) {
     IntArrayList addresses = new IntArrayList();
     for (long slot : slots) {
-      if (slot >>> 59 == (0x10 | family)) {
+      if (isIn(family, slot)) {
         addresses.add((int) slot);
       }
     }

@@ -2,11 +2,15 @@ package org.keelrow.keeper.disk;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Records;
 
 /**
  * Finds the values in a tail that may hold an answer. It takes 8 bytes for each, which is under an
@@ -60,6 +64,22 @@ final class TailIndex {
       }
     }
     return values;
+  }
+
+  /**
+   * The last write of each record of notices, for up to so many records. It reads the whole tail.
+   */
+  Map<Blob, Writes> notices(int most) {
+    Map<Blob, Writes> last = new HashMap<>();
+    for (Entry entry : tail) {
+      for (Writes each = new Writes(entry.writes()); each.next(); ) {
+        byte[] key = each.key();
+        if (Records.holdsNotices(key) && (last.size() < most || last.containsKey(new Blob(key)))) {
+          last.put(new Blob(key), Writes.withKeyAt(entry.writes(), each.keyAt()));
+        }
+      }
+    }
+    return last;
   }
 
   private long hash(byte[] key) {

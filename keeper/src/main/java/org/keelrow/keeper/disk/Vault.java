@@ -17,7 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
@@ -29,6 +31,7 @@ import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.watch.Watchtower.Holdings;
@@ -284,6 +287,34 @@ public final class Vault implements AutoCloseable {
 
   public Collection<? extends Holdings> logs() {
     return shelves.values();
+  }
+
+  /**
+   * Gives each node's records of notices as they were last written, whether or not that is known to
+   * be saved. Any thread may call it.
+   */
+  public void readNotices(int mostOfEach, BiConsumer<Fingerprint, Stream<byte[]>> reader) {
+    Map<Integer, List<byte[]>> staged = writeBehind.noticeKeys();
+    for (Shelf shelf : shelves.values()) {
+      int space = shelf.space();
+      Map<Blob, Writes> tail = shelf.tail().notices(mostOfEach);
+      Stream<Blob> committed =
+          Stream.concat(
+                  staged.getOrDefault(space, List.of()).stream(),
+                  database.noticeKeys(space, mostOfEach).stream())
+              .map(Blob::new);
+      reader.accept(
+          shelf.node,
+          Stream.concat(tail.keySet().stream(), committed)
+              .distinct()
+              .limit(mostOfEach)
+              .flatMap(
+                  key ->
+                      Stream.ofNullable(
+                          tail.get(key) instanceof Writes last
+                              ? last.value()
+                              : writeBehind.answerPart(space, key.bytes()))));
+    }
   }
 
   /** One of a node's committed records, as it was a moment ago. Any thread may call it. */

@@ -1,6 +1,8 @@
 package org.keelrow.keeper.disk;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -67,6 +69,14 @@ final class WriteBehind implements AutoCloseable {
       return database.answerPart(space, key);
     }
     return staged.value() instanceof byte[] value ? Records.answerPart(value) : null;
+  }
+
+  /** By space, the keys of the notices that the database may lack. Any thread may call it. */
+  synchronized Map<Integer, List<byte[]>> noticeKeys() {
+    Map<Integer, List<byte[]>> keys = new HashMap<>();
+    storing.addNoticeKeys(keys);
+    filling.addNoticeKeys(keys);
+    return keys;
   }
 
   /**

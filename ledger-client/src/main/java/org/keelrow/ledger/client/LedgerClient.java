@@ -12,9 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.ArchiveQuery;
+import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Causes;
@@ -24,9 +26,11 @@ import org.keelrow.protocol.chain.IssuerBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.Refusal;
@@ -198,6 +202,17 @@ public final class LedgerClient implements AutoCloseable {
     CompletableFuture<Receipt> receipt = outbox.add(new Blob(submission.encode()));
     outbox.flush();
     return receipt;
+  }
+
+  /** Tries once at every replica. It completes when each has replied or failed, and never fails. */
+  public CompletableFuture<Void> submitToEach(List<Tx> all) {
+    int atOnce = Frames.MAX_CLIENT_BYTES / Params.MAX_TX_BYTES - 1;
+    return CompletableFuture.allOf(
+        all.stream()
+            .map(tx -> new Blob(tx.encode()))
+            .gather(Gatherers.windowFixed(atOnce))
+            .map(part -> replicas.tellEach(new Request.Submit(Traffic.TRANSACTIONS, part)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** One object, unless the ledger has never heard of it. */

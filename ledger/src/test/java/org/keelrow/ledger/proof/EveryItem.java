@@ -127,6 +127,10 @@ final class EveryItem {
     long claimedAt = requireNonNull(ledger.contract(contract.address())).claimedAt();
     run(A, new Item.ThawContract(cosigned(new Thaw(contract.address(), claimedAt, 9, 1000), B)));
     run(A, new Item.ClaimContract(contract, null, 9));
+    var due = new Item.Notice.Due(1, List.of(Hash.ZERO));
+    var other = new ContractTerms(A, B, "another", Blob.EMPTY, Hash.ZERO);
+    run(A, new Item.ContractNotice(other, contractVersion(other, 1), 3, due));
+    run(A, new Item.LeaseNotice(lease(other, 1), 0, due));
   }
 
   private void accountsAndChannels() {

@@ -62,8 +62,10 @@ class VerificationTest {
             case Checked.Defence defence -> defence.answer().getClass();
           });
     }
+    kinds.add(Item.Notice.class); // Each of its own kinds is required below.
     assertThat(kinds)
         .contains(Item.class.getPermittedSubclasses())
+        .contains(Item.Notice.class.getPermittedSubclasses())
         .contains(Answer.class.getPermittedSubclasses());
 
     try (Witness node = witnessOf(HONEST.sightings)) {

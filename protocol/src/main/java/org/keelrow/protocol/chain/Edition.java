@@ -113,6 +113,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 4;
   }
 
+  /** Whether it takes the {@link Item.Notice}s that keepers send for an end that is away. */
+  public boolean hasNotices() {
+    return number >= 4;
+  }
+
   /** Whether both ends can have a frozen contract go on. */
   public boolean hasThaws() {
     return number >= 3;
@@ -121,6 +126,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
   /** Whether the ends of a lease can sign mandates, by which its hubs extend it without them. */
   public boolean hasMandates() {
     return number >= 3;
+  }
+
+  /** Whether a hand-off pays by the newest term shown, though an earlier one's extension stands. */
+  public boolean paysByTheNewestTerm() {
+    return number >= 4;
   }
 
   /** Whether a party can withdraw from an open channel without its neighbour. */

@@ -73,6 +73,13 @@ public sealed interface Item extends Writable {
               in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
       case ProveProxy.TAG -> new ProveProxy(in.id(), Proven.read(in), 0);
       case ProveProxy.IN_A_VERSION -> new ProveProxy(in.id(), Proven.read(in), named(in));
+      case ContractNotice.TAG ->
+          new ContractNotice(
+              ContractTerms.read(in),
+              in.maybe(i -> Cosigned.read(i, ContractVersion::read)),
+              in.count(),
+              Notice.Due.read(in));
+      case LeaseNotice.TAG -> new LeaseNotice(LeaseTerms.read(in), in.count(), Notice.Due.read(in));
       default -> throw new Malformed("unknown item");
     };
   }
@@ -539,6 +546,62 @@ public sealed interface Item extends Writable {
     @Override
     public void write(Out out) {
       out.u8(14).put(lease);
+    }
+  }
+
+  /**
+   * What an end signs ahead of time, for its keepers to send if it is away. It takes no bond, and
+   * an answer undoes it, since keepers that are cut off may send one that its owner has withdrawn.
+   */
+  sealed interface Notice extends Item {
+    Due due();
+
+    /** The ledger takes it from this height on, from any two keepers with these fingerprints. */
+    record Due(long height, List<Hash> keepers) implements Writable {
+      private static final int MOST_KEEPERS = 12;
+
+      static Due read(In in) {
+        return new Due(in.count(), in.list(MOST_KEEPERS, Hash::read));
+      }
+
+      @Override
+      public void write(Out out) {
+        out.count(height).list(keepers);
+      }
+    }
+  }
+
+  /**
+   * Freezes a contract, unless someone shows that a step has been decided.
+   *
+   * @param awaited the lowest number of a version that shows that
+   */
+  record ContractNotice(
+      ContractTerms terms,
+      @Nullable Cosigned<ContractVersion> version,
+      long awaited,
+      Notice.Due due)
+      implements Notice {
+    static final int TAG = 23;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).put(terms).maybe(version).count(awaited).put(due);
+    }
+  }
+
+  /**
+   * Hands a lease off from its sender's hop at the end of a window, unless someone shows CLOSED.
+   *
+   * @param leftBy if not 0, the ledger must show the contract frozen, or else at a version of this
+   *     number or above that does not need the lease
+   */
+  record LeaseNotice(LeaseTerms terms, long leftBy, Notice.Due due) implements Notice {
+    static final int TAG = 24;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).put(terms).count(leftBy).put(due);
     }
   }
 }

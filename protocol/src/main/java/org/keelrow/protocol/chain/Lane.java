@@ -26,6 +26,7 @@ public enum Lane {
           Item.ClaimLease _,
           Item.ClaimContract _,
           Item.ClaimPot _,
+          Item.Notice _,
           Item.WithdrawAlone _ ->
           CLAIMS;
       default -> REST;

@@ -55,6 +55,7 @@ public sealed interface Status extends Writable
       case 4 -> Lease.read(in, false);
       case 5 -> Contract.read(in, false);
       case Contract.THAWABLE -> Contract.read(in, true);
+      case Contract.NOTICED -> Contract.read(in, true).with(new Noticed(in.count(), in.count()));
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
@@ -452,6 +453,14 @@ public sealed interface Status extends Writable
   }
 
   /**
+   * What notices have done to a contract that is still unclaimed.
+   *
+   * @param floor the number that its last thaw gave, or 0. What is shown may now be higher
+   * @param awaited the lowest number that ends the last notice's window with no freeze
+   */
+  record Noticed(long floor, long awaited) {}
+
+  /**
    * A contract that has been claimed. It is frozen once its window has ended, until a thaw.
    *
    * @param claimedAt once it has frozen under an edition with thaws, its claim's height; else 0
@@ -466,9 +475,32 @@ public sealed interface Status extends Writable
       @Nullable Window window,
       long claimedAt,
       boolean bondLost,
-      boolean thawed)
+      boolean thawed,
+      @Nullable Noticed noticed)
       implements Status {
     static final int THAWABLE = 22;
+    static final int NOTICED = 28;
+
+    public Contract(
+        Hash address,
+        int first,
+        int second,
+        ContractVersion shown,
+        @Nullable Window window,
+        long claimedAt,
+        boolean bondLost,
+        boolean thawed) {
+      this(address, first, second, shown, window, claimedAt, bondLost, thawed, null);
+    }
+
+    private Contract with(Noticed by) {
+      return new Contract(address, first, second, shown, window, claimedAt, bondLost, thawed, by);
+    }
+
+    /** While it is unclaimed, the highest number that a thaw has retired. */
+    public long floor() {
+      return noticed == null ? shown.number() : noticed.floor();
+    }
 
     public Contract(
         Hash address, int first, int second, ContractVersion shown, @Nullable Window window) {
@@ -498,10 +530,18 @@ public sealed interface Status extends Writable
 
     @Override
     public void write(Out out) {
-      boolean more = claimedAt > 0 || bondLost || thawed;
-      out.u8(more ? THAWABLE : 5).put(address).count(first).count(second).put(shown).maybe(window);
+      boolean more = claimedAt > 0 || bondLost || thawed || noticed != null;
+      out.u8(noticed != null ? NOTICED : more ? THAWABLE : 5)
+          .put(address)
+          .count(first)
+          .count(second)
+          .put(shown)
+          .maybe(window);
       if (more) {
         out.count(claimedAt).flag(bondLost).flag(thawed);
+      }
+      if (noticed != null) {
+        out.count(noticed.floor()).count(noticed.awaited());
       }
     }
   }

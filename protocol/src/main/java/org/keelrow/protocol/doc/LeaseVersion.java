@@ -2,6 +2,7 @@ package org.keelrow.protocol.doc;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -18,6 +19,14 @@ public sealed interface LeaseVersion extends Writable {
 
   /** Of two versions the higher stands. */
   long rank();
+
+  /**
+   * Whether a version of this rank is worth showing against one of that. A term with a higher
+   * number sets the price, even if an extension of an earlier one outranks it.
+   */
+  static boolean adds(long rank, long shown) {
+    return rank > shown || (shown != CLOSED_RANK && Active.numberOf(rank) > Active.numberOf(shown));
+  }
 
   /** Whether the ends sign it by their {@link Mandate}s. */
   default boolean mandated() {
@@ -103,6 +112,22 @@ public sealed interface LeaseVersion extends Writable {
           && from == other.from
           && mandated == other.mandated
           && loans.equals(other.loans);
+    }
+
+    /** Whether this is a later renewal than the other term, and has changed its price. */
+    public boolean reprices(Active other, long total, long blockMs) {
+      return number > other.number && from > other.from && !keepsThePriceOf(other, total, blockMs);
+    }
+
+    /** Whether it has an earlier term's rates and, but for rounding, its interest so far. */
+    public boolean keepsThePriceOf(Active earlier, long total, long blockMs) {
+      return IntStream.range(0, loans.size())
+          .allMatch(
+              hub ->
+                  loans.get(hub).ratePpm == earlier.loans.get(hub).ratePpm
+                      && Math.abs(
+                              loans.get(hub).accrued - earlier.fineBy(hub, from, total, blockMs))
+                          <= Interest.FINE_PER_CENT);
     }
 
     @Override

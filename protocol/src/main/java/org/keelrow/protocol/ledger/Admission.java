@@ -197,6 +197,9 @@ final class Admission {
       case Item.ProveProxy _ -> true;
       case Item.ClaimContract claim ->
           claim.version() == null || isByEnds(claim.version(), claim.terms());
+      case Item.ContractNotice notice ->
+          notice.version() == null || isByEnds(notice.version(), notice.terms());
+      case Item.LeaseNotice _ -> true;
       case Item.ClaimLease claim ->
           claim.version() == null || isByPath(claim.version(), claim.terms());
       case Item.ClaimPot claim ->

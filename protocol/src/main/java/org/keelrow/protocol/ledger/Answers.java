@@ -37,7 +37,9 @@ final class Answers {
   /** Refuses an answer that would change nothing, even if its signatures are good. */
   void requireUseful(Dispute dispute, Checked.Defence defence) {
     Refusal.ALREADY_DONE.unless(
-        improves(dispute, defence.answer()) || costsBond(dispute, defence),
+        improves(dispute, defence.answer())
+            || costsBond(dispute, defence)
+            || (defence.answer() instanceof Answer.OnLease on && state.leases.isNewest(on)),
         "the ledger has as high a version");
   }
 
@@ -48,6 +50,9 @@ final class Answers {
     requireUseful(dispute, defence);
     if (costsBond(dispute, defence)) {
       dispute = dispute.forfeited();
+    }
+    if (answer instanceof Answer.OnLease on) {
+      state.leases.noteIfNewest(on);
     }
     if (improves(dispute, answer)) {
       dispute = dispute.withAnswer(lineFor(dispute, answer), answer);
@@ -91,6 +96,7 @@ final class Answers {
     Side side =
         statusOf(defence.answer()).accounts().getFirst() == sender ? Side.FIRST : Side.SECOND;
     return !dispute.forfeit()
+        && dispute.kind() != Dispute.Kind.CONTRACT_NOTICE
         && switch (defence.answer()) {
           case Answer.OnChannel on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnContract on -> on.version().body().revokes(side, dispute.claimed());

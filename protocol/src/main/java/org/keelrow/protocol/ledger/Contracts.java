@@ -78,12 +78,27 @@ final class Contracts {
     return table.get(address);
   }
 
+  /** It takes the place of a notice's window. */
   Plan claim(int sender, Item.ClaimContract item, long height) {
-    ContractTerms terms = item.terms();
+    ContractVersion shown = toShow(sender, item.terms(), item.version());
+    return opening(sender, item.terms(), shown, item.version(), null, height);
+  }
+
+  Plan notice(int sender, Item.ContractNotice item, long height) {
+    ContractVersion shown = toShow(sender, item.terms(), item.version());
+    Refusal.ALREADY_DONE.unless(shown.number() < item.awaited(), "that step has been decided");
+    Held held = find(shown.contract());
+    Refusal.ALREADY_DONE.unless(held == null || held.status.window() == null, "a notice is open");
+    var noticed = new Status.Noticed(held == null ? 0 : held.status.floor(), item.awaited());
+    return opening(sender, item.terms(), shown, item.version(), noticed, height);
+  }
+
+  /** The version given, or else a higher one that a thaw or a notice has left on the ledger. */
+  private ContractVersion toShow(
+      int sender, ContractTerms terms, @Nullable Cosigned<ContractVersion> version) {
     requireEnd(sender, terms);
     List.of(terms.first(), terms.second()).forEach(accounts::get);
     Hash address = terms.address();
-    Cosigned<ContractVersion> version = item.version();
     long number = version == null ? 0 : version.body().number();
     Refusal.INVALID.unless(
         version == null || (number > 0 && version.body().contract().equals(address)),
@@ -93,34 +108,62 @@ final class Contracts {
       throw (number > held.status.shown().number() ? Refusal.DISPUTED : Refusal.ALREADY_DONE)
           .because("the contract has been claimed");
     }
-    ContractVersion floor = held == null ? ContractVersion.initial(address) : held.status.shown();
     Refusal.EXPIRED.unless(
-        version == null || number > floor.number(), "a thaw has retired that version");
-    ContractVersion shown = version == null ? floor : version.body();
+        version == null || held == null || number > held.status.floor(),
+        "a thaw has retired that version");
+    ContractVersion least = held == null ? ContractVersion.initial(address) : held.status.shown();
+    return version != null && number > least.number() ? version.body() : least;
+  }
+
+  private Plan opening(
+      int sender,
+      ContractTerms terms,
+      ContractVersion shown,
+      @Nullable Cosigned<ContractVersion> given,
+      Status.@Nullable Noticed noticed,
+      long height) {
+    Dispute.Kind kind = noticed == null ? Dispute.Kind.CONTRACT : Dispute.Kind.CONTRACT_NOTICE;
+    var signed = given != null && given.body().equals(shown) ? given : null;
     return disputes
         .opening(
-            new Disputes.Claim(
-                address, Dispute.Kind.CONTRACT, shown.number(), AnswerSizes.CONTRACT),
+            new Disputes.Claim(shown.contract(), kind, shown.number(), AnswerSizes.CONTRACT),
             sender,
             height,
-            window ->
-                save(
-                    terms,
-                    new Status.Contract(address, terms.first(), terms.second(), shown, window),
-                    version))
+            window -> save(terms, showing(terms, shown, window, noticed), signed))
         .at(Prices.ofRecord(accounts.directory().edition(), params))
         // The last version but one costs its proposer no bond, and yet needs an answer.
         .rationedIf(!accounts.directory().edition().isFirst());
   }
 
+  /** A notice lapses as soon as what it awaits is shown. */
   void show(Cosigned<ContractVersion> version) {
-    Hash address = version.body().contract();
-    Held held = get(address);
-    Status.Contract was = held.status;
+    Held held = get(version.body().contract());
+    Status.Noticed noticed = held.status.noticed();
+    boolean lapses = noticed != null && version.body().number() >= noticed.awaited();
+    if (lapses) {
+      disputes.end(held.status.address());
+    }
     save(
         held.terms,
-        new Status.Contract(address, was.first(), was.second(), version.body(), was.window()),
+        showing(held.terms, version.body(), lapses ? null : held.status.window(), noticed),
         version);
+  }
+
+  private static Status.Contract showing(
+      ContractTerms terms,
+      ContractVersion shown,
+      Status.@Nullable Window window,
+      Status.@Nullable Noticed noticed) {
+    return new Status.Contract(
+        shown.contract(),
+        terms.first(),
+        terms.second(),
+        shown,
+        window,
+        0,
+        false,
+        noticed != null,
+        noticed);
   }
 
   void freeze(Hash address) {

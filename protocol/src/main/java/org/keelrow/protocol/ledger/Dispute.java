@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -13,7 +14,7 @@ import org.keelrow.protocol.crypto.Hash;
  *
  * @param key the lease's or contract's address, or {@link #keyOf} the channel
  * @param claimed the channel or contract version that the claim showed; for a pot, who handed it
- *     off
+ *     off; for a lease's notice, the hop
  * @param answerBytes its largest possible answer, for which its end block keeps room
  * @param forfeit whether an answer has proved that the {@link #accused} had revoked what it relied
  *     on
@@ -42,7 +43,9 @@ record Dispute(
 
     /** It judges a fast hand-off's pot. */
     POT_CLAIM,
-    LONE_WITHDRAWAL
+    LONE_WITHDRAWAL,
+    CONTRACT_NOTICE,
+    LEASE_NOTICE
   }
 
   enum Line {
@@ -53,7 +56,9 @@ record Dispute(
     FURTHER;
 
     static Line read(In in) {
-      return in.upTo(2) == 0 ? FIRST : FURTHER;
+      long stored = in.upTo(2);
+      Malformed.unless(stored != 1, "no release has written that line");
+      return stored == 0 ? FIRST : FURTHER;
     }
 
     /** Format 1 had another line between these two. */

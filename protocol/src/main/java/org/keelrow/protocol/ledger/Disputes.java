@@ -145,7 +145,10 @@ final class Disputes {
    * cheat could park more pots than its neighbour can afford to have judged.
    */
   private long bondFor(Dispute.Kind kind) {
-    return kind == Dispute.Kind.POT_CLAIM ? 0 : params.bond();
+    return switch (kind) {
+      case POT_CLAIM, CONTRACT_NOTICE, LEASE_NOTICE -> 0;
+      default -> params.bond();
+    };
   }
 
   private boolean endsAt(Hash key, long height) {

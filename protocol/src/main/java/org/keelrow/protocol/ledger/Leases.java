@@ -2,9 +2,11 @@ package org.keelrow.protocol.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Prices;
@@ -29,18 +31,39 @@ final class Leases {
    *     if a brief hand-off showed it
    * @param provedIn by hop, the last version of its channel in which its proxy was proved. Empty if
    *     none was
+   * @param newer the term with the highest number that the ledger was given, if that is higher than
+   *     the shown one's
+   * @param noticedAt for each end, the height of its last notice. Empty if there was none
    */
-  record Held(LeaseTerms terms, Status.Lease status, Blob proof, List<Long> provedIn)
+  record Held(
+      LeaseTerms terms,
+      Status.Lease status,
+      Blob proof,
+      List<Long> provedIn,
+      LeaseVersion.@Nullable Active newer,
+      List<Long> noticedAt)
       implements Table.Value {
     /** It stands where a status has its tag, and no status has this one. */
     private static final int PROVED = 0;
+
+    // Nor has any one of these.
+    private static final int NEWER = 255;
+    private static final int NOTICED = 254;
 
     static Held read(In in) {
       LeaseTerms terms = LeaseTerms.read(in);
       List<Long> provedIn =
           in.skips(PROVED) ? in.list(LeaseTerms.MAX_HUBS + 1, In::count) : List.of();
+      LeaseVersion.Active newer =
+          in.skips(NEWER) ? (LeaseVersion.Active) LeaseVersion.read(in) : null;
+      List<Long> noticedAt = in.skips(NOTICED) ? in.list(2, In::count) : List.of();
       return new Held(
-          terms, Status.read(in, Status.Lease.class), Blob.read(in, AnswerSizes.LARGEST), provedIn);
+          terms,
+          Status.read(in, Status.Lease.class),
+          Blob.read(in, AnswerSizes.LARGEST),
+          provedIn,
+          newer,
+          noticedAt);
     }
 
     long provedIn(int hop) {
@@ -63,7 +86,7 @@ final class Leases {
 
     @Override
     public Held withoutSignatures() {
-      return new Held(terms, status, Blob.EMPTY, provedIn);
+      return new Held(terms, status, Blob.EMPTY, provedIn, newer, noticedAt);
     }
 
     @Override
@@ -76,6 +99,12 @@ final class Leases {
       out.put(terms);
       if (!provedIn.isEmpty()) {
         out.u8(PROVED).counts(provedIn);
+      }
+      if (newer != null) {
+        out.u8(NEWER).put(newer);
+      }
+      if (!noticedAt.isEmpty()) {
+        out.u8(NOTICED).counts(noticedAt);
       }
       out.put(status).put(proof);
     }
@@ -209,6 +238,57 @@ final class Leases {
         .at(priceOf(held));
   }
 
+  /** It takes the place of a claim's window, or hubs could keep it out by claims. */
+  Plan notice(int sender, Item.LeaseNotice item, long height) {
+    LeaseTerms terms = item.terms();
+    int end = List.of(terms.parties().getFirst(), terms.parties().getLast()).indexOf(sender);
+    Refusal.INVALID.unless(end >= 0, "the sender is not an end of the lease");
+    Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+    Held held = withNoPot(terms);
+    List<Long> noticedAt =
+        new ArrayList<>(held.noticedAt.isEmpty() ? List.of(0L, 0L) : held.noticedAt);
+    Refusal.ALREADY_DONE.unless(
+        noticedAt.set(end, height) < item.due().height(), "the notice has been given");
+    Dispute open = disputes.find(held.status.address());
+    Refusal.ALREADY_DONE.unless(
+        open == null || open.kind() != Dispute.Kind.LEASE_NOTICE, "a notice is open");
+    return disputes
+        .opening(
+            claimOn(held, Dispute.Kind.LEASE_NOTICE, end * terms.hubs()),
+            sender,
+            height,
+            window -> {
+              Edit edit = new Edit(held);
+              edit.noticedAt = List.copyOf(noticedAt);
+              edit.window = window;
+              edit.save();
+            })
+        .at(priceOf(held))
+        .rationedIf(true);
+  }
+
+  /** No version can have come to count in the notice's window, so the pot needs no other. */
+  void endNotice(Hash address, int hop, long height) {
+    Held held = get(address);
+    Channels.Held channel = channels.find(held.terms.channels().get(hop));
+    if (held.status.pot() == null
+        && held.status.shown() instanceof LeaseVersion.Active term
+        && height <= term.deadline()
+        && channel != null
+        && carries(channel.status(), held.terms, hop)
+        && channel.status().holds() >= held.terms.total()) {
+      channels.drawPot(
+          channel.status().id(),
+          held.terms.total(),
+          requireNonNull(held.status.window()).sender(),
+          0);
+      Edit edit = new Edit(held);
+      edit.pot = new Status.Pot(hop, height);
+      edit.save();
+    }
+    decide(address);
+  }
+
   /**
    * What a hand-off stands on: the version that it shows, or else the one that the ledger holds.
    */
@@ -241,6 +321,35 @@ final class Leases {
     edit.save();
   }
 
+  /** Whether an answer has a term with a higher number than any that the ledger was given. */
+  boolean isNewest(Answer.OnLease answer) {
+    Held held = get(answer.lease());
+    return isNewer(
+        answer.version().version(), held.newer == null ? held.status.shown() : held.newer);
+  }
+
+  /** Keeps such a term for its price. That takes no room in a block, so no answer displaces it. */
+  void noteIfNewest(Answer.OnLease answer) {
+    if (isNewest(answer)) {
+      Held held = get(answer.lease());
+      restore(
+          new Held(
+              held.terms,
+              held.status,
+              held.proof,
+              held.provedIn,
+              (LeaseVersion.Active) answer.version().version(),
+              held.noticedAt));
+    }
+  }
+
+  private boolean isNewer(@Nullable LeaseVersion one, @Nullable LeaseVersion other) {
+    return one instanceof LeaseVersion.Active later
+        && other instanceof LeaseVersion.Active earlier
+        && later.number() > earlier.number()
+        && accounts.directory().edition().paysByTheNewestTerm();
+  }
+
   /** Ends a lease's window. */
   void decide(Hash address) {
     Held held = get(address);
@@ -259,8 +368,12 @@ final class Leases {
         edit.returnPot();
         edit.potReturned = true;
       } else {
-        edit.verdict =
-            active.handedOff(pot.hop(), pot.height(), held.terms.total(), params.blockMs());
+        long total = held.terms.total();
+        LeaseVersion.Active paid =
+            held.newer != null && held.newer.reprices(active, total, params.blockMs())
+                ? held.newer.endingAt(Math.max(active.deadline(), held.newer.deadline()))
+                : active;
+        edit.verdict = paid.handedOff(pot.hop(), pot.height(), total, params.blockMs());
       }
     }
     edit.endWindow();
@@ -279,7 +392,7 @@ final class Leases {
         IntStream.rangeClosed(0, held.terms.hubs())
             .mapToObj(j -> j == hop ? version : held.provedIn(j))
             .toList();
-    restore(new Held(held.terms, held.status, held.proof, versions));
+    restore(new Held(held.terms, held.status, held.proof, versions, held.newer, held.noticedAt));
   }
 
   void markPotPaid(Held held, Amounts split) {
@@ -399,6 +512,8 @@ final class Leases {
           terms,
           new Status.Lease(address, terms.parties(), null, null, null, null, null, 0),
           Blob.EMPTY,
+          List.of(),
+          null,
           List.of());
     }
     Refusal.ALREADY_DONE.unless(held.status.verdict() == null, "the lease has its verdict");
@@ -410,9 +525,9 @@ final class Leases {
     return isNew ? Prices.ofRecord(accounts.directory().edition(), params) : 0;
   }
 
-  private static Disputes.Claim claimOn(Held held, Dispute.Kind kind, int potSender) {
+  private static Disputes.Claim claimOn(Held held, Dispute.Kind kind, int claimed) {
     return new Disputes.Claim(
-        held.status.address(), kind, potSender, AnswerSizes.lease(held.terms.hubs()));
+        held.status.address(), kind, claimed, AnswerSizes.lease(held.terms.hubs()));
   }
 
   /** The next state of a lease. */
@@ -421,7 +536,9 @@ final class Leases {
     private final Hash address;
     private final List<Long> provedIn;
     private Blob proof;
+    private List<Long> noticedAt;
     private @Nullable LeaseVersion shown;
+    private LeaseVersion.@Nullable Active newer;
     private Status.@Nullable Window window;
     private Status.@Nullable Pot pot;
     private @Nullable Verdict verdict;
@@ -436,6 +553,8 @@ final class Leases {
       proof = held.proof;
       provedIn = held.provedIn;
       shown = held.status.shown();
+      newer = held.newer;
+      noticedAt = held.noticedAt;
       window = held.status.window();
       pot = held.status.pot();
       verdict = held.status.verdict();
@@ -446,10 +565,17 @@ final class Leases {
     }
 
     void raiseTo(@Nullable SignedLease signed, boolean complete) {
-      if (signed != null && (shown == null || signed.version().rank() > shown.rank())) {
+      if (signed == null) {
+        return;
+      }
+      LeaseVersion outranked = signed.version();
+      if (shown == null || signed.version().rank() > shown.rank()) {
+        outranked = shown;
         shown = signed.version();
         proof = complete ? new Blob(signed.encode()) : Blob.EMPTY;
       }
+      LeaseVersion newest = newer == null || isNewer(outranked, newer) ? outranked : newer;
+      newer = isNewer(newest, shown) ? (LeaseVersion.Active) newest : null;
     }
 
     /** Ends the bond of a fast hand-off, if there is one. */
@@ -488,7 +614,7 @@ final class Leases {
               paidHops,
               unjudged,
               potReturned);
-      restore(new Held(terms, status, proof, provedIn));
+      restore(new Held(terms, status, proof, provedIn, newer, noticedAt));
       changes.note(address, status);
     }
   }

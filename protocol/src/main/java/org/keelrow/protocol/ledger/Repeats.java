@@ -27,10 +27,12 @@ final class Repeats {
       // A thaw's floor is above every version that was signed before it.
       case Item.ClaimContract claim ->
           claim.version() != null
-              || claim.floor()
-                  == (state.contracts.find(claim.terms().address()) instanceof Contracts.Held held
-                      ? held.status().shown().number()
-                      : 0);
+              || (state.contracts.find(claim.terms().address()) instanceof Contracts.Held held
+                  ? claim.floor() >= held.status().floor()
+                      && claim.floor() <= held.status().shown().number()
+                  : claim.floor() == 0);
+      // One ends frozen or with its awaited number shown, and the other's height is kept.
+      case Item.ContractNotice _, Item.LeaseNotice _ -> true;
       case Item.ProveProxy proof ->
           proof.version() == state.channels.get(proof.channel()).status().shown();
       // Either could act before a fast hand-off's pot can be claimed, and then claim that too.

@@ -38,6 +38,7 @@ final class State {
   final Contracts contracts;
   final Issuers issuers;
   private final Payouts payouts;
+  private final NoticeRules notices;
   private final Scheme scheme;
   private final RuleBook rules;
 
@@ -53,6 +54,7 @@ final class State {
     leases = new Leases(params, accounts, channels, disputes, changes, cold);
     contracts = new Contracts(params, accounts, disputes, changes, cold);
     issuers = new Issuers(params, accounts, cold, centsAtGenesis);
+    notices = new NoticeRules(accounts, leases, contracts);
     payouts = new Payouts(rules, accounts, channels, leases, contracts);
   }
 
@@ -165,6 +167,7 @@ final class State {
       case Item.ClaimPot claim -> leases.claimPot(sender, claim.lease(), claim.version(), height);
       case Item.ClaimContract claim -> contracts.claim(sender, claim, height);
       case Item.ThawContract thaw -> contracts.thaw(sender, thaw.thaw().body(), leases, height);
+      case Item.Notice notice -> notices.give(sender, notice, height);
       case Item.PayProxy pay -> payouts.payProxy(sender, pay);
       case Item.ReleasePot release -> payouts.release(sender, release.release().body(), height);
       case Item.CollectPot collect -> payouts.collect(sender, collect.lease(), height);
@@ -187,7 +190,8 @@ final class State {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
         case LONE_WITHDRAWAL -> channels.payWithdrawal(Dispute.channelOf(dispute.key()));
-        case CONTRACT -> contracts.freeze(dispute.key());
+        case CONTRACT, CONTRACT_NOTICE -> contracts.freeze(dispute.key());
+        case LEASE_NOTICE -> leases.endNotice(dispute.key(), (int) dispute.claimed(), height);
         case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.decide(dispute.key());
       }
     }
@@ -196,8 +200,9 @@ final class State {
   Status statusOf(Dispute dispute) {
     return switch (dispute.kind()) {
       case CHANNEL, LONE_WITHDRAWAL -> channels.get(Dispute.channelOf(dispute.key())).status();
-      case CONTRACT -> contracts.get(dispute.key()).status();
-      case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.get(dispute.key()).status();
+      case CONTRACT, CONTRACT_NOTICE -> contracts.get(dispute.key()).status();
+      case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM, LEASE_NOTICE ->
+          leases.get(dispute.key()).status();
     };
   }
 

@@ -1,11 +1,14 @@
 package org.keelrow.protocol.party;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.contract.ContractIndex;
 import org.keelrow.protocol.party.core.Breaches;
@@ -24,6 +27,7 @@ import org.keelrow.protocol.store.Store;
  * @param invitations the room that its node has for requests to open
  * @param credit what its peers have room for
  * @param mailIsNewFrom before this height, the mail that it reads may have waited through a pause
+ * @param keepers their fingerprints
  * @param preload what a standby has made of exactly these records, for one party to use up
  */
 public record Setup(
@@ -39,6 +43,7 @@ public record Setup(
     Credit credit,
     LongSupplier mailIsNewFrom,
     Breaches.Listener onBreach,
+    Supplier<List<Hash>> keepers,
     Preload.@Nullable Indexes preload) {
 
   /** With no limit on its rounds, until an engine takes it. A broken invariant fails it. */
@@ -64,6 +69,7 @@ public record Setup(
         Credit.UNLIMITED,
         () -> 0,
         Breaches.Listener.FAIL,
+        List::of,
         null);
   }
 
@@ -81,6 +87,7 @@ public record Setup(
         other,
         newFrom,
         onBreach,
+        keepers,
         preload);
   }
 
@@ -98,6 +105,7 @@ public record Setup(
         credit,
         mailIsNewFrom,
         onBreach,
+        keepers,
         preload);
   }
 
@@ -114,6 +122,25 @@ public record Setup(
         invitations,
         credit,
         mailIsNewFrom,
+        other,
+        keepers,
+        preload);
+  }
+
+  public Setup keptBy(Supplier<List<Hash>> other) {
+    return new Setup(
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        invitations,
+        credit,
+        mailIsNewFrom,
+        onBreach,
         other,
         preload);
   }
@@ -140,6 +167,7 @@ public record Setup(
         credit,
         mailIsNewFrom,
         onBreach,
+        keepers,
         other);
   }
 }

@@ -61,7 +61,8 @@ public final class Records {
     NEIGHBOUR_COSTS,
     SEGMENT,
     AUDIT,
-    WARNINGS
+    WARNINGS,
+    NOTICES
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -155,6 +156,16 @@ public final class Records {
   /** Whether it is of a record that lists a segment of history. Keepers can read all of those. */
   public static boolean listsASegment(byte[] key) {
     return key[Integer.BYTES] == Kind.SEGMENT.ordinal();
+  }
+
+  /** Whether it is of a record of {@link Notices}. */
+  public static boolean holdsNotices(byte[] key) {
+    return key.length == ID_AT + 32 && key[Integer.BYTES] == Kind.NOTICES.ordinal();
+  }
+
+  /** Whether keepers can read the whole record. */
+  public static boolean isInClear(byte[] key) {
+    return listsASegment(key) || holdsNotices(key);
   }
 
   /** How much of a value {@link #answer} reads, which is all that keepers are shown of it. */

@@ -116,12 +116,18 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   @Nullable Answer answerIn(byte[] record) {
     try {
       Answer answer = Records.answer(keyOf(0), record);
-      return answer != null && answer.rank() > shown && subjectOf(answer).equals(subject)
+      return answer != null && isAnsweredBy(answer) && subjectOf(answer).equals(subject)
           ? answer
           : null;
     } catch (Malformed notARecord) {
       return null; // One node's bad record must not stop the defence of the others.
     }
+  }
+
+  private boolean isAnsweredBy(Answer answer) {
+    return answer instanceof Answer.OnLease
+        ? LeaseVersion.adds(answer.rank(), shown)
+        : answer.rank() > shown;
   }
 
   private byte[] keyOf(int account) {

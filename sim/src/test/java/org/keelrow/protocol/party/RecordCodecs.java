@@ -31,7 +31,7 @@ public final class RecordCodecs {
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> EventsRecord.encode(Journal.decode(value));
       case NEIGHBOUR_COSTS -> LeaseCodec.recodeCosts(value);
-      case WARNINGS -> value;
+      case WARNINGS, NOTICES -> value;
       case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK, SEGMENT, AUDIT ->
           throw new IllegalArgumentException("only a host has it written");
     };

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
@@ -22,6 +23,7 @@ final class ContractClaims {
     if (contract == null || status.equals(contract.dispute().status())) {
       return;
     }
+    contract.inFlight.notice = status.thawed() && status.window() != null ? status : null;
     // Only a thaw changes a frozen contract, and this end has signed nothing above its floor.
     if (contract.dispute() instanceof Dispute.Frozen(Status.Contract was, _)
         && c.directory.edition().hasThaws()
@@ -31,6 +33,9 @@ final class ContractClaims {
     if (status.thawed()) {
       if (contract.thaws.isBarred()) {
         claim(c, contract, ALONE);
+      }
+      if (status.noticed() != null) {
+        onNotice(c, contract, status, status.noticed().awaited());
       }
       return;
     }
@@ -53,6 +58,32 @@ final class ContractClaims {
     }
   }
 
+  /**
+   * An end goes on through a notice that it can answer in good time, since that will lapse. Any
+   * other may freeze the contract, so the end signs nothing more.
+   */
+  private static void onNotice(
+      ContractContext c, ContractState contract, Status.Contract status, long awaited) {
+    Status.Window window = status.window();
+    if (window == null) {
+      Proposal<ContractVersion, Step> signed = contract.versions.awaited(awaited);
+      if (!contract.isDisputed()
+          && signed != null
+          && signed.version().equals(status.shown())
+          && contract.versions.draft() == null) {
+        ContractVersion before = contract.versions.held();
+        contract.adopt(status.shown());
+        ContractOutcomes.completed(c, contract, before, signed.changes());
+      }
+      return;
+    }
+    answer(c, contract);
+    contract.markReady();
+    if (!contract.isSaved(awaited) || c.height() > window.opened() + c.margins.window() / 3) {
+      claim(c, contract, "a signed step was not decided in time");
+    }
+  }
+
   /** Decides to freeze the contract, unless it is claimed already. */
   static void claim(ContractContext c, ContractState contract, String reason) {
     if (!contract.isDisputed()) {
@@ -68,7 +99,8 @@ final class ContractClaims {
         c.submit(claimOf(c, contract));
       }
       contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
-    } else if (contract.answerTo(contract.dispute().status()) != null) {
+    }
+    if (owedAnswer(contract) != null) {
       if (repeat) {
         answer(c, contract);
       }
@@ -77,7 +109,7 @@ final class ContractClaims {
   }
 
   static void answer(ContractContext c, ContractState contract) {
-    if (contract.answerTo(contract.dispute().status()) instanceof Answer answer) {
+    if (owedAnswer(contract) instanceof Answer answer) {
       c.outbox.answer(answer);
     }
   }
@@ -87,6 +119,11 @@ final class ContractClaims {
     var signed = contract.versions.complete();
     long floor = signed == null && c.directory.edition().itemsActOnce() ? contract.heldRank() : 0;
     return new Item.ClaimContract(contract.terms, signed, floor);
+  }
+
+  private static @Nullable Answer owedAnswer(ContractState contract) {
+    Status.Contract notice = contract.inFlight.notice;
+    return contract.answerTo(notice == null ? contract.dispute().status() : notice);
   }
 
   private static void dispute(ContractContext c, ContractState contract, String reason) {

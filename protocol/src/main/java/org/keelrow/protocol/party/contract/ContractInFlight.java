@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
@@ -68,6 +69,9 @@ final class ContractInFlight {
   /** The phase under which {@link ContractTotals} has counted it. */
   ContractView.Phase counted = ContractView.Phase.OPENING;
 
+  /** Its status while a notice's window is open. */
+  Status.@Nullable Contract notice;
+
   /** Its rules, once they have been asked anything. */
   @Nullable ContractRules rules;
 
@@ -75,6 +79,7 @@ final class ContractInFlight {
     return queue.isEmpty()
         && unconfirmed.isEmpty()
         && parked == null
+        && notice == null
         && !leasesBehind
         && toCountersign == 0;
   }

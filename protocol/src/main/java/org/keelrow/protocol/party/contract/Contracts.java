@@ -45,6 +45,7 @@ final class Contracts {
     ContractClaims.advance(c, contract, repeat);
     ContractThaws.advance(c, contract, repeat);
     ContractOutcomes.confirm(c, contract);
+    ContractNotices.advance(c, contract);
     if (contract.inFlight.leasesBehind || repeat) {
       tellLeases(c, contract, maturity);
     }

@@ -1,7 +1,9 @@
 package org.keelrow.protocol.party.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -24,6 +26,9 @@ public abstract class Defended extends Stored {
   /** No version up to this rank waits for a save. */
   private transient long savedRank;
 
+  /** What its keepers have been left. Null if an earlier run or reading may have left them any. */
+  private transient @Nullable List<Item.Notice> notices = List.of();
+
   /** The best complete version with its signatures, which the party itself claims and answers. */
   public abstract @Nullable Answer answer();
 
@@ -32,7 +37,7 @@ public abstract class Defended extends Stored {
     return status != null
             && status.answerWindow() != null
             && answer() instanceof Answer answer
-            && answer.beats(status)
+            && answer.addsTo(status)
         ? answer
         : null;
   }
@@ -52,6 +57,24 @@ public abstract class Defended extends Stored {
   public final void restore(@Nullable Unshown stored) {
     unshown = stored;
     savedRank = rankOnceSaved();
+  }
+
+  /** For a record that has just been read, in a state in which its keepers may have notices. */
+  public final void restoreNotices() {
+    notices = null;
+  }
+
+  /** Leaves its keepers these in place of any others. */
+  public final void leaveNotices(MachineContext c, Hash address, List<Item.Notice> wanted) {
+    if (!wanted.equals(notices) && c.directory.edition().hasNotices()) {
+      notices = wanted;
+      c.outbox.leaveWithKeepers(address, wanted, c.margins.noticeLife());
+    }
+  }
+
+  /** The best answer that keepers can read. */
+  public final @Nullable Answer shownAnswer() {
+    return unshown == null ? answer() : unshown.shown();
   }
 
   /** Every signature on one of its versions is made here. */

@@ -210,6 +210,16 @@ public record Margins(Params params) {
     return 3 * optionWait();
   }
 
+  /** When keepers act for an end that would by then have gone to the ledger, if it were running. */
+  public long noticeDue(long ownTurn) {
+    return ownTurn + pingWait();
+  }
+
+  /** How long after that they may still do so. */
+  public long noticeLife() {
+    return Math.max(patience(), stakeWait());
+  }
+
   /** The latest that an ask may expire. */
   public long askExpiry(long now) {
     return now + params.lease() / 2;

@@ -13,9 +13,11 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.store.Notices;
 import org.keelrow.protocol.store.Write;
 
 /** Collects a party's sends, submissions and replies until the next flush. */
@@ -61,6 +63,28 @@ public final class Outbox {
   /** Writes a record that no table holds. */
   public void write(Write write) {
     writes = ShortLived.add(writes, write);
+  }
+
+  /** Signs notices that are good for so many blocks, and saves them where keepers can read them. */
+  void leaveWithKeepers(Hash subject, List<Item.Notice> notices, long blocks) {
+    List<Tx> signed =
+        notices.stream()
+            .map(
+                one ->
+                    Tx.sign(
+                        setup.network().id(),
+                        setup.account(),
+                        setup.signer(),
+                        one.due().height() + blocks,
+                        List.of(one)))
+            .toList();
+    write(Notices.write(setup.account(), subject, signed));
+  }
+
+  /** For a notice that stands in for what this party would do at a height, if it were running. */
+  public Item.Notice.Due dueAfter(long ownTurn) {
+    return new Item.Notice.Due(
+        new Margins(setup.network().params()).noticeDue(ownTurn), setup.keepers().get());
   }
 
   /** Starts a batch's list of writes with those. */

@@ -130,6 +130,7 @@ final class EndMandates {
       return true;
     }
     return next.deadline() <= c.height() + c.params.lease() + c.margins.window()
+        && !LeaseInterest.outlives(c, lease, next)
         && (next.number() > held.number()
             ? LeaseChecks.isNumberInBounds(c, lease, next)
             : next.deadline() >= c.margins.leastExtension(held.deadline())

@@ -92,6 +92,7 @@ final class LeaseChecks {
       return false;
     }
     return (!lease.isHub() || lease.round.hasRoomForARenewal())
+        && !LeaseInterest.couldBeRepriced(c, lease, term, draft)
         && (draft.isSameRound(term)
             ? Extensions.isSound(c, lease, term, draft)
             : draft.number() > term.number()

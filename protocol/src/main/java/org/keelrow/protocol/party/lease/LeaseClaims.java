@@ -62,7 +62,9 @@ final class LeaseClaims {
       lease.inFlight.handOffNote =
           status.unjudged() == null ? lease.reason() : lease.reason() + Event.UNJUDGED;
     }
-    if (status.shown() instanceof LeaseVersion.Active shown && shown.rank() > lease.heldRank()) {
+    if (status.shown() instanceof LeaseVersion.Active shown
+        && shown.rank() > lease.heldRank()
+        && !LeaseInterest.outlives(c, lease, shown)) {
       LeaseRounds.holdTerm(c, lease, new SignedLease(shown, List.of()));
     }
 

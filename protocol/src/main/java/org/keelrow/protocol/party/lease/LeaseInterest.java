@@ -80,6 +80,29 @@ final class LeaseInterest {
                                     .get(hub)));
   }
 
+  /**
+   * Whether a renewal that this hub has signed could reprice a draft on the ledger. The hub signs
+   * no such draft, so the term that stands always sets the interest of a lease that it is on.
+   */
+  static boolean couldBeRepriced(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, LeaseVersion.Active draft) {
+    long total = lease.terms.total();
+    return lease.isHub()
+        && (lease.round.unfinished().stream()
+                .anyMatch(other -> other.reprices(draft, total, c.params.blockMs()))
+            || (draft.from() < lease.round.outrunFrom()
+                && !draft.keepsThePriceOf(term, total, c.params.blockMs())));
+  }
+
+  /** Whether the first end keeps its term against a higher one, since it sets the other's price. */
+  static boolean outlives(LeaseContext c, LeaseState lease, LeaseVersion.Active higher) {
+    LeaseVersion.Active held = lease.active();
+    return lease.isFirst()
+        && held != null
+        && c.directory.edition().paysByTheNewestTerm()
+        && held.reprices(higher, lease.terms.total(), c.params.blockMs());
+  }
+
   /** Whether every higher term that this hub has signed gives the held one's cents by a height. */
   static boolean isCertain(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term, long height) {

@@ -37,6 +37,7 @@ final class LeaseRecord {
   private static final int HAS_WAITED = 4;
 
   private static final int WANTS_RESERVE = 16;
+  private static final int HAS_OUTRUN = 8;
 
   private LeaseRecord() {}
 
@@ -61,7 +62,7 @@ final class LeaseRecord {
     Agreement agreement = agreementOf(answer, term, in.maybe(SignedLease::read));
     long signedRank = in.count();
     long greatestDeadline = in.count();
-    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED | WANTS_RESERVE);
+    long bits = in.upTo(ABANDONED | HAS_MANDATES | HAS_WAITED | HAS_OUTRUN | WANTS_RESERVE);
     boolean abandoned = (bits & ABANDONED) != 0;
     Mandates mandates =
         (bits & HAS_MANDATES) == 0
@@ -75,6 +76,7 @@ final class LeaseRecord {
       in.count();
       in.count();
     }
+    long outrunFrom = (bits & HAS_OUTRUN) == 0 ? 0 : in.count();
     boolean sawPot = in.flag();
     Role role = Role.at(position, terms, in.flag(), in.flag(), in.flag());
     int decliner = in.id();
@@ -129,6 +131,10 @@ final class LeaseRecord {
             reason,
             reference);
     lease.restore(unshown);
+    if (SpareLeases.mayNeedANotice(lease)) {
+      lease.restoreNotices();
+    }
+    lease.round.restoreOutrunFrom(outrunFrom);
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;
@@ -150,12 +156,16 @@ final class LeaseRecord {
     out.count(
         (lease.isAbandoned() ? ABANDONED : 0)
             | (mandates.isEmpty() ? 0 : HAS_MANDATES)
-            | (mandates.reserveWanted() == 0 ? 0 : WANTS_RESERVE));
+            | (mandates.reserveWanted() == 0 ? 0 : WANTS_RESERVE)
+            | (round.outrunFrom() == 0 ? 0 : HAS_OUTRUN));
     if (!mandates.isEmpty()) {
       out.count(mandates.signedUntil()).count(mandates.plannedUntil()).maybe(mandates.next());
       if (mandates.reserveWanted() > 0) {
         out.count(mandates.reserveWanted());
       }
+    }
+    if (round.outrunFrom() > 0) {
+      out.count(round.outrunFrom());
     }
     out.flag(ending.hasSeenAPot());
     out.flag(lease.isReleased()).flag(lease.isCollected()).flag(lease.isLeaving());

@@ -58,6 +58,7 @@ final class Leases {
     } else if (LatePots.isUnpaid(lease)) {
       LatePots.advance(c, lease, repeat);
     }
+    SpareLeases.leaveNotice(c, lease);
     if (!lease.ending.requests().isEmpty() && Grounds.likelyVerdict(lease, c.params) != null) {
       answerHandOffRequests(c, lease);
     }

@@ -38,6 +38,8 @@ final class Reminders {
     } else if (repeat) {
       LeaseRounds.sendDecline(c, lease, lease.nextRank(), lease.position - 1);
     }
-    lease.wakeBy(c.margins.nextTurn(c.height(), lease.address));
+    // Most of a drain's leases have moved within the first window.
+    long from = lease.ending.exit().failedAt().orElse(0) + c.margins.window();
+    lease.wakeBy(c.margins.nextTurn(Math.max(from, c.height()), lease.address));
   }
 }

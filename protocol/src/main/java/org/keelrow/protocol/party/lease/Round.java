@@ -23,6 +23,7 @@ final class Round extends Stored.Part {
   private OptionalInt declinedBy;
   private Refusal declinedFor;
   private OptionalLong renewAt;
+  private long outrunFrom;
 
   Round(
       @Nullable LeaseVersion draft,
@@ -121,6 +122,20 @@ final class Round extends Stored.Part {
     return greatestDeadline;
   }
 
+  /**
+   * The latest start of a renewal that this hub signed, and that a term with an earlier start has
+   * since outranked. 0 once the held term starts as late.
+   */
+  long outrunFrom() {
+    return outrunFrom;
+  }
+
+  /** For a record that has just been read. */
+  void restoreOutrunFrom(long height) {
+    outrunFrom = height;
+    saveWithTheNextChange();
+  }
+
   /** The position of whoever declined the last draft. */
   OptionalInt declinedBy() {
     return declinedBy;
@@ -210,6 +225,14 @@ final class Round extends Stored.Part {
       signedTerm = passed ? null : signedTerm;
       renewAt = renews ? OptionalLong.empty() : renewAt;
       declinedBy = OptionalInt.empty();
+      if (role instanceof Role.Hub) {
+        long latest =
+            unfinished.stream()
+                .filter(other -> other.rank() <= term.rank())
+                .mapToLong(LeaseVersion.Active::from)
+                .reduce(outrunFrom, Math::max);
+        outrunFrom = latest > term.from() ? latest : 0;
+      }
     } else {
       signedTerm = null;
     }

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.List;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ContractFacts;
@@ -46,10 +48,9 @@ final class SpareLeases {
       return;
     }
     long closingSince = lease.ending.closingSince().orElseThrow();
-    boolean matured = backs && closingSince >= contract.earliestMaturity();
+    boolean matured = hasMatured(lease, contract);
     if (lease.pot() == null) {
-      // One hand-off is enough, so the second end goes later.
-      long since = closingSince + (lease.isLast() ? c.margins.window() / 3 : 0);
+      long since = waitsSince(c, lease);
       if (matured
           ? c.waitForATurn(lease, lease.address, since)
           : c.waitUntil(lease, since + c.margins.optionWait())) {
@@ -65,6 +66,42 @@ final class SpareLeases {
         c.port.send(new LeaseToContract.ReleaseOverdue(lease.terms.contract(), lease.address));
       }
     }
+  }
+
+  static boolean mayNeedANotice(LeaseState lease) {
+    return !lease.isHub()
+        && lease.ending.isClosing()
+        && lease.pot() == null
+        && lease.verdict() == null
+        && !(lease.isClosed() && lease.isSaved());
+  }
+
+  /**
+   * Has keepers hand the lease off if this end goes away before it is rid of it. At maturity, when
+   * a whole month settles and mandates are about to end, only the end that pays the interest does.
+   */
+  static void leaveNotice(LeaseContext c, LeaseState lease) {
+    List<Item.Notice> notices = List.of();
+    if (mayNeedANotice(lease) && isWaitedOut(c, lease)) {
+      boolean matured = hasMatured(lease, c.contractOf(lease));
+      if (lease.isFirst() || !matured) {
+        long wait = Math.max(matured ? c.margins.patience() : 0, c.margins.optionWait());
+        var due = c.outbox.dueAfter(waitsSince(c, lease) + wait);
+        notices = List.of(new Item.LeaseNotice(lease.terms, 0, due));
+      }
+    }
+    lease.leaveNotices(c, lease.address, notices);
+  }
+
+  private static boolean hasMatured(LeaseState lease, ContractFacts contract) {
+    return contract.standsOn(lease.address)
+        && lease.ending.closingSince().orElseThrow() >= contract.earliestMaturity();
+  }
+
+  /** One hand-off is enough, so the second end goes later. */
+  private static long waitsSince(LeaseContext c, LeaseState lease) {
+    return lease.ending.closingSince().orElseThrow()
+        + (lease.isLast() ? c.margins.window() / 3 : 0);
   }
 
   /** With the other end's release in hand, only a full ledger is in the way. */

@@ -1,0 +1,194 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.SPARE_HUB;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardOperation;
+
+/** Keepers keep promise 10 for an end that is off, and one that lies can do no harm by that. */
+class NoticesTest {
+  private static final int LIFE = 60 * WINDOW;
+  private static final int BOUND = 5 * WINDOW + 3;
+  private static final Route SPARE_PATH = Route.via(List.of(SPARE_HUB));
+
+  private final Scene scene = new Scene(1, 40, false, 240 * WINDOW);
+  private final World world = scene.world;
+  private Predicate<Wires.Letter> isLost = _ -> false;
+
+  NoticesTest() {
+    world.wires.gates.add(letter -> !isLost.test(letter));
+  }
+
+  @Test
+  void aWithheldStepIsDecidedWhileItsSignerIsOff() {
+    Hash contract = scene.open(LIFE);
+    isLost = letter -> letter.message() instanceof ContractMessage.Propose;
+    Clients.Request payment = scene.pay(ALICE, contract, 500);
+    switchOffFor(BOUND);
+
+    assertThat(world.chain.claimOn(contract)).isNotNull().matches(Status.Contract::isFrozen);
+    wake();
+    assertThat(scene.ended(payment).outcome).isInstanceOf(Reply.Failed.class);
+    audit();
+  }
+
+  @Test
+  void aStepThatWasAcceptedStandsWithNoFreezeThoughTheAcceptanceNeverComes() {
+    Hash contract = scene.open(LIFE);
+    isLost = letter -> letter.message() instanceof ContractMessage.Accept;
+    Clients.Request payment = scene.pay(ALICE, contract, 500);
+    switchOffFor(BOUND);
+    wake();
+
+    scene.done(payment);
+    assertThat(world.chain.claimOn(contract)).isNull();
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    isLost = _ -> false;
+    audit();
+    assertThat(scene.view(BOB, contract).payout()).isEqualTo(STAKE + 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {LeaseMessage.class, ContractMessage.Accept.class, ContractMessage.Propose.class})
+  void theInterestStopsAfterASettlementThoughBothEndsAreOff(Class<?> lost) {
+    Hash contract = scene.open(LIFE);
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    world.run(WINDOW);
+    isLost = letter -> lost.isInstance(letter.message());
+    scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    switchOffFor(lost == LeaseMessage.class ? BOUND : BOUND + WINDOW + 2);
+
+    assertThat(isHandedOff(lease)).isTrue();
+    isLost = _ -> false;
+    wake();
+    scene.awaitTheEnd();
+    scene.assertEveryChannelIsOpen();
+    audit();
+  }
+
+  @Test
+  void onlyTheOldLeaseOfAnAcceptedMoveIsHandedOff() {
+    Hash contract = scene.open(LIFE);
+    Hash old = scene.view(ALICE, contract).version().lease();
+    isLost = letter -> letter.message() instanceof ContractMessage.Accept;
+    scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    world.chain.heldUp = sender -> sender == BOB;
+    switchOffFor(16 * WINDOW);
+
+    assertThat(scene.view(ALICE, contract).leases())
+        .hasSize(2)
+        .filteredOn(this::isHandedOff)
+        .containsExactly(old);
+    assertThat(world.chain.claimOn(contract)).isNull();
+    world.chain.heldUp = _ -> false;
+    isLost = _ -> false;
+    wake();
+    audit();
+  }
+
+  @Test
+  void theLeaseOfAMoveThatWaitsBehindAMarkStopsEarning() {
+    Hash contract = scene.openForward(LIFE);
+    isLost = letter -> letter.message() instanceof ContractMessage;
+    scene.clients.ask(
+        ALICE, new Command.Update(contract, new ForwardOperation.Mark(Scene.PRICE).toBlob()));
+    world.run(1);
+    scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    switchOffFor(16 * WINDOW);
+
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(2).allMatch(this::isHandedOff);
+    isLost = _ -> false;
+    wake();
+    audit();
+  }
+
+  @Test
+  void aKeeperThatSendsEveryNoticeInEveryBlockCostsNothing() {
+    tradeWhile(LeftNotices::sendAllEverSeen);
+
+    assertThat(scene.transactions()).isZero();
+    audit();
+  }
+
+  @Test
+  void evenASecondKeeperThatMissedEveryWithdrawalStopsNothing() {
+    tradeWhile(LeftNotices::secondAllEverSeen);
+
+    assertThat(scene.transactions()).isPositive();
+    audit();
+  }
+
+  private void tradeWhile(Consumer<LeftNotices> inEachBlock) {
+    world.chain.watchers.add(
+        _ -> world.hosts.forEach(host -> inEachBlock.accept(host.keepers.notices)));
+    Hash contract = scene.open(LIFE);
+    for (int block = 0; block < 25 * WINDOW; block++) {
+      Clients.Request payment = scene.pay(block % 2, contract, 1);
+      world.run(1);
+      scene.done(payment);
+      if (block == 2 * WINDOW) {
+        scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH)));
+      }
+    }
+
+    assertThat(world.host(ALICE).leases()).noneMatch(lease -> isHandedOff(lease.address()));
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(world.host(end).events())
+          .noneMatch(event -> event.kind() == Event.Kind.CONTRACT_DISPUTED);
+      assertThat(world.chain.balance(end).bondsLost()).isZero();
+    }
+  }
+
+  @Test
+  void theThirdEditionTakesNoNotice() {
+    var old = new Scene(1, false, SleepTest.PARAMS, List.of(), Chain.BOOK.latest().numbered(3));
+    var notice =
+        new Item.ContractNotice(
+            old.view(ALICE, old.open(LIFE)).terms(), null, 9, new Item.Notice.Due(0, List.of()));
+
+    assertThat(old.world.chain.submitNow(ALICE, notice)).isEqualTo(Refusal.INVALID);
+  }
+
+  private boolean isHandedOff(Hash lease) {
+    return world.chain.ledger.lease(lease) instanceof Status.Lease status
+        && status.verdict() instanceof Verdict.HandedOff;
+  }
+
+  private void switchOffFor(int blocks) {
+    world.run(1);
+    List.of(ALICE, BOB).forEach(end -> world.host(end).kill());
+    world.run(blocks);
+  }
+
+  private void wake() {
+    List.of(ALICE, BOB).forEach(end -> world.host(end).start());
+  }
+
+  private void audit() {
+    world.run(LIFE);
+    scene.audit();
+    assertThat(world.hosts).allMatch(host -> host.keepers.notices.saved().isEmpty());
+  }
+}
