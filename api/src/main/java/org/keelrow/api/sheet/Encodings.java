@@ -22,7 +22,7 @@ final class Encodings {
 
   private Encodings() {}
 
-  static String decode(byte[] file) {
+  static String textOf(byte[] file) {
     int start = file.length < 2 ? 0 : ByteBuffer.wrap(file).getChar();
     if (start == 0xFEFF || start == 0xFFFE) {
       Matcher other = BYTE_FOR_A_LETTER.matcher(new String(file, ISO_8859_1));

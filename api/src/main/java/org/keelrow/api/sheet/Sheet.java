@@ -79,7 +79,7 @@ public final class Sheet {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
     List<String> required = layout.required();
-    String text = Encodings.decode(file);
+    String text = Encodings.textOf(file);
     Matcher hint = SEPARATOR_HINT.matcher(text);
     boolean hinted = hint.lookingAt();
     char separator = hinted ? hint.group(1).charAt(0) : separator(text, required);
