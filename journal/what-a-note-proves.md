@@ -33,5 +33,5 @@ the simulator had required the bug. Its operator now runs `recover` in exactly t
 A node needs `recover` if half of its keepers are replaced before its first start, or if 0.7.0 planned it and it never ran.
 
 An old copy of `data` is still believed when a quorum of its keepers have lost their disks too, which is beyond what keepers promise. So is a copy that was
-taken between a `recover` and the next start. A copy that is restored from a backup older than its standby does not know of that standby. None of
+taken between a `recover` and the next start, unless it [has a standby](bugs/porter-2.md). A copy that is restored from a backup older than its standby does not know of that standby. None of
 these three has been run.

@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.node.NodeData;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -190,6 +191,10 @@ public final class Supervisor {
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
       new Upgrade(site, LOG::info).beforeStartOf(home);
+      if (startedAs == null && home.config().standby() != null) {
+        // The other copy may have gone on while nothing here kept this one running.
+        new NodeData(home.config().data()).forgetLoss();
+      }
       startedAs = home.endpoint().fingerprint();
       Child next = new Child(home);
       next.start();

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import java.util.Arrays;
+import org.keelrow.net.DataFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,6 +30,17 @@ public record NodeData(Path folder) {
   /** The node must not be running. */
   public void replaceLastSave(byte[] note) {
     LastSaveFile.in(folder).replace(note);
+  }
+
+  /** Takes back any leave to refill its keepers that a loss gave it. The node must be down. */
+  public void forgetLoss() {
+    if (lastSave() instanceof byte[] note && !Arrays.equals(note, LastSave.lapsed(note))) {
+      try (var _ = DataFolder.claim(folder)) {
+        replaceLastSave(LastSave.lapsed(note));
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot unlock " + folder, e);
+      }
+    }
   }
 
   /** Where its records stand in the log, or null if it has none. */

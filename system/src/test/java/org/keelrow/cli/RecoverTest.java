@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import org.keelrow.net.ProcessConfig;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +42,31 @@ class RecoverTest extends OnOneNodeTestBase {
     awaitWholeWith(confirmed);
     takeAway(keepers(2));
     assertThat(save()).isNotEqualTo(confirmed);
+  }
+
+  @Test
+  void besideAStandbyNoDecisionOutlastsTheMachinesRun() throws Exception {
+    String confirmed = save();
+    takeAway(node());
+    emptyTheKeepers();
+    keelrow("down").done();
+    bringBack(node());
+    keelrow("recover alice " + consent()).done();
+    var other = new ProcessConfig.OtherCopy(ports.next(), null);
+    node().config().withStandby(other).write(node().configFile());
+
+    assertThat(keelrow("up").out()).contains("start_refused");
+    recover();
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+
+    keelrow("down").done();
+    assertThat(keelrow("recover alice " + consent()).failed(1)).contains("could save more");
+  }
+
+  private String consent() {
+    var code = Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
+    assertThat(code.find()).isTrue();
+    return code.group();
   }
 
   private void aRunningNodeRefillsThem() throws Exception {
@@ -94,13 +120,11 @@ class RecoverTest extends OnOneNodeTestBase {
   private void recover() throws IOException {
     Path note = node().data().resolve("last-save");
     byte[] before = Files.readAllBytes(note);
-    var consent =
-        Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
-    assertThat(consent.find()).isTrue();
-    keelrow("recover alice " + consent.group() + "9").failed(1);
+    String consent = consent();
+    keelrow("recover alice " + consent + "9").failed(1);
     assertThat(note).hasBinaryContent(before);
 
-    keelrow("recover alice " + consent.group()).done();
+    keelrow("recover alice " + consent).done();
   }
 
   private Path copyOfTheDisk() throws Exception {

@@ -165,6 +165,12 @@ public final class RecoverCommand implements Runnable {
       throw Failure.refused(
           "This machine runs in another container or as another user. Run this there, or stop it with 'keelrow down' first.");
     }
+    if (node.config().standby() != null && !RunLock.isHeld(site)) {
+      throw Failure.refused(
+          "Nothing was changed, since the other copy of "
+              + name
+              + " could save more before this one starts. Run 'keelrow up' here, and then this again.");
+    }
     List<String> before = RunLock.lastStarted(node);
     Optional<ProcessHandle> running = RunLock.process(site, node);
     if (running.isPresent()) {

@@ -108,11 +108,22 @@ public record LastSave(
     return isOfNewLog() ? this : notTheLastWord();
   }
 
+  /**
+   * What is left of a stored note once its copy has been away while another could go on. A loss that
+   * was seen or accepted before then says nothing about what the other has saved since.
+   */
+  public static byte[] lapsed(byte[] stored) {
+    In in = new In(stored);
+    var _ = in.formatUpTo(FORMAT);
+    LastSave note = decode(Packet.readNode(in), stored);
+    return note.sawLoss ? running(note.log, note.position).encode() : stored;
+  }
+
   public boolean isOfNewLog() {
     return isFinal && !sawLoss && position.equals(Position.START);
   }
 
-  /** A loss that was seen still counts. */
+  /** A loss that was seen still counts, until it has {@link #lapsed}. */
   private LastSave notTheLastWord() {
     return sawLoss ? this : running(log, position);
   }
