@@ -1,6 +1,7 @@
 package org.keelrow.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,12 +13,20 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
+import org.keelrow.node.PartyKeys;
+import org.keelrow.node.api.ApiCertificate;
+import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -79,12 +88,50 @@ public record Backup(
         }
       }
     }
-    return new Backup(
-        home.name(),
-        new Blob(Files.readAllBytes(config.genesis())),
-        own,
-        rules,
-        EncryptedText.isEncrypted(PrivateFiles.read(settings.keys())));
+    Backup backup =
+        new Backup(
+            home.name(),
+            new Blob(Files.readAllBytes(config.genesis())),
+            own,
+            rules,
+            EncryptedText.isEncrypted(PrivateFiles.read(settings.keys())));
+    backup.check(home);
+    return backup;
+  }
+
+  /**
+   * Reads the folder that it was made from, or restored to, as a start would. Throws {@link
+   * ConfigException} for the first file that is damaged.
+   */
+  public void check(Home home) {
+    ProcessConfig config = home.config();
+    var _ = logKeys(home);
+    var _ = home.resources();
+    var _ = GenesisFile.read(config.genesis());
+    Tokens.check(config.nodeSettings().tokens());
+    if (config.nodeSettings().tls() instanceof ProcessConfig.ApiTls tls) {
+      ApiCertificate.check(tls);
+    }
+    rules.keySet().forEach(name -> checkJar(home.addedRules().resolve(name)));
+  }
+
+  /** It goes by its own copy of the keys, which needs no passphrase. */
+  List<Identity> logKeys(Home home) {
+    Path file = home.config().nodeSettings().keys();
+    String text = new String(requireNonNull(own.get(nameIn(home, file))).bytes(), UTF_8);
+    return PartyKeys.parse(file, text).logKeysUnder(Identity.read(home.config().identity()));
+  }
+
+  private static void checkJar(Path jar) {
+    // The first reads its index, and the second compares each entry with its checksum.
+    try (var _ = new ZipFile(jar.toFile());
+        var entries = new ZipInputStream(Files.newInputStream(jar))) {
+      while (entries.getNextEntry() != null) {
+        entries.closeEntry();
+      }
+    } catch (IOException e) {
+      throw new ConfigException(jar, "is not a whole jar: " + e.getMessage());
+    }
   }
 
   /** Anyone may be able to read the file, as on a memory stick. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.KeeperCount;
@@ -49,8 +50,14 @@ public record Restoration(Backup backup) {
       Home made = draft.home(backup.node());
       writeConfig(made);
       writeOtherFiles(made, keysPassphrase);
+      if (!made.isNode()) {
+        Path keys = made.config().nodeSettings().keys();
+        Files.createSymbolicLink(made.keysFile(), made.folder().relativize(keys));
+      }
       adapt(draft, made, listen);
-      followKeepers(made);
+      if (writeLogId(made)) {
+        followKeepers(made);
+      }
       backup
           .rules()
           .forEach(
@@ -179,16 +186,24 @@ public record Restoration(Backup backup) {
     }
   }
 
+  /** Returns false if its keys are damaged. The other files may then be all that its owner has. */
+  private boolean writeLogId(Home home) {
+    try {
+      home.noteLogKeys(backup.logKeys(home));
+      return true;
+    } catch (ConfigException damaged) {
+      return false;
+    }
+  }
+
   /** Or the node would move its log back to keepers that it has left since the backup. */
   private static void followKeepers(Home home) {
     List<Endpoint> then = home.config().keepers();
-    if (Files.exists(home.logIdFile())) {
-      List<Endpoint> now = new NodeRecovery(home, List.of()).survey().successorsOf(then);
-      boolean isSame =
-          now.size() == then.size() && now.stream().allMatch(one -> Rewiring.lists(then, one));
-      if (!isSame && KeeperCount.isAllowed(now)) {
-        TomlFiles.change(home.configFile(), Map.of("keepers", then), Map.of("keepers", now));
-      }
+    List<Endpoint> now = new NodeRecovery(home, List.of()).survey().successorsOf(then);
+    boolean isSame =
+        now.size() == then.size() && now.stream().allMatch(one -> Rewiring.lists(then, one));
+    if (!isSame && KeeperCount.isAllowed(now)) {
+      TomlFiles.change(home.configFile(), Map.of("keepers", then), Map.of("keepers", now));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.node.NodeData;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Warnings;
+import org.keelrow.node.NodeData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,15 +1,15 @@
 package org.keelrow.node;
 
-import java.util.Arrays;
-import org.keelrow.net.DataFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.net.DataFolder;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;

@@ -31,11 +31,12 @@ public final class PartyKeys {
 
   /** Skips blank lines and those after a #. Each mistake is a {@link ConfigException}. */
   public static PartyKeys read(Path file) {
-    List<String> lines =
-        EncryptedText.read(file, EncryptedText.passphraseFile())
-            .lines()
-            .map(String::strip)
-            .toList();
+    return parse(file, EncryptedText.read(file, EncryptedText.passphraseFile()));
+  }
+
+  /** The same, from that file's text in clear. */
+  public static PartyKeys parse(Path file, String text) {
+    List<String> lines = text.lines().map(String::strip).toList();
     if (lines.stream().filter(PartyKeys::isSigningKey).count() > Request.Follow.MAX_ACCOUNTS) {
       throw new ConfigException(
           file, "a node has at most 200,000 keys, since its keepers defend no more accounts");

@@ -6,9 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.deploy.Backup;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
@@ -17,8 +24,11 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.protocol.codec.Blob;
 
 /** Backups of a node that never runs. {@link JoinTest} restores one that has traded. */
+@Execution(ExecutionMode.CONCURRENT)
 class BackupTest {
   @TempDir Path folder;
 
@@ -170,6 +180,66 @@ class BackupTest {
     run("backup @accent --node alice --passphrase-file @two --dir @old").done();
     assertThat(run("restore @accent --no-start --passphrase-file @one --dir @new").done())
         .contains("Restored alice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity.pem", "party.keys", "jvm.toml", "tokens", "../genesis.bin"})
+  void aDamagedFileIsNotBackedUp(String name) throws IOException {
+    Path file = folder.resolve("old/alice").resolve(name).normalize();
+    PrivateFiles.write(file, new byte[200]);
+    assertThat(run("backup @bad --node alice --passphrase-file @words --dir @old").failed(1))
+        .contains(file.toString());
+    assertThat(folder.resolve("bad")).doesNotExist();
+  }
+
+  @Test
+  void anEmptyKeysFileIsNotBackedUp() throws IOException {
+    Files.writeString(folder.resolve("old/alice/party.keys"), "");
+    assertThat(run("backup @bad --node alice --passphrase-file @words --dir @old").failed(1))
+        .contains("party.keys");
+  }
+
+  @Test
+  void theLogsIdComesFromTheKeys() throws IOException {
+    writeBackupWithZerosFor("log.id");
+    run("restore @bad --no-start --passphrase-file @words --dir @new").done();
+    assertThat(folder.resolve("new/alice/log.id"))
+        .hasSameTextualContentAs(folder.resolve("old/alice/log.id"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"identity.pem, party.keys", "party.keys, identity.pem"})
+  void anEarlierBackupOfADamagedFileGivesTheRestAndStartsNothing(String damaged, String whole)
+      throws IOException {
+    writeBackupWithZerosFor(damaged);
+    assertThat(run("restore @bad --passphrase-file @words --dir @new").failed(5))
+        .contains("damaged before the backup", "new/alice/" + damaged);
+    assertThat(folder.resolve("new/alice/" + whole))
+        .hasSameTextualContentAs(folder.resolve("old/alice/" + whole));
+    assertThat(folder.resolve("new/run.log")).doesNotExist();
+  }
+
+  @Test
+  void keysInASubfolderStillMakeANode() throws IOException {
+    Home old = new Site(folder.resolve("old")).home("alice");
+    Path moved = Files.createDirectory(old.folder().resolve("sec")).resolve("party.keys");
+    Files.createSymbolicLink(old.keysFile(), Files.move(old.keysFile(), moved));
+    Files.writeString(
+        old.configFile(),
+        Files.readString(old.configFile()).replace("party.keys", "sec/party.keys"));
+    run("backup @linked --node alice --passphrase-file @words --dir @old").done();
+
+    run("restore @linked --no-start --passphrase-file @words --dir @new").done();
+    assertThat(folder.resolve("new/alice/party.keys")).hasSameTextualContentAs(moved);
+  }
+
+  /** As 0.7.0 would write it. */
+  private void writeBackupWithZerosFor(String name) throws IOException {
+    Backup sound = Backup.of(new Site(folder.resolve("old")).home("alice"), null);
+    var own = new TreeMap<>(sound.own());
+    own.put(name, new Blob(new byte[200]));
+    new Backup(sound.node(), sound.genesis(), own, sound.rules(), false)
+        .write(folder.resolve("bad"), "correct horse battery");
   }
 
   private Outcome run(String line) {

@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.net.ProcessConfig;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.net.ProcessConfig;
 
 /** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
 class RecoverTest extends OnOneNodeTestBase {

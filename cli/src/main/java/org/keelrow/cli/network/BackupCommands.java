@@ -19,6 +19,7 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Restoration;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -150,6 +151,14 @@ public final class BackupCommands {
     if (EncryptedText.lostLetters(ofBackup.get())) {
       screen.say(
           "This backup's passphrase was not typed in UTF-8, so many others open it too. Make a new backup, and destroy this one.");
+    }
+    try {
+      backup.check(node);
+    } catch (ConfigException e) {
+      throw Failure.refused(
+          "It cannot start, since a file was damaged before the backup was made. "
+              + e.getMessage()
+              + ". Put in a sound copy, or replace an identity with 'keelrow keys new-identity'.");
     }
     if (!noStart) {
       Background.startUntilItAnswers(site, node);

@@ -109,8 +109,8 @@ public record LastSave(
   }
 
   /**
-   * What is left of a stored note once its copy has been away while another could go on. A loss that
-   * was seen or accepted before then says nothing about what the other has saved since.
+   * What is left of a stored note once its copy has been away while another could go on. A loss
+   * that was seen or accepted before then says nothing about what the other has saved since.
    */
   public static byte[] lapsed(byte[] stored) {
     In in = new In(stored);

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The API's certificate. It is read again while the node runs, so a renewal needs no restart. */
-final class ApiCertificate implements TlsProvider {
+public final class ApiCertificate implements TlsProvider {
   private static final Logger LOG = LoggerFactory.getLogger(ApiCertificate.class);
   private static final Duration LONGEST_WARNING = Duration.ofDays(30);
   private static final String UNREADABLE = "api_certificate_unreadable";
@@ -37,7 +37,7 @@ final class ApiCertificate implements TlsProvider {
 
   ApiCertificate(ProcessConfig.ApiTls files) {
     this.files = files;
-    this.pair = read();
+    this.pair = read(files);
   }
 
   @Override
@@ -65,7 +65,7 @@ final class ApiCertificate implements TlsProvider {
    */
   private void reload(Problems problems) {
     try {
-      TlsKeyPair next = read();
+      TlsKeyPair next = read(files);
       if (!next.equals(pair)) {
         pair = next;
         LOG.info("The API has a new certificate, which expires at {}", expiresAt());
@@ -100,7 +100,12 @@ final class ApiCertificate implements TlsProvider {
         .orElseThrow();
   }
 
-  private TlsKeyPair read() {
+  /** Throws {@link ConfigException} if a start would refuse these files. */
+  public static void check(ProcessConfig.ApiTls files) {
+    var _ = read(files);
+  }
+
+  private static TlsKeyPair read(ProcessConfig.ApiTls files) {
     byte[] key = PrivateFiles.read(files.key()).getBytes(StandardCharsets.UTF_8);
     try (InputStream certificate = Files.newInputStream(files.certificate())) {
       TlsKeyPair read = TlsKeyPair.of(new ByteArrayInputStream(key), certificate);

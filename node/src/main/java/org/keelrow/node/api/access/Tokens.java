@@ -74,13 +74,30 @@ public final class Tokens {
     if (Files.notExists(operatorFile)) {
       PrivateFiles.write(operatorFile, newSecret() + "\n");
     }
+    ownOperator = hashOf(readSecret(operatorFile));
+    operators.put(ownOperator, callerWith(OPERATOR));
+    Map<Hash, AccessToken> stored = Files.notExists(file) ? Map.of() : read(file);
+    Map<Hash, Caller> callers = new LinkedHashMap<>();
+    stored.forEach((hash, token) -> callers.put(hash, callerWith(token)));
+    use(callers);
+  }
+
+  /** Throws {@link ConfigException} if a start would refuse these files. It writes nothing. */
+  public static void check(Path file) {
+    if (Files.exists(file.resolveSibling(OPERATOR_FILE))) {
+      var _ = readSecret(file.resolveSibling(OPERATOR_FILE));
+    }
+    if (Files.exists(file)) {
+      var _ = read(file);
+    }
+  }
+
+  private static String readSecret(Path operatorFile) {
     String secret = PrivateFiles.read(operatorFile).strip();
     if (secret.length() < SHORTEST_SECRET) {
       throw new ConfigException(operatorFile, "a token is at least 32 characters");
     }
-    ownOperator = hashOf(secret);
-    operators.put(ownOperator, callerWith(OPERATOR));
-    use(Files.notExists(file) ? Map.of() : read(file));
+    return secret;
   }
 
   /** Has this run before every check of a token. */
@@ -311,13 +328,13 @@ public final class Tokens {
     unwritten = false;
   }
 
-  private Map<Hash, Caller> read(Path file) {
+  private static Map<Hash, AccessToken> read(Path file) {
     List<String> lines = PrivateFiles.read(file).lines().toList();
     boolean first = !lines.isEmpty() && lines.getFirst().equals(FIRST_HEADER);
     if (!first && (lines.isEmpty() || !lines.getFirst().equals(HEADER))) {
       throw new ConfigException(file, "the first line must be '" + HEADER + "'");
     }
-    Map<Hash, Caller> callers = new LinkedHashMap<>();
+    Map<Hash, AccessToken> tokens = new LinkedHashMap<>();
     for (int i = 1; i < lines.size(); i++) {
       Matcher line = LINE.matcher(first ? upgraded(lines.get(i)) : lines.get(i));
       if (!line.matches()) {
@@ -332,9 +349,9 @@ public final class Tokens {
         token.setDailyLimit(Long.parseLong(line.group(5)));
         token.setAnyPrice(Boolean.parseBoolean(line.group(6)));
       }
-      callers.put(hash, callerWith(token.build()));
+      tokens.put(hash, token.build());
     }
-    return callers;
+    return tokens;
   }
 
   /** A token from the first format never expires, and has the usual limits. */
