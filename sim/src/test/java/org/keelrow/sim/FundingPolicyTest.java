@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -216,6 +217,116 @@ class FundingPolicyTest {
     world.run(WINDOW);
     assertThat(ofTheHub(late) - lateBefore).isGreaterThan(all / 2);
     assertThat(ofTheHub(early)).isEqualTo(before);
+  }
+
+  @Test
+  void aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare() {
+    List.of(ALICE, BOB).forEach(this::closeWithTheHub);
+    long spare = world.chain.balance(HUB).free();
+    set(new Policy.Rebalancing(0, 0, List.of(), 10 * DEPOSIT, 2 * DEPOSIT * 1_000_000 / spare, true));
+    int loser = opensWithTheHub(ALICE, DEPOSIT / 5);
+    int winner = opensWithTheHub(BOB, 2 * DEPOSIT);
+    scene.done(scene.clients.ask(ALICE, new Command.Deposit(loser, 10 * DEPOSIT)));
+
+    Route route = new Route(List.of(HUB), 0, 0, true);
+    Hash contract = scene.done(scene.askToOpen(ALICE, route, new Amounts(DEPOSIT, 100), LEASE)).contract();
+    scene.done(scene.pay(ALICE, contract, DEPOSIT));
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, null)));
+    world.run(3 * WINDOW);
+    assertThat(ofTheHub(loser) + ofTheHub(winner)).isBetween(DEPOSIT, 2 * DEPOSIT);
+  }
+
+  @Test
+  void aHubThatComesBackWithADollarGetsADollarWhateverTheUsualMarks() {
+    closeWithTheHub(NEXT_HUB);
+    set(usualMarks());
+    int channel = opensWithTheHub(NEXT_HUB, 100);
+    scene.restart(HUB);
+    world.run(WINDOW);
+    assertThat(ofTheHub(channel)).isEqualTo(100);
+
+    scene.done(scene.clients.ask(NEXT_HUB, new Command.CloseChannel(channel, "")));
+    world.run(3 * WINDOW);
+    assertThat(ofTheHub(opensWithTheHub(NEXT_HUB, 100))).isLessThanOrEqualTo(100);
+  }
+
+  @Test
+  void theUsualMarksRefillNoMoreThanTheCap() {
+    closeWithTheHub(NEXT_HUB);
+    var lending = new Policy.Lending(true, false, In.MAX_CENTS, DEPOSIT, List.of(), 100, WAIT);
+    assertThat(lending.capFor(NEXT_HUB)).isEqualTo(DEPOSIT);
+    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, usualMarks()))));
+    assertThat(ofTheHub(opensWithTheHub(NEXT_HUB, old.holds() / 4))).isEqualTo(DEPOSIT);
+  }
+
+  @Test
+  void aTraderThatComesBackWithItsMoneyIsRefilledAndNotMatched() {
+    Status.Channel before = scene.channel(ALICE, HUB);
+    set(withMarks());
+    closeWithTheHub(ALICE);
+    int channel = opensWithTheHub(ALICE, before.deposited().of(before.sideOf(ALICE)));
+    assertThat(ofTheHub(channel)).isEqualTo(before.deposited().of(before.sideOf(HUB)));
+  }
+
+  @Test
+  void whatMarksPutInStaysWhenTheyAreDropped() {
+    int channel = strangerOpens(DEPOSIT);
+    set(withMarks(new Policy.Marks(world.plan.outsider(), 4 * DEPOSIT, 6 * DEPOSIT)));
+    world.run(WINDOW);
+    set(withMarks());
+    world.run(6 * WINDOW);
+    assertThat(ofTheHub(channel)).isEqualTo(5 * DEPOSIT);
+  }
+
+  @Test
+  void aNewcomerThatCameBeforeTheOfferIsMatchedWithIt() {
+    Profile listed = new Profile(world.plan.nameOf(HUB), "simulated:1", Hash.ZERO, null);
+    scene.done(scene.clients.ask(HUB, new Command.Publish(listed)));
+    int channel = strangerOpens(DEPOSIT);
+    assertThat(ofTheHub(channel)).isZero();
+    scene.reprice(HUB, 80_000);
+    world.run(3 * WINDOW);
+    assertThat(ofTheHub(channel)).isEqualTo(DEPOSIT);
+  }
+
+  @Test
+  void aChannelKeepsItsFeeReserveUntilItsLastMoneyIsOut() {
+    Status.Channel channel = scene.channel(ALICE, HUB);
+    world.run(WINDOW);
+    long reserve = scene.summary(ALICE).feeReserve();
+    world.host(HUB).kill();
+    var withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(channel.id(), channel.deposited().of(channel.sideOf(ALICE))));
+    world.run(1);
+    assertThat(scene.summary(ALICE).feeReserve()).isEqualTo(reserve);
+    scene.done(withdrawal);
+    assertThat(scene.summary(ALICE).feeReserve()).isLessThan(reserve);
+  }
+
+  @Test
+  void aLoneWithdrawalByARevokedVersionClosesTheChannelForGood() {
+    scene.open(LEASE / 2);
+    scene.open(LEASE / 2);
+    set(withMarks(new Policy.Marks(NEXT_HUB, 0, In.MAX_CENTS)));
+    assertThat(world.chain.submitNow(NEXT_HUB, new Item.WithdrawAlone(old.id(), 0, DEPOSIT, null))).isNull();
+    world.run(12 * WINDOW);
+    assertThat(world.chain.channel(old.id()).closed()).isTrue();
+    assertThat(world.host(HUB).events()).anyMatch(event -> event.text().contains("withdraw alone by the stale version 0"));
+    assertThat(newChannels()).isEmpty();
+  }
+
+  private void closeWithTheHub(int party) {
+    scene.done(scene.clients.ask(party, new Command.CloseChannel(scene.channel(party, HUB).id(), "")));
+    world.run(3 * WINDOW);
+  }
+
+  private int opensWithTheHub(int party, long deposit) {
+    scene.done(scene.clients.ask(party, new Command.OpenChannel(HUB, deposit)));
+    world.run(2 * WINDOW);
+    return newChannels().getLast().id();
+  }
+
+  private Policy.Rebalancing usualMarks() {
+    return new Policy.Rebalancing(5 * DEPOSIT, 2 * old.holds(), List.of(), 0, 0, true);
   }
 
   private int aliceComesBackAsANewcomer() {

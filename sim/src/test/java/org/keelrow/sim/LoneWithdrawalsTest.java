@@ -412,10 +412,12 @@ class LoneWithdrawalsTest {
   void aHubLeavesWhatTheOtherLeasesNeedOfAChannelWhoseNeighbourIsInDebt() {
     List<Hash> leases = List.of(lend(), lend(), lend());
     world.host(ALICE).kill();
-    world.host(HUB).answers = false;
+    world.host(HUB).kill();
     world.host(HUB).keepers.watching = false;
     world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, view(ALICE).free() + STAKE, null));
     world.run(WINDOW + 2);
+    world.host(HUB).start();
+    world.run(2);
     world.host(ALICE).start();
     emptyTheHubsSide();
     world.host(ALICE).kill();

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.command.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
@@ -103,6 +105,16 @@ class SilentHubsTest {
     scene.restart(HUB);
     assertThat(world.runUntil(WAIT + 3 * ROUND, () -> !scene.channel(HUB, NEXT_HUB).isUsable()))
         .isTrue();
+  }
+
+  @Test
+  void aSleepingTraderDoesNotStopTheWaitWhileAnotherHubAnswers() {
+    Route other = new Route(List.of(HUB, Scene.SPARE_HUB), 0, 0, true);
+    scene.done(scene.askToOpen(ALICE, other, new Amounts(Scene.STAKE, Scene.STAKE), LEASE / 2));
+    world.run(ROUND);
+    world.host(ALICE).kill();
+    world.host(NEXT_HUB).kill();
+    assertThat(world.runUntil(WAIT + 3 * ROUND, () -> !scene.channel(HUB, NEXT_HUB).isUsable())).isTrue();
   }
 
   @Test

@@ -52,14 +52,15 @@ final class ChannelClaims {
     if (!status.isUsable()) {
       if (wasOpen) {
         tellOfClaim(c, channel, describeClaim(c, channel));
-        // An honest neighbour may lack the last version, but not the one that it was built on.
-        if (status.shown() < channel.counted.version().base()) {
+        if (showsARevokedVersion(channel)) {
           channel.funding.become(FundingState.Mode.FINISHED, c.height());
         }
       }
       c.reopening.note(c, channel);
       c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
       answer(c, channel);
+    } else if (wasOpen && status.lone().askedBy(channel.peer()) > 0 && showsARevokedVersion(channel)) {
+      leaveACheat(c, channel, "the neighbour asked to withdraw alone by the stale version " + status.shown());
     }
     if (status.closed() && !before.closed()) {
       closed(c, channel);
@@ -84,6 +85,12 @@ final class ChannelClaims {
     claim(c, channel, reason);
   }
 
+  /** The same because the neighbour has cheated, so that none follows it. */
+  static void leaveACheat(ChannelContext c, ChannelState channel, String reason) {
+    claim(c, channel, reason);
+    channel.funding.become(FundingState.Mode.FINISHED, c.height());
+  }
+
   /** Repeats a claim or an answer that the ledger does not show yet. */
   static void repeat(ChannelContext c, ChannelState channel) {
     if (c.height() < channel.inFlight.repeatAt) {
@@ -101,6 +108,11 @@ final class ChannelClaims {
       c.outbox.answer(answer);
       channel.inFlight.repeatAt = c.height() + 2;
     }
+  }
+
+  /** An honest neighbour may lack the last version, but not the one that it was built on. */
+  private static boolean showsARevokedVersion(ChannelState channel) {
+    return channel.status().shown() < channel.counted.version().base();
   }
 
   private static String describeClaim(ChannelContext c, ChannelState channel) {

@@ -260,10 +260,7 @@ public final class ChannelMachine {
           ChannelClaims.claim(c, channel, e.reason());
         }
       }
-      case LeaseToChannel.CheatCaught e -> {
-        ChannelClaims.claim(c, channel, e.reason());
-        channel.funding.become(FundingState.Mode.FINISHED, c.height());
-      }
+      case LeaseToChannel.CheatCaught e -> ChannelClaims.leaveACheat(c, channel, e.reason());
       case LeaseToChannel.PayoutOwed _ -> ChannelAdvances.onOwed(c, channel);
       case LeaseToChannel.ProxyDecided e -> ChannelAdvances.onDecided(c, channel, e);
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
@@ -289,7 +286,7 @@ public final class ChannelMachine {
 
   public boolean needsBlocks() {
     return !c.busy.isEmpty()
-        || c.rebalancer.isWaiting()
+        || c.rebalancer.isWaiting(c)
         || c.reopening.isDue(c)
         || !probes.isEmpty()
         || silentHubs.isDue(c);

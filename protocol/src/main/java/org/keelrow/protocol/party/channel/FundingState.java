@@ -22,7 +22,9 @@ final class FundingState extends Stored.Part implements Writable {
     /** Nothing follows from it: the neighbour cheated, or it has been replaced. */
     FINISHED,
     /** The owner has withdrawn from a match, which is no reason to fund it by the usual marks. */
-    UNMATCHED
+    UNMATCHED,
+    /** As {@link #REFILLING}, but the neighbour brought too little for the usual marks to apply. */
+    ANSWERED
   }
 
   private Mode mode;
@@ -49,7 +51,7 @@ final class FundingState extends Stored.Part implements Writable {
 
   /** Whether a newcomer opened it, and the owner has never chosen to fund it. */
   boolean isANewcomers() {
-    return mode == Mode.MATCHED || mode == Mode.UNMATCHED;
+    return mode == Mode.MATCHED || mode == Mode.UNMATCHED || mode == Mode.ANSWERED;
   }
 
   /** When it took its mode or, if it is matched, last carried a lease. */
@@ -70,9 +72,9 @@ final class FundingState extends Stored.Part implements Writable {
     }
   }
 
-  void refill(long cents, long height) {
+  void refill(Mode how, long cents, long height) {
     refillTo = cents;
-    become(Mode.REFILLING, height);
+    become(how, height);
     save();
   }
 

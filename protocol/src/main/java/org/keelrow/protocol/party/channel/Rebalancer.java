@@ -47,6 +47,9 @@ final class Rebalancer {
 
   private long nextSweep;
 
+  /** Whether a matched channel was looked at while this party had no offer. */
+  private boolean awaitsOffer;
+
   /** Whether a change to its balances may call for a deposit or withdrawal. */
   static boolean watches(ChannelContext c, ChannelState channel) {
     return c.policy().rebalancing().high() > 0
@@ -62,12 +65,16 @@ final class Rebalancer {
     return Requests.idOf("rebalance", out -> out.count(channel.id()));
   }
 
-  boolean isWaiting() {
-    return !low.isEmpty() || !funded.isEmpty();
+  boolean isWaiting(ChannelContext c) {
+    return !low.isEmpty() || !funded.isEmpty() || (awaitsOffer && hasAnOffer(c));
   }
 
   /** Withdraws at once. A deposit waits for {@link #atBlock}, where the channels compete. */
   void review(ChannelContext c, ChannelState channel) {
+    if (channel.funding.isANewcomers() && c.marksOf(channel.peer()) instanceof Policy.Marks marks) {
+      // What marks put in is the owner's, also once they are dropped.
+      channel.funding.become(marks.high() > 0 ? Mode.BY_OWNER : Mode.UNMATCHED, c.height());
+    }
     if (isMatched(c, channel) && deposited(channel) > 0) {
       funded.add(channel);
     }
@@ -81,6 +88,7 @@ final class Rebalancer {
         && c.directory.offer(channel.peer()) != null) {
       SilentHubs.ping(c, channel); // The hub may be waiting to hear this party before it matches.
     }
+    awaitsOffer |= isMatched(c, channel) && !hasAnOffer(c);
     long cents = needOf(c, channel).cents;
     if (cents > 0) {
       low.add(channel);
@@ -100,6 +108,10 @@ final class Rebalancer {
   }
 
   void atBlock(ChannelContext c) {
+    if (awaitsOffer && hasAnOffer(c)) {
+      c.channels.inMemory().stream().filter(channel -> isMatched(c, channel)).forEach(c.busy::add);
+    }
+    awaitsOffer = !hasAnOffer(c) && (awaitsOffer || !low.isEmpty());
     if (!funded.isEmpty() && c.height() >= nextSweep) {
       nextSweep = c.height() + c.margins.window();
       funded.removeIf(channel -> !channel.isUsable() || !isMatched(c, channel));
@@ -147,11 +159,7 @@ final class Rebalancer {
             .filter(channel -> isMatched(c, channel) && !channel.status().closed())
             .toList();
     long tied =
-        all.stream()
-            .mapToLong(
-                channel ->
-                    tiedUpIn(channel)
-                        + Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
+tiedUpIn(all) + all.stream().mapToLong(channel -> Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
             .sum();
     double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;
     long left = (long) (share * (Math.max(0, c.port.spareFunds()) + tied)) - tied;
@@ -196,14 +204,18 @@ final class Rebalancer {
       return byMatching(c, channel);
     } else if (channel.funding.is(Mode.UNMATCHED)) {
       return new Need(channel, 0, 0, false);
-    } else if (channel.funding.is(Mode.REFILLING) && policy.high() == 0) {
+    } else if (channel.funding.is(Mode.ANSWERED) || (channel.funding.is(Mode.REFILLING) && policy.high() == 0)) {
       // What the old channel's leases held comes back bit by bit, but not after a whole term.
       boolean due =
           c.height() < channel.funding.since() + c.params.lease()
               && Reopening.isAllowed(c, channel.peer());
       long total = channel.funding.refillTo();
       return new Need(channel, due ? Math.max(0, total - deposited(channel)) : 0, total, false);
-    } else if (channel.funding.is(Mode.REFILLING) || c.isChosen(channel.status())) {
+    } else if (channel.funding.is(Mode.REFILLING)) {
+      Need need = byMarks(channel, policy.low(), policy.high());
+      long underCap = Math.max(0, c.policy().lending().capFor(channel.peer()) - ownIn(channel));
+      return new Need(channel, Math.min(need.cents, underCap), need.target, false);
+    } else if (c.isChosen(channel.status())) {
       return byMarks(channel, policy.low(), policy.high());
     }
     return new Need(channel, 0, 0, false);
@@ -231,7 +243,7 @@ final class Rebalancer {
       return new Need(channel, target - free, target, true);
     }
     long lacking = target - Math.max(free, tiedUpIn(channel));
-    boolean lends = c.directory.offer(c.account) != null && !c.policy().lending().draining();
+    boolean lends = hasAnOffer(c) && !c.policy().lending().draining();
     return new Need(
         channel,
         lends && lacking >= Math.max(leastMatch(c), target / 10) ? lacking : 0,
@@ -241,8 +253,29 @@ final class Rebalancer {
 
   /** What this party has put in, as far as it can still be there. */
   private static long tiedUpIn(ChannelState channel) {
-    long notTheirs = channel.status().holds() - channel.leastFree(channel.side.other());
-    return Math.max(0, Math.min(net(channel, channel.side), notTheirs));
+    return Math.clamp(net(channel, channel.side), 0, notTheirs(channel));
+  }
+
+  /**
+   * A match that one neighbour has won comes back in the loser's channel. It is this party's there once the loser has paid, and until then shows only in the sum of the deposits.
+   */
+  private static long tiedUpIn(List<ChannelState> channels) {
+    long putIn = channels.stream().mapToLong(channel -> net(channel, channel.side)).sum();
+    return Math.clamp(putIn, channels.stream().mapToLong(Rebalancer::ownIn).sum(), channels.stream().mapToLong(Rebalancer::notTheirs).sum());
+  }
+
+  /** What this party has in it, free or lent. */
+  private static long ownIn(ChannelState channel) {
+    long own = channel.ownFree() + channel.withdrawing() + channel.counted.version().locked().of(channel.side);
+    return Math.clamp(own, 0, notTheirs(channel));
+  }
+
+  private static long notTheirs(ChannelState channel) {
+    return Math.max(0, channel.status().holds() - channel.leastFree(channel.side.other()));
+  }
+
+  private static boolean hasAnOffer(ChannelContext c) {
+    return c.directory.offer(c.account) != null;
   }
 
   private static boolean isUnused(ChannelContext c, ChannelState channel) {

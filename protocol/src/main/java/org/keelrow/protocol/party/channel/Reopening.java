@@ -29,8 +29,7 @@ final class Reopening {
   static boolean isAllowed(ChannelContext c, int peer) {
     return c.policy().rebalancing().reopen()
         && !c.policy().lending().draining()
-        && c.policy().lending().capFor(peer) > 0
-        && c.directory.offer(peer) != null;
+        && c.policy().lending().capFor(peer) > 0;
   }
 
   /** Takes note of a channel at a start, and at each of its statuses. */
@@ -46,8 +45,13 @@ final class Reopening {
     ChannelState old = lost.get(channel.peer());
     boolean follows = old != null && old.id() < channel.id() && !old.funding.is(Mode.FINISHED);
     long refill = old != null && follows ? refillOf(c, old, status) : 0;
-    if (refill > 0) {
-      channel.funding.refill(refill, c.height());
+    long brought = status.deposited().first();
+    // A neighbour that comes back with much less than it had gets no more than it brings.
+    boolean inFull = old != null && (status.first() == c.account || 4 * brought >= stakeIn(old, old.side.other()));
+    if (refill > 0 && inFull) {
+      channel.funding.refill(Mode.REFILLING, refill, c.height());
+    } else if (refill > 0 && c.directory.offer(channel.peer()) != null) {
+      channel.funding.refill(Mode.ANSWERED, Math.min(refill, brought), c.height());
     } else if (!c.isChosen(status)) {
       channel.funding.become(Mode.MATCHED, c.height());
     }
@@ -91,6 +95,7 @@ final class Reopening {
     return old.status().closed()
         && (marks == null ? old.funding.is(Mode.LEFT) : marks.high() > 0)
         && isAllowed(c, old.peer())
+        && c.directory.offer(old.peer()) != null
         && !c.directory.neighbours(c.account).containsKey(old.peer());
   }
 
@@ -122,13 +127,7 @@ final class Reopening {
             || (c.directory.offer(c.account) != null
                 && !old.funding.is(Mode.CLOSED_BY_OWNER)
                 && !old.funding.isANewcomers());
-    if (!wanted || !isAllowed(c, old.peer())) {
-      return 0;
-    }
-    // A neighbour that comes back with much less than it had gets no more than it brings.
-    return 4 * next.deposited().first() >= stakeIn(old, old.side.other())
-        ? stakeFor(c, old)
-        : Math.min(stakeFor(c, old), next.deposited().first());
+    return wanted && isAllowed(c, old.peer()) ? stakeFor(c, old) : 0;
   }
 
   /** What this party's policy would have in a channel that replaces this one. */
@@ -137,9 +136,8 @@ final class Reopening {
     if (c.marksOf(old.peer()) instanceof Policy.Marks marks) {
       return (marks.low() + marks.high()) / 2;
     }
-    return usual.high() > 0
-        ? (usual.low() + usual.high()) / 2
-        : Math.min(stakeIn(old, old.side), c.policy().lending().capFor(old.peer()));
+    long stake = usual.high() > 0 ? (usual.low() + usual.high()) / 2 : stakeIn(old, old.side);
+    return Math.min(stake, c.policy().lending().capFor(old.peer()));
   }
 
   /** A side that has taken out its winnings has more there than its net deposit says. */

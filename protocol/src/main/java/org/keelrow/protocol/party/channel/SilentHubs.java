@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.channel;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ final class SilentHubs {
   private Map<Integer, Long> quietRounds = Map.of();
   private long roundsInTouch;
   private long lastRound;
+  private long roundBefore;
   private long gap;
 
   boolean isDue(ChannelContext c) {
@@ -45,25 +47,18 @@ final class SilentHubs {
       roundsInTouch = 0;
     }
     Map<Integer, List<ChannelState>> hubs = neighbours(c, true);
-    Map<Integer, List<ChannelState>> heeded = new LinkedHashMap<>(hubs);
-    if (!hubs.isEmpty() && hubs.size() < LEAST_WITNESSES) {
-      neighbours(c, false).entrySet().stream()
-          .limit(LEAST_WITNESSES - hubs.size())
-          .forEach(trader -> heeded.put(trader.getKey(), trader.getValue()));
-    }
     Map<Integer, Long> quiet = new HashMap<>();
-    heeded.forEach(
-        (peer, channels) -> {
-          boolean heard = c.lastHeard.getOrDefault(peer, -1L) >= lastRound;
-          quiet.put(peer, heard ? 0 : quietRounds.getOrDefault(peer, 0L) + 1);
-          if (!heard) {
-            ping(c, channels.getFirst());
-          }
-        });
+    hubs.forEach(
+        (peer, channels) -> quiet.put(peer, listenTo(c, channels.getFirst()) ? 0 : quietRounds.getOrDefault(peer, 0L) + 1));
+    long wellHubs = quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
+    List<ChannelState> traders = hubs.isEmpty() ? List.of() : witnesses(c, LEAST_WITNESSES - hubs.size());
+    traders.forEach(trader -> listenTo(c, trader));
+    long wellTraders = traders.stream().filter(trader -> isAwake(c, trader)).count();
+    boolean inTouch = isHalf(wellHubs, hubs.size()) || isHalf(wellHubs + wellTraders, hubs.size() + traders.size());
+    roundsInTouch = inTouch ? roundsInTouch + 1 : 0;
     quietRounds = quiet;
+    roundBefore = lastRound;
     lastRound = c.height();
-    long well = quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
-    roundsInTouch = well > 0 && 2 * well >= quiet.size() ? roundsInTouch + 1 : 0;
     hubs.forEach(
         (peer, channels) -> {
           // It counts from the first ping that went unanswered. Until then the peer may be idle.
@@ -80,6 +75,32 @@ final class SilentHubs {
       channel.inFlight.pingedAt = c.height();
       c.outbox.send(channel.peer(), new ChannelMessage.Ping(channel.id(), true));
     }
+  }
+
+  /** Says whether it was heard in the last round, and pings it if not. */
+  private boolean listenTo(ChannelContext c, ChannelState channel) {
+    boolean heard = c.lastHeard.getOrDefault(channel.peer(), -1L) >= lastRound;
+    if (!heard) {
+      ping(c, channel);
+    }
+    return heard;
+  }
+
+  /** Traders may sleep for weeks, so those that answer are kept, and the others take turns. */
+  private List<ChannelState> witnesses(ChannelContext c, int wanted) {
+    return neighbours(c, false).values().stream()
+        .map(List::getFirst)
+        .sorted(Comparator.comparingLong(trader -> isAwake(c, trader) ? -1 : trader.inFlight.pingedAt))
+        .limit(Math.max(0, wanted))
+        .toList();
+  }
+
+  private boolean isAwake(ChannelContext c, ChannelState trader) {
+    return c.lastHeard.getOrDefault(trader.peer(), -1L) >= roundBefore;
+  }
+
+  private static boolean isHalf(long well, int all) {
+    return well > 0 && 2 * well >= all;
   }
 
   /**
