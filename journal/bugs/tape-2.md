@@ -7,8 +7,10 @@ and had it at 432.
 
 **Fix.** The sum is now `Arrears.latestClaim`, beside the waits, and calls the functions that they call. Those read the party's `Uptime`, which is now
 saved as soon as the party resumes, since reports read only what is saved. A lease whose deadline passed during the absence counts from the end of the
-wait for its present term. The new audit then found, in one of 7,000 schedules, a party that had claimed its channel late and still gave the old height. So the
-height also counts from the claim, once there is one.
+wait for its present term.
+
+The new audit found two more gaps in 17,000 schedules. A party whose claim had been lost three times still gave its old height, so the height now also
+counts from the claim's window. And a hub's height left out the time that it spares a neighbour for a lone withdrawal. Both seeds are in `MoneyReportsTest`.
 
 **A wrong guess.** At first only a start or a skipped block saved the uptime. A paused node that is then given every block notices its sleep elsewhere, and
 the test failed for that case.

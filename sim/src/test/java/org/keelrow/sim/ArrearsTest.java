@@ -73,9 +73,11 @@ class ArrearsTest {
                     || letter.message() instanceof ChannelMessage.Accept));
     long promised = lease().backBy();
 
-    world.run(promised - world.height());
+    long repaidBy = terms().armBy() + PATIENCE + 8L * WINDOW;
+    world.run(repaidBy - world.height());
 
-    assertThat(promised).isLessThanOrEqualTo(terms().armBy() + PATIENCE + 8L * WINDOW);
+    // The promise also allows three windows for a neighbour that comes and goes.
+    assertThat(promised).isBetween(repaidBy, repaidBy + 3L * WINDOW);
     assertThat(scene.channel(HUB, NEXT).closed()).isTrue();
     assertThat(scene.summary(HUB).recovering()).isZero();
   }

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.command.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -19,6 +18,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ChannelMessage;
@@ -223,13 +223,16 @@ class FundingPolicyTest {
   void aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare() {
     List.of(ALICE, BOB).forEach(this::closeWithTheHub);
     long spare = world.chain.balance(HUB).free();
-    set(new Policy.Rebalancing(0, 0, List.of(), 10 * DEPOSIT, 2 * DEPOSIT * 1_000_000 / spare, true));
+    set(
+        new Policy.Rebalancing(
+            0, 0, List.of(), 10 * DEPOSIT, 2 * DEPOSIT * 1_000_000 / spare, true));
     int loser = opensWithTheHub(ALICE, DEPOSIT / 5);
     int winner = opensWithTheHub(BOB, 2 * DEPOSIT);
     scene.done(scene.clients.ask(ALICE, new Command.Deposit(loser, 10 * DEPOSIT)));
 
     Route route = new Route(List.of(HUB), 0, 0, true);
-    Hash contract = scene.done(scene.askToOpen(ALICE, route, new Amounts(DEPOSIT, 100), LEASE)).contract();
+    Hash contract =
+        scene.done(scene.askToOpen(ALICE, route, new Amounts(DEPOSIT, 100), LEASE)).contract();
     scene.done(scene.pay(ALICE, contract, DEPOSIT));
     scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, null)));
     world.run(3 * WINDOW);
@@ -255,7 +258,10 @@ class FundingPolicyTest {
     closeWithTheHub(NEXT_HUB);
     var lending = new Policy.Lending(true, false, In.MAX_CENTS, DEPOSIT, List.of(), 100, WAIT);
     assertThat(lending.capFor(NEXT_HUB)).isEqualTo(DEPOSIT);
-    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, usualMarks()))));
+    scene.done(
+        scene.clients.ask(
+            HUB,
+            new Command.SetPolicy(new Policy(Policy.DEFAULT.trading(), lending, usualMarks()))));
     assertThat(ofTheHub(opensWithTheHub(NEXT_HUB, old.holds() / 4))).isEqualTo(DEPOSIT);
   }
 
@@ -295,7 +301,10 @@ class FundingPolicyTest {
     world.run(WINDOW);
     long reserve = scene.summary(ALICE).feeReserve();
     world.host(HUB).kill();
-    var withdrawal = scene.clients.ask(ALICE, new Command.Withdraw(channel.id(), channel.deposited().of(channel.sideOf(ALICE))));
+    var withdrawal =
+        scene.clients.ask(
+            ALICE,
+            new Command.Withdraw(channel.id(), channel.deposited().of(channel.sideOf(ALICE))));
     world.run(1);
     assertThat(scene.summary(ALICE).feeReserve()).isEqualTo(reserve);
     scene.done(withdrawal);
@@ -307,15 +316,18 @@ class FundingPolicyTest {
     scene.open(LEASE / 2);
     scene.open(LEASE / 2);
     set(withMarks(new Policy.Marks(NEXT_HUB, 0, In.MAX_CENTS)));
-    assertThat(world.chain.submitNow(NEXT_HUB, new Item.WithdrawAlone(old.id(), 0, DEPOSIT, null))).isNull();
+    assertThat(world.chain.submitNow(NEXT_HUB, new Item.WithdrawAlone(old.id(), 0, DEPOSIT, null)))
+        .isNull();
     world.run(12 * WINDOW);
     assertThat(world.chain.channel(old.id()).closed()).isTrue();
-    assertThat(world.host(HUB).events()).anyMatch(event -> event.text().contains("withdraw alone by the stale version 0"));
+    assertThat(world.host(HUB).events())
+        .anyMatch(event -> event.text().contains("withdraw alone by the stale version 0"));
     assertThat(newChannels()).isEmpty();
   }
 
   private void closeWithTheHub(int party) {
-    scene.done(scene.clients.ask(party, new Command.CloseChannel(scene.channel(party, HUB).id(), "")));
+    scene.done(
+        scene.clients.ask(party, new Command.CloseChannel(scene.channel(party, HUB).id(), "")));
     world.run(3 * WINDOW);
   }
 

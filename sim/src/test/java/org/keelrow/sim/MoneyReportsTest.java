@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.STAKE;
@@ -10,6 +11,8 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 
@@ -45,6 +48,13 @@ class MoneyReportsTest {
             .boxed()
             .flatMap(MoneyReportsTest::failureOf);
     assertThat(failures).isEmpty();
+  }
+
+  /** In these a claim is lost three times, and a hub spares a neighbour that comes and goes. */
+  @ParameterizedTest
+  @ValueSource(longs = {3769, 15216})
+  void aLateClaimBreaksNoPromise(long seed) {
+    assertThatCode(() -> Schedule.of(seed, null).run()).doesNotThrowAnyException();
   }
 
   private static Stream<String> failureOf(long seed) {

@@ -1,7 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.command.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
@@ -19,7 +17,9 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 
 /** A hub leaves a silent hub by itself, and only when the silence is that hub's. */
 class SilentHubsTest {
@@ -114,7 +114,8 @@ class SilentHubsTest {
     world.run(ROUND);
     world.host(ALICE).kill();
     world.host(NEXT_HUB).kill();
-    assertThat(world.runUntil(WAIT + 3 * ROUND, () -> !scene.channel(HUB, NEXT_HUB).isUsable())).isTrue();
+    assertThat(world.runUntil(WAIT + 3 * ROUND, () -> !scene.channel(HUB, NEXT_HUB).isUsable()))
+        .isTrue();
   }
 
   @Test

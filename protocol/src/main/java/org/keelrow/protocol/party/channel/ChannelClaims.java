@@ -59,8 +59,13 @@ final class ChannelClaims {
       c.reopening.note(c, channel);
       c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
       answer(c, channel);
-    } else if (wasOpen && status.lone().askedBy(channel.peer()) > 0 && showsARevokedVersion(channel)) {
-      leaveACheat(c, channel, "the neighbour asked to withdraw alone by the stale version " + status.shown());
+    } else if (wasOpen
+        && status.lone().askedBy(channel.peer()) > 0
+        && showsARevokedVersion(channel)) {
+      leaveACheat(
+          c,
+          channel,
+          "the neighbour asked to withdraw alone by the stale version " + status.shown());
     }
     if (status.closed() && !before.closed()) {
       closed(c, channel);

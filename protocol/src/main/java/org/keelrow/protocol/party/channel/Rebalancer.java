@@ -159,8 +159,12 @@ final class Rebalancer {
             .filter(channel -> isMatched(c, channel) && !channel.status().closed())
             .toList();
     long tied =
-tiedUpIn(all) + all.stream().mapToLong(channel -> Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
-            .sum();
+        tiedUpIn(all)
+            + all.stream()
+                .mapToLong(
+                    channel ->
+                        Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
+                .sum();
     double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;
     long left = (long) (share * (Math.max(0, c.port.spareFunds()) + tied)) - tied;
     long lacking =
@@ -204,7 +208,8 @@ tiedUpIn(all) + all.stream().mapToLong(channel -> Math.max(0, underWay.getOrDefa
       return byMatching(c, channel);
     } else if (channel.funding.is(Mode.UNMATCHED)) {
       return new Need(channel, 0, 0, false);
-    } else if (channel.funding.is(Mode.ANSWERED) || (channel.funding.is(Mode.REFILLING) && policy.high() == 0)) {
+    } else if (channel.funding.is(Mode.ANSWERED)
+        || (channel.funding.is(Mode.REFILLING) && policy.high() == 0)) {
       // What the old channel's leases held comes back bit by bit, but not after a whole term.
       boolean due =
           c.height() < channel.funding.since() + c.params.lease()
@@ -257,16 +262,23 @@ tiedUpIn(all) + all.stream().mapToLong(channel -> Math.max(0, underWay.getOrDefa
   }
 
   /**
-   * A match that one neighbour has won comes back in the loser's channel. It is this party's there once the loser has paid, and until then shows only in the sum of the deposits.
+   * A match that one neighbour has won comes back in the loser's channel. It is this party's there
+   * once the loser has paid, and until then shows only in the sum of the deposits.
    */
   private static long tiedUpIn(List<ChannelState> channels) {
     long putIn = channels.stream().mapToLong(channel -> net(channel, channel.side)).sum();
-    return Math.clamp(putIn, channels.stream().mapToLong(Rebalancer::ownIn).sum(), channels.stream().mapToLong(Rebalancer::notTheirs).sum());
+    return Math.clamp(
+        putIn,
+        channels.stream().mapToLong(Rebalancer::ownIn).sum(),
+        channels.stream().mapToLong(Rebalancer::notTheirs).sum());
   }
 
   /** What this party has in it, free or lent. */
   private static long ownIn(ChannelState channel) {
-    long own = channel.ownFree() + channel.withdrawing() + channel.counted.version().locked().of(channel.side);
+    long own =
+        channel.ownFree()
+            + channel.withdrawing()
+            + channel.counted.version().locked().of(channel.side);
     return Math.clamp(own, 0, notTheirs(channel));
   }
 

@@ -47,7 +47,9 @@ final class Reopening {
     long refill = old != null && follows ? refillOf(c, old, status) : 0;
     long brought = status.deposited().first();
     // A neighbour that comes back with much less than it had gets no more than it brings.
-    boolean inFull = old != null && (status.first() == c.account || 4 * brought >= stakeIn(old, old.side.other()));
+    boolean inFull =
+        old != null
+            && (status.first() == c.account || 4 * brought >= stakeIn(old, old.side.other()));
     if (refill > 0 && inFull) {
       channel.funding.refill(Mode.REFILLING, refill, c.height());
     } else if (refill > 0 && c.directory.offer(channel.peer()) != null) {

@@ -1,7 +1,7 @@
 package org.keelrow.protocol.party.channel;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,12 +49,19 @@ final class SilentHubs {
     Map<Integer, List<ChannelState>> hubs = neighbours(c, true);
     Map<Integer, Long> quiet = new HashMap<>();
     hubs.forEach(
-        (peer, channels) -> quiet.put(peer, listenTo(c, channels.getFirst()) ? 0 : quietRounds.getOrDefault(peer, 0L) + 1));
-    long wellHubs = quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
-    List<ChannelState> traders = hubs.isEmpty() ? List.of() : witnesses(c, LEAST_WITNESSES - hubs.size());
+        (peer, channels) ->
+            quiet.put(
+                peer,
+                listenTo(c, channels.getFirst()) ? 0 : quietRounds.getOrDefault(peer, 0L) + 1));
+    long wellHubs =
+        quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
+    List<ChannelState> traders =
+        hubs.isEmpty() ? List.of() : witnesses(c, LEAST_WITNESSES - hubs.size());
     traders.forEach(trader -> listenTo(c, trader));
     long wellTraders = traders.stream().filter(trader -> isAwake(c, trader)).count();
-    boolean inTouch = isHalf(wellHubs, hubs.size()) || isHalf(wellHubs + wellTraders, hubs.size() + traders.size());
+    boolean inTouch =
+        isHalf(wellHubs, hubs.size())
+            || isHalf(wellHubs + wellTraders, hubs.size() + traders.size());
     roundsInTouch = inTouch ? roundsInTouch + 1 : 0;
     quietRounds = quiet;
     roundBefore = lastRound;
@@ -90,7 +97,8 @@ final class SilentHubs {
   private List<ChannelState> witnesses(ChannelContext c, int wanted) {
     return neighbours(c, false).values().stream()
         .map(List::getFirst)
-        .sorted(Comparator.comparingLong(trader -> isAwake(c, trader) ? -1 : trader.inFlight.pingedAt))
+        .sorted(
+            Comparator.comparingLong(trader -> isAwake(c, trader) ? -1 : trader.inFlight.pingedAt))
         .limit(Math.max(0, wanted))
         .toList();
   }

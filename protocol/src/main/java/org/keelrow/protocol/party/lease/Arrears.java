@@ -137,7 +137,11 @@ final class Arrears {
         channel.isWithdrawingFor(requireNonNull(lease.proxies.on(hop)).slot())
             || !c.port.hasStayed(channel.peer(), c.margins.window());
     long from = Math.max(overdueFrom(c, lease, grounds), c.resumedAt() + c.margins.window());
-    return trying && c.height() < from + c.margins.leastPatience();
+    return trying && c.height() < sparedUntil(from, c.margins);
+  }
+
+  private static long sparedUntil(long overdue, Margins margins) {
+    return overdue + margins.leastPatience();
   }
 
   private static boolean isAwakeOrGoneForGood(
@@ -254,7 +258,7 @@ final class Arrears {
         mayAwaitTheRation(lease) ? due + margins.window() : Math.max(decided, lease.since());
     due = Math.max(due, readAt + margins.leastPatience());
     if (lease.isHub()) {
-      return Math.max(due, uptime.resumedAt() + margins.leastPatience());
+      return sparedUntil(due, margins);
     }
     long readOnWaking = Math.min(readAt + margins.window(), uptime.wokeAt() + margins.wakingWait());
     return uptime.afterWaking(

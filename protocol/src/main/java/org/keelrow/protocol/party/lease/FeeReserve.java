@@ -78,6 +78,7 @@ final class FeeReserve {
    */
   private boolean isAtStake(ChannelFacts channel) {
     return channel.status().isUsable()
-        && (leasesByChannel.containsKey(channel.id()) || channel.ownFree() + channel.withdrawing() > 0);
+        && (leasesByChannel.containsKey(channel.id())
+            || channel.ownFree() + channel.withdrawing() > 0);
   }
 }

@@ -207,7 +207,9 @@ public final class LeaseViews implements SavedProxies {
       int id = lease.terms.channels().get(hop);
       // A party that was held up has claimed later than it meant to.
       if (lease.proxy(hop) != null && !channel(id).isUsable()) {
-        claimed = Math.max(claimed, channel(id).claimedAt() - params.window());
+        Status.Window claim = channel(id).status().window();
+        long at = claim == null ? channel(id).claimedAt() : claim.opened();
+        claimed = Math.max(claimed, at - params.window());
       }
     }
     return claimed + turn + 3L * params.window();
