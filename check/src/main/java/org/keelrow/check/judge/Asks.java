@@ -51,7 +51,8 @@ final class Asks {
             Promise.AS_SEEN,
             asks.changesAfter(order.contract(), seen).stream()
                     .anyMatch(change -> change.result().getNumber() <= latest)
-                || hasAMonthEnd(history, order.contract(), seen, latest),
+                || hasAMonthEnd(history, order.contract(), seen, latest)
+                || wasMadeDearer(history, order),
             order,
             "failed as stale, but only marks and paths changed after version",
             seen);
@@ -69,6 +70,26 @@ final class Asks {
         .mapToLong(contract -> contract.getState().getVersion())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * An ask that needs a new lease may lapse if, while it waits, its payer accepts another price.
+   */
+  private static boolean wasMadeDearer(History history, Order ask) {
+    Operation operation = ask.request().getUpdate().getOperation();
+    return (operation.hasCollateral() || operation.hasUnwind())
+        && history.orders.stream()
+            .filter(
+                other ->
+                    other.isDone()
+                        && other.sentAt() < ask.endedAt()
+                        && ask.sentAt() < other.endedAt())
+            .map(Order::request)
+            .anyMatch(
+                other ->
+                    other.getAcceptRate().getContract().equals(ask.contract())
+                        || (other.getReroute().getContract().equals(ask.contract())
+                            && other.getReroute().hasAcceptRatePpm()));
   }
 
   /** A strip's month is unwound at its maturity, with no request. */
