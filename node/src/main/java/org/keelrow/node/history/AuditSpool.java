@@ -1,5 +1,10 @@
 package org.keelrow.node.history;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,9 +70,13 @@ final class AuditSpool {
   private final long run;
 
   private final List<Spooled> leftOver;
+  private final BiConsumer<Path, byte[]> disk;
+  private final Map<Long, Spooled> unwritten = new ConcurrentHashMap<>();
+ private final Executor writer = MoreExecutors.newSequentialExecutor(task -> Thread.ofPlatform().daemon().name("audit-spool").start(task));
   private long serial;
 
-  AuditSpool(Path folder) {
+  AuditSpool(Path folder, BiConsumer<Path, byte[]> disk) {
+ this.disk = disk;
     this.folder = folder;
     this.leftOver = readAll(folder);
     long earlierMs = leftOver.isEmpty() ? 0 : leftOver.getLast().run() >> RANDOM_BITS;
@@ -82,17 +91,35 @@ final class AuditSpool {
     return all;
   }
 
-  /** Syncs the entries to disk. If that fails, the keepers may still save them. */
+  /** Starts to sync the entries to disk, so that a disk which hangs keeps none from the keepers. */
   Spooled add(List<AuditEntry> entries) {
     var batch = new Spooled(run, ++serial, entries);
-    byte[] page = AuditPage.newBuilder().addAllEntries(entries).build().toByteArray();
+    long number = serial;
+    unwritten.put(number, batch);
+    writer.execute(() -> {
+      if (unwritten.get(number) instanceof Spooled wanted) {
+        write(wanted);
+        if (unwritten.remove(number) == null) {
+          delete(wanted);
+        }
+      }
+    });
+    return batch;
+  }
+
+  /** Whether the disk has yet to take or refuse a batch. */
+  boolean isWriting(Spooled batch) {
+    return unwritten.containsKey(batch.serial());
+  }
+
+  private void write(Spooled batch) {
+    byte[] page = AuditPage.newBuilder().addAllEntries(batch.entries()).build().toByteArray();
     try {
-      PrivateFiles.write(
+      disk.accept(
           fileOf(batch), new Out().u8(FORMAT).bytes(page).put(Hash.of(page)).toBytes());
-    } catch (UncheckedIOException e) {
+    } catch (RuntimeException e) {
       WARNINGS.warn("The audit trail is only in memory until it is saved: {}", e.toString());
     }
-    return batch;
   }
 
   /** A damaged file loses only its own entries. */
@@ -114,6 +141,10 @@ final class AuditSpool {
   }
 
   void remove(Spooled batch) {
+ if (isLeftOver(batch) || unwritten.remove(batch.serial()) == null) { delete(batch); }
+ }
+
+ private void delete(Spooled batch) {
     try {
       Files.deleteIfExists(fileOf(batch));
     } catch (IOException e) {

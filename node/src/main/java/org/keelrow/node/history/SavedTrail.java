@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import org.keelrow.net.PrivateFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class SavedTrail implements AuditTrail {
   private static final int OWNER = Records.LOG_ACCOUNT;
   private static final byte[] PREFIX = Records.prefix(OWNER, Records.Kind.AUDIT);
   private static final Duration PATIENCE = Duration.ofMillis(400);
+  private static final Duration POLL = Duration.ofMillis(10);
   static final int BATCH_BYTES = 256 << 10;
   private static final int RUN_BYTES = 64 << 10;
   private static final int BATCHES_A_PAGE = 64;
@@ -53,22 +55,41 @@ public final class SavedTrail implements AuditTrail {
    * @param folder where entries are kept until they are saved
    */
   public SavedTrail(History history, Path folder) {
+ this(history, new AuditSpool(folder, PrivateFiles::write));
+ }
+
+ SavedTrail(History history, AuditSpool spool) {
     this.history = history;
     this.segments = history.segments;
-    this.spool = new AuditSpool(folder);
+    this.spool = spool;
     this.unsent = new ArrayDeque<>(spool.takeLeftOver());
   }
 
+  /** Returns once the node's disk or the keepers have them, whichever is first. */
   @Override
-  public synchronized void append(List<AuditEntry> entries) {
+  public void append(List<AuditEntry> entries) {
+    for (Spooled batch : send(entries)) {
+      while (spool.isWriting(batch) && !isSaved(batch)) {
+        Uninterruptibles.sleepUninterruptibly(POLL);
+      }
+    }
+  }
+
+  private synchronized boolean isSaved(Spooled batch) {
+    return maySend() && batch.isSavedIn(history.live);
+  }
+
+  private synchronized List<Spooled> send(List<AuditEntry> entries) {
     boolean sends = maySend();
     if (sends) {
       resume();
     }
-    cut(entries).forEach(batch -> unsent.add(spool.add(batch)));
+    List<Spooled> batches = cut(entries).stream().map(spool::add).toList();
+    unsent.addAll(batches);
     if (sends) {
       sendAll();
     }
+    return batches;
   }
 
   @Override
@@ -82,7 +103,7 @@ public final class SavedTrail implements AuditTrail {
       if (System.nanoTime() - began > PATIENCE.toNanos()) {
         return false;
       }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      Uninterruptibles.sleepUninterruptibly(POLL);
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -259,7 +260,20 @@ class SegmentsTest {
   }
 
   @Test
-  void soDoThoseMadeWhileTheLogIsNotOpen() {
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void entriesReachTheKeepersThoughTheNodesDiskHangs() {
+    var mended = new CompletableFuture<Boolean>();
+    var trail = new SavedTrail(history, new AuditSpool(folder.resolve("hung"), (_, _) -> mended.join()));
+    trail.append(List.of(FIRST));
+    trail.append(List.of(LAST));
+
+    assertThat(trail.awaitSaved()).isTrue();
+    assertThat(entriesSince(0)).containsExactly(FIRST, LAST);
+    mended.complete(true);
+  }
+
+  @Test
+  void entriesMadeWhileTheLogIsNotOpenOutlastCrashes() {
     var trail = trailOn("node");
     trail.stop();
     trail.append(List.of(FIRST));
