@@ -16,6 +16,10 @@ A guest can list a segment that nobody has, and must not keep a keeper unready f
 since the start, and only until 30 looks in a row, a minute or more, have fetched nothing. After that it is a warning, and `Caught up` is still not logged.
 Guests' logs have their own thread, so their keepers cannot hold up the history of the config's nodes.
 
+**A wrong guess.** The first fix took the list from the committed records alone. The script held, but its control then lost the newest segment, with
+every keeper ready. The likely cause is that the node was killed just after it listed that one, so the entry stayed uncommitted at the keepers, and no
+new disk fetched its file. `TailSegments` now adds those to the list.
+
 **Options that lost.** Neither was built.
 - To withhold the vote too. Saves and defence would then wait for old reports, and one lost segment would stop a node for good.
 - To be ready once a quorum of the others has the history. That takes the word of peers, and one may lie.

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class Histories implements AutoCloseable {
     final SegmentFiles files;
     final SegmentScrubber scrubber;
     final AtomicLong bytes = new AtomicLong();
+ final TailSegments tail = new TailSegments();
 
     /** How far the disk had all of the list at the last look. */
     volatile @Nullable Segment wholeTo;
@@ -83,10 +85,14 @@ final class Histories implements AutoCloseable {
       scrubber = new SegmentScrubber(files);
     }
 
+    /** On the loop. */
+ void followTail() { if (peers.log(id) != null) { tail.follow(vault.replica(id)); } }
+
     /**
      * By the list as it is now, unless that has grown by much since the last look. From any thread.
      */
     boolean isWhole() {
+ if (!tail.names().stream().allMatch(files::holds)) { return false; }
       long known =
           wholeTo instanceof Segment end && end.equals(committed(end.name().number()))
               ? end.name().number()
@@ -112,13 +118,14 @@ final class Histories implements AutoCloseable {
     }
 
     synchronized void glance() throws IOException, InterruptedException {
+      loop.call(() -> { followTail(); return true; });
       boolean due = glances++ % GLANCES_A_ROUND == 0;
       if (!scrubber.step() || due || !isWhole()) {
 
         Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
-        List<SegmentName> lacking = findLacking(held);
+        List<SegmentName> lacking = Stream.concat(tail.names().stream().filter(name -> !held.contains(name)), findLacking(held).stream()).toList();
         fruitless.updateAndGet(looks -> lacking.isEmpty() ? 0 : looks + 1);
         fetch(lacking);
       }
@@ -192,8 +199,9 @@ final class Histories implements AutoCloseable {
     threads.execute(() -> run(true));
   }
 
-  /** Whether the disk has every segment that a log lists. From any thread. */
+  /** Whether the disk has every segment that a log lists. On the loop. */
   boolean isWhole(Fingerprint log) {
+ of(log).followTail();
     return of(log).isWhole();
   }
 
@@ -219,8 +227,10 @@ final class Histories implements AutoCloseable {
 
   @Nullable Problem problem() {
     Roster roster = peers.roster();
+ List<OfLog> all = roster.byLog().keySet().stream().map(this::of).toList();
+ loop.call(() -> { all.forEach(OfLog::followTail); return true; });
     List<OfLog> lacking =
-        roster.byLog().keySet().stream().map(this::of).filter(log -> !log.isWhole()).toList();
+        all.stream().filter(log -> !log.isWhole()).toList();
     if (lacking.isEmpty()) {
       return null;
     }

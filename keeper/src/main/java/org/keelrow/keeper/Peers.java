@@ -163,7 +163,7 @@ final class Peers implements AutoCloseable {
       quietTicks = isAtWork ? 0 : quietTicks + 1;
       isAwaited &= !isCurrent() && quietTicks < GUESTS_QUIET_TICKS && ticks < GUESTS_MOST_TICKS;
       announced &= isCurrent();
-      if (isCurrent() && !announced && hasHistory.test(id)) {
+      if (!announced && hasHistory.test(id) && isCurrent()) {
         announced = true;
         hasCaughtUp = true;
         LOG.info("Caught up for node {}, at entry {}", node(), replica.head().seq());

@@ -1,5 +1,9 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.wire.Writes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -34,6 +38,26 @@ class KeeperHistoryTest {
           .put(1, BYTES);
       Keepers.await("it has caught up", () -> hasCaughtUp(keepers));
       Keepers.await("it is ready", () -> keepers.get(0).histories().problem() == null);
+    }
+  }
+
+  @Test
+  void aSegmentThatALostNodesLastEntryListsIsCopiedToo() throws Exception {
+    try (var keepers = new Keepers(folder)) {
+      keepers.begin(new MapCache());
+      keepers.awaitAllCurrent();
+      var segment = new Segment(SegmentName.of(1, BYTES), 1, Segment.Kind.EVENTS, 0);
+      String history = "history/" + keepers.node.fingerprint();
+      new SegmentFiles(keepers.data(1).resolve(history)).put(1, BYTES);
+      KeeperServer server = keepers.get(0);
+      server.loop().runAndSync(() -> {
+        Replica replica = server.vault().replica(keepers.node.fingerprint());
+        Position head = replica.head();
+        replica.replay(new Entry(head, head.epoch(), Writes.encode(List.of(segment.write()))), replica.committed().seq());
+      });
+
+      var own = new SegmentFiles(keepers.data(0).resolve(history));
+      Keepers.await("it has the segment", () -> own.holds(segment.name()));
     }
   }
 
