@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.history.Copies;
@@ -69,7 +69,7 @@ final class Histories implements AutoCloseable {
     final SegmentFiles files;
     final SegmentScrubber scrubber;
     final AtomicLong bytes = new AtomicLong();
- final TailSegments tail = new TailSegments();
+    final TailSegments tail = new TailSegments();
 
     /** How far the disk had all of the list at the last look. */
     volatile @Nullable Segment wholeTo;
@@ -86,13 +86,19 @@ final class Histories implements AutoCloseable {
     }
 
     /** On the loop. */
- void followTail() { if (peers.log(id) != null) { tail.follow(vault.replica(id)); } }
+    void followTail() {
+      if (peers.log(id) != null) {
+        tail.follow(vault.replica(id));
+      }
+    }
 
     /**
      * By the list as it is now, unless that has grown by much since the last look. From any thread.
      */
     boolean isWhole() {
- if (!tail.names().stream().allMatch(files::holds)) { return false; }
+      if (!tail.names().stream().allMatch(files::holds)) {
+        return false;
+      }
       long known =
           wholeTo instanceof Segment end && end.equals(committed(end.name().number()))
               ? end.name().number()
@@ -118,7 +124,11 @@ final class Histories implements AutoCloseable {
     }
 
     synchronized void glance() throws IOException, InterruptedException {
-      loop.call(() -> { followTail(); return true; });
+      loop.call(
+          () -> {
+            followTail();
+            return true;
+          });
       boolean due = glances++ % GLANCES_A_ROUND == 0;
       if (!scrubber.step() || due || !isWhole()) {
 
@@ -201,7 +211,7 @@ final class Histories implements AutoCloseable {
 
   /** Whether the disk has every segment that a log lists. On the loop. */
   boolean isWhole(Fingerprint log) {
- of(log).followTail();
+    of(log).followTail();
     return of(log).isWhole();
   }
 

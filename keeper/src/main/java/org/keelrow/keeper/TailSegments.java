@@ -35,7 +35,9 @@ final class TailSegments {
     List<Listed> next = new ArrayList<>(listed);
     next.removeIf(one -> one.seq <= replica.committed().seq() || one.seq > readTo.seq());
     if (!readTo.equals(replica.head())) {
-      replica.tail().stream().filter(entry -> entry.seq() > readTo.seq()).forEach(entry -> read(entry, next));
+      replica.tail().stream()
+          .filter(entry -> entry.seq() > readTo.seq())
+          .forEach(entry -> read(entry, next));
     }
     readTo = replica.head();
     listed = next;

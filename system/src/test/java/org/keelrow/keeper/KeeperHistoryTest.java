@@ -1,9 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.wire.Writes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -14,6 +10,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.history.SegmentName;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Problem;
 
 @Timeout(180)
@@ -50,11 +50,16 @@ class KeeperHistoryTest {
       String history = "history/" + keepers.node.fingerprint();
       new SegmentFiles(keepers.data(1).resolve(history)).put(1, BYTES);
       KeeperServer server = keepers.get(0);
-      server.loop().runAndSync(() -> {
-        Replica replica = server.vault().replica(keepers.node.fingerprint());
-        Position head = replica.head();
-        replica.replay(new Entry(head, head.epoch(), Writes.encode(List.of(segment.write()))), replica.committed().seq());
-      });
+      server
+          .loop()
+          .runAndSync(
+              () -> {
+                Replica replica = server.vault().replica(keepers.node.fingerprint());
+                Position head = replica.head();
+                replica.replay(
+                    new Entry(head, head.epoch(), Writes.encode(List.of(segment.write()))),
+                    replica.committed().seq());
+              });
 
       var own = new SegmentFiles(keepers.data(0).resolve(history));
       Keepers.await("it has the segment", () -> own.holds(segment.name()));

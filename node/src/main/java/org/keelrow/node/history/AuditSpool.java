@@ -1,24 +1,22 @@
 package org.keelrow.node.history;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.AuditPage;
-import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Warnings;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -72,11 +70,13 @@ final class AuditSpool {
   private final List<Spooled> leftOver;
   private final BiConsumer<Path, byte[]> disk;
   private final Map<Long, Spooled> unwritten = new ConcurrentHashMap<>();
- private final Executor writer = MoreExecutors.newSequentialExecutor(task -> Thread.ofPlatform().daemon().name("audit-spool").start(task));
+  private final Executor writer =
+      MoreExecutors.newSequentialExecutor(
+          task -> Thread.ofPlatform().daemon().name("audit-spool").start(task));
   private long serial;
 
   AuditSpool(Path folder, BiConsumer<Path, byte[]> disk) {
- this.disk = disk;
+    this.disk = disk;
     this.folder = folder;
     this.leftOver = readAll(folder);
     long earlierMs = leftOver.isEmpty() ? 0 : leftOver.getLast().run() >> RANDOM_BITS;
@@ -96,14 +96,15 @@ final class AuditSpool {
     var batch = new Spooled(run, ++serial, entries);
     long number = serial;
     unwritten.put(number, batch);
-    writer.execute(() -> {
-      if (unwritten.get(number) instanceof Spooled wanted) {
-        write(wanted);
-        if (unwritten.remove(number) == null) {
-          delete(wanted);
-        }
-      }
-    });
+    writer.execute(
+        () -> {
+          if (unwritten.get(number) instanceof Spooled wanted) {
+            write(wanted);
+            if (unwritten.remove(number) == null) {
+              delete(wanted);
+            }
+          }
+        });
     return batch;
   }
 
@@ -115,8 +116,7 @@ final class AuditSpool {
   private void write(Spooled batch) {
     byte[] page = AuditPage.newBuilder().addAllEntries(batch.entries()).build().toByteArray();
     try {
-      disk.accept(
-          fileOf(batch), new Out().u8(FORMAT).bytes(page).put(Hash.of(page)).toBytes());
+      disk.accept(fileOf(batch), new Out().u8(FORMAT).bytes(page).put(Hash.of(page)).toBytes());
     } catch (RuntimeException e) {
       WARNINGS.warn("The audit trail is only in memory until it is saved: {}", e.toString());
     }
@@ -141,10 +141,12 @@ final class AuditSpool {
   }
 
   void remove(Spooled batch) {
- if (isLeftOver(batch) || unwritten.remove(batch.serial()) == null) { delete(batch); }
- }
+    if (isLeftOver(batch) || unwritten.remove(batch.serial()) == null) {
+      delete(batch);
+    }
+  }
 
- private void delete(Spooled batch) {
+  private void delete(Spooled batch) {
     try {
       Files.deleteIfExists(fileOf(batch));
     } catch (IOException e) {

@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.net.PrivateFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.keeper.history.Segment;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.node.AuditTrail;
 import org.keelrow.node.history.AuditSpool.Spooled;
 import org.keelrow.protocol.codec.In;
@@ -55,10 +55,10 @@ public final class SavedTrail implements AuditTrail {
    * @param folder where entries are kept until they are saved
    */
   public SavedTrail(History history, Path folder) {
- this(history, new AuditSpool(folder, PrivateFiles::write));
- }
+    this(history, new AuditSpool(folder, PrivateFiles::write));
+  }
 
- SavedTrail(History history, AuditSpool spool) {
+  SavedTrail(History history, AuditSpool spool) {
     this.history = history;
     this.segments = history.segments;
     this.spool = spool;

@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
@@ -37,6 +37,7 @@ import org.keelrow.keeper.history.SegmentCall;
 import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.seal.Pass;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.FrameHandler;
@@ -263,7 +264,8 @@ class SegmentsTest {
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void entriesReachTheKeepersThoughTheNodesDiskHangs() {
     var mended = new CompletableFuture<Boolean>();
-    var trail = new SavedTrail(history, new AuditSpool(folder.resolve("hung"), (_, _) -> mended.join()));
+    var trail =
+        new SavedTrail(history, new AuditSpool(folder.resolve("hung"), (_, _) -> mended.join()));
     trail.append(List.of(FIRST));
     trail.append(List.of(LAST));
 
@@ -411,6 +413,9 @@ class SegmentsTest {
     transports.add(new Transport(Identity.generate(), null, 1));
     FrameHandler answer =
         (from, frame) -> {
+          if (Pass.isOne(frame)) {
+            return;
+          }
           try {
             from.send(SegmentCall.decode(frame).answer(files));
           } catch (IOException e) {
