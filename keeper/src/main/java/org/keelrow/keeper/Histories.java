@@ -135,7 +135,11 @@ final class Histories implements AutoCloseable {
         Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
-        List<SegmentName> lacking = Stream.concat(tail.names().stream().filter(name -> !held.contains(name)), findLacking(held).stream()).toList();
+        List<SegmentName> lacking =
+            Stream.concat(
+                    tail.names().stream().filter(name -> !held.contains(name)),
+                    findLacking(held).stream())
+                .toList();
         fruitless.updateAndGet(looks -> lacking.isEmpty() ? 0 : looks + 1);
         fetch(lacking);
       }
@@ -237,10 +241,13 @@ final class Histories implements AutoCloseable {
 
   @Nullable Problem problem() {
     Roster roster = peers.roster();
- List<OfLog> all = roster.byLog().keySet().stream().map(this::of).toList();
- loop.call(() -> { all.forEach(OfLog::followTail); return true; });
-    List<OfLog> lacking =
-        all.stream().filter(log -> !log.isWhole()).toList();
+    List<OfLog> all = roster.byLog().keySet().stream().map(this::of).toList();
+    loop.call(
+        () -> {
+          all.forEach(OfLog::followTail);
+          return true;
+        });
+    List<OfLog> lacking = all.stream().filter(log -> !log.isWhole()).toList();
     if (lacking.isEmpty()) {
       return null;
     }

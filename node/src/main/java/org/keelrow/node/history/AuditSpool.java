@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -73,6 +74,7 @@ final class AuditSpool {
   private final Executor writer =
       MoreExecutors.newSequentialExecutor(
           task -> Thread.ofPlatform().daemon().name("audit-spool").start(task));
+  private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
   private long serial;
 
   AuditSpool(Path folder, BiConsumer<Path, byte[]> disk) {
@@ -96,21 +98,23 @@ final class AuditSpool {
     var batch = new Spooled(run, ++serial, entries);
     long number = serial;
     unwritten.put(number, batch);
-    writer.execute(
-        () -> {
-          if (unwritten.get(number) instanceof Spooled wanted) {
-            write(wanted);
-            if (unwritten.remove(number) == null) {
-              delete(wanted);
-            }
-          }
-        });
+    lastWrite =
+        CompletableFuture.runAsync(
+            () -> {
+              if (unwritten.get(number) instanceof Spooled wanted) {
+                write(wanted);
+                if (unwritten.remove(number) == null) {
+                  delete(wanted);
+                }
+              }
+            },
+            writer);
     return batch;
   }
 
-  /** Whether the disk has yet to take or refuse a batch. */
-  boolean isWriting(Spooled batch) {
-    return unwritten.containsKey(batch.serial());
+  /** Whether the disk has yet to take or refuse a batch. From any thread. */
+  boolean isWriting() {
+    return !lastWrite.isDone();
   }
 
   private void write(Spooled batch) {

@@ -32,6 +32,7 @@ public final class SavedTrail implements AuditTrail {
   private static final int OWNER = Records.LOG_ACCOUNT;
   private static final byte[] PREFIX = Records.prefix(OWNER, Records.Kind.AUDIT);
   private static final Duration PATIENCE = Duration.ofMillis(400);
+  private static final Duration PATIENCE_AT_A_STOP = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(10);
   static final int BATCH_BYTES = 256 << 10;
   private static final int RUN_BYTES = 64 << 10;
@@ -65,13 +66,21 @@ public final class SavedTrail implements AuditTrail {
     this.unsent = new ArrayDeque<>(spool.takeLeftOver());
   }
 
-  /** Returns once the node's disk or the keepers have them, whichever is first. */
+  /** Returns once the node's disk has them, or if that is slow, once the keepers have. */
   @Override
   public void append(List<AuditEntry> entries) {
-    for (Spooled batch : send(entries)) {
-      while (spool.isWriting(batch) && !isSaved(batch)) {
-        Uninterruptibles.sleepUninterruptibly(POLL);
-      }
+    Duration patience = spool.isWriting() ? Duration.ZERO : PATIENCE;
+    List<Spooled> batches = send(entries);
+    awaitDisk(patience);
+    while (spool.isWriting() && !batches.stream().allMatch(this::isSaved)) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+
+  private void awaitDisk(Duration most) {
+    long began = System.nanoTime();
+    while (spool.isWriting() && System.nanoTime() - began < most.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
     }
   }
 
@@ -161,6 +170,7 @@ public final class SavedTrail implements AuditTrail {
     synchronized (this) {
       stopped = true;
     }
+    awaitDisk(PATIENCE_AT_A_STOP);
   }
 
   /** Packs all but the last record, if they fill a segment or the oldest has waited so long. */
