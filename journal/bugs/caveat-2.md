@@ -9,7 +9,8 @@
 **Fix.** An end leaves its keepers a [notice](../notices.md) for each lease that backs nothing. While a settlement or a move is undecided, it leaves one
 for each of the contract's leases, and the ledger takes those that the decided contract does not need. It needs edition 4.
 
-**Tests.** In `NoticesTest`, `theInterestStopsAfterASettlementThoughBothEndsAreOff`, `onlyTheOldLeaseOfAnAcceptedMoveIsHandedOff` and
+**Tests.** In `NoticesTest`, `theInterestStopsThoughTheHubsMissedTheClose`,
+`theInterestStopsAfterASettlementThoughBothEndsAreOff`, `onlyTheOldLeaseOfAnAcceptedMoveIsHandedOff` and
 `theLeaseOfAMoveThatWaitsBehindAMarkStopsEarning`.
 
 **Cost.** Through three hubs an open makes 17 signatures in place of 15, a re-route 47 in place of 36, and a close 28 in place of 23.

@@ -70,9 +70,17 @@ class NoticesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      classes = {LeaseMessage.class, ContractMessage.Accept.class, ContractMessage.Propose.class})
+  @ValueSource(classes = {ContractMessage.Accept.class, ContractMessage.Propose.class})
   void theInterestStopsAfterASettlementThoughBothEndsAreOff(Class<?> lost) {
+    assertTheInterestStops(lost);
+  }
+
+  @Test
+  void theInterestStopsThoughTheHubsMissedTheClose() {
+    assertTheInterestStops(LeaseMessage.class);
+  }
+
+  private void assertTheInterestStops(Class<?> lost) {
     Hash contract = scene.open(LIFE);
     Hash lease = scene.view(ALICE, contract).version().lease();
     world.run(WINDOW);

@@ -69,10 +69,11 @@ class SleepersRatesTest {
     AFTER_A_CLAIM
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void keepersHoldAHubToTheLowerRateThatItSigned(Exit exit) {
-    assertPaysTheLowerRate(exit, true);
+  @Test
+  void keepersHoldAHubToTheLowerRateThatItSigned() {
+    for (Exit exit : Exit.values()) {
+      assertPaysTheLowerRate(exit, true);
+    }
   }
 
   @ParameterizedTest
