@@ -5,8 +5,13 @@
 **Cause.** `ChannelState.hasWithdrawnFor` was false for any channel that is not open. The rules ask it only about open channels, so that mattered only
 to the report.
 
-**Fix.** The condition is gone, so the money is listed as `WITHDRAWN` until the closed channel has paid its proxy.
+**Fix.** The money is listed as `WITHDRAWN` during the claim, and after the close for as long as the ledger keeps a debt from the proxies' payouts.
 
-**Test.** `LoneWithdrawalsTest.moneyThatHasBeenWithdrawnAloneIsNotLockedAgainByAClaim`.
+**A wrong guess.** The first fix listed it so until the proxy was paid. But if the hub's free balance covered the withdrawal, the close pays that much less,
+and the proxy still brings real money. The simulator believed the report, stopped early, and saw a loss in two of 20,000 schedules.
 
-**Cost.** None. As in an open channel, the total that the withdrawal drew on can be negative meanwhile.
+**Tests.** In `LoneWithdrawalsTest`: `moneyThatHasBeenWithdrawnAloneIsNotLockedAgainByAClaim` and
+`aProxyIsLockedAgainOnceACloseHasTakenTheWithdrawalFromTheFreeBalance`.
+
+**What is left.** If the debt is only a part of what was withdrawn, all of those proxies are listed as `WITHDRAWN` until payouts have cleared it. The
+locks then fall short of the totals, for as long as the ledger takes to pay.

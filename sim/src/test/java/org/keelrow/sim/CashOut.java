@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -197,9 +198,7 @@ final class CashOut {
         }
       }
       for (LeaseView lease : host.leases()) {
-        if (lease.locked() != 0
-            && !lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)
-            && !excused.test(lease)) {
+        if (lease.locked() != 0 && !isWithdrawnFromOpenChannels(lease) && !excused.test(lease)) {
           return Optional.of(describe(host, lease));
         }
       }
@@ -211,6 +210,14 @@ final class CashOut {
         .filter(request -> world.plan.isHonest(request.account) && !request.hasEnded())
         .findFirst()
         .map(Object::toString);
+  }
+
+  /** A closed channel pays what is left of a proxy, so that is waited for. */
+  private boolean isWithdrawnFromOpenChannels(LeaseView lease) {
+    IntPredicate closed = hop -> world.chain.channel(lease.terms().channels().get(hop)).closed();
+    return lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)
+        && (lease.left() == null || !closed.test(lease.position() - 1))
+        && (lease.right() == null || !closed.test(lease.position()));
   }
 
   /** A proxy that owes this end nothing may stay for as long as a silent neighbour likes. */

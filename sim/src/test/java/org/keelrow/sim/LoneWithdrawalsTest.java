@@ -146,6 +146,20 @@ class LoneWithdrawalsTest {
   }
 
   @Test
+  void aProxyIsLockedAgainOnceACloseHasTakenTheWithdrawalFromTheFreeBalance() {
+    Hash lease = lend();
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(5 * WINDOW);
+    scene.done(scene.clients.ask(HUB, new Command.CloseChannel(id, "")));
+    world.chain.heldUp = sender -> sender == HUB;
+    world.run(WINDOW + 2);
+    assertThat(channel().closed()).isTrue();
+    LeaseView shown = world.host(HUB).leases().getFirst();
+    assertThat(shown.locked() - shown.withdrawn()).isEqualTo(withdrawnAlone());
+  }
+
+  @Test
   void interestAloneIsWithdrawnOnceItIsOverdue() {
     Hash lease = lend();
     world.host(ALICE).kill();

@@ -262,7 +262,8 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   @Override
   public boolean hasWithdrawnFor(int slot) {
-    return advances.isPaid(slot);
+    // A close with no debt has taken the withdrawal from the free balance, so the proxy still pays.
+    return advances.isPaid(slot) && (!status.closed() || status.lone().debts().of(side) > 0);
   }
 
   @Override
