@@ -1,15 +1,15 @@
-# teller-3: The console's policy form trusts a removed publisher again
+# The console's policy form trusted a removed publisher again
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+**Found by** a model that tested real processes.
 
-**Severity:** wrong answer: a confirmed change of trust is undone. **Takes:** plain use by two people.
+The Policy form was open with `publisher, shipowner`, and a colleague removed `publisher`. Adding `miller` in the form trusted `publisher` again, and a
+forward with $60,000 of collateral opened on its index with no approval. It is a relative of [console-6](console-6.md).
 
-**Promise:** G3, in that a saved removal is undone by somebody who only added another name. The form's list of trusted parties was fixed for the same case. It is a relative of console-6.
+**Cause.** The form sent `trust_publishers` whole, since the API had no edit of that list.
 
-**Steps.** Open the Policy form, which shows `publisher, shipowner`. A colleague removes `publisher` by `keelrow policy --trust-publishers shipowner`. Add `, miller` in the form, and save.
+**Fix.** The API has `add_publishers` and `remove_publishers`, and the form sends only what was edited. The node and the console each use one function for this
+list and for the trusted parties. Reading the list again just before saving would have needed no new field, but would have left a short race.
 
-**Got.** `publisher` is trusted again, and a forward with $60,000 of collateral opens on its index with no approval. In the control the form is opened after the removal.
+**Test.** The browser check's step "a form that has stood open does not trust a publisher again".
 
-**Cause.** `desk.js` sends `trust_publishers` whole, from the form as it was opened. The API has no edit of that list, as `trust` and `distrust` are for parties.
-
-**Runs.** It showed in 2 of 2, and the control held.
+**Cost.** The API has two more fields.

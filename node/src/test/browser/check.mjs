@@ -2,159 +2,11 @@
 // docs/internals/architecture.md says how to run it.
 
 import assert from 'node:assert/strict';
-import { execFileSync } from 'node:child_process';
 import { readFile } from 'node:fs/promises';
-import { createRequire } from 'node:module';
-import { fileURLToPath } from 'node:url';
-import { parseArgs } from 'node:util';
-
-const { chromium } = createRequire(import.meta.url)('playwright-core');
-const { values: options, positionals: consoles } = parseArgs({
-  allowPositionals: true,
-  options: { shots: { type: 'string' }, sources: { type: 'boolean' } },
-});
-assert.equal(consoles.length, 3, 'give the three addresses that "keelrow demo --keep" printed');
-
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
-  args: ['--disable-gpu', '--disable-quic', '--disable-background-networking', '--disable-component-update'],
-});
-const faults = [];
-const run = Date.now().toString(36).slice(-4);
-const month = new Date(Date.now() + 100 * 86_400_000).toISOString().slice(0, 7);
-
-async function api({ origin, hash }, name, query) {
-  const headers = { Authorization: `Bearer ${hash.split('=')[1]}`, 'Content-Type': 'application/json' };
-  const response = await fetch(`${origin}/keelrow.v1.Keelrow/${name}`, { method: 'POST', headers, body: JSON.stringify(query) });
-  assert.equal(response.status, 200, name);
-  return response.json();
-}
-
-const nodeOf = {};
-for (const url of consoles.map((each) => new URL(each))) {
-  (await api(url, 'ListParties', { hosted_only: true })).parties.forEach(({ name }) => (nodeOf[name] = url));
-}
-
-/** Has a party make a request, which must succeed. */
-async function execute(party, id, command) {
-  const result = await api(nodeOf[party], 'Execute', { party, request_id: `${id}-${run}`, ...command });
-  assert.equal(result.outcome, 'DONE', JSON.stringify(result));
-}
-
-async function visit(url) {
-  const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
-  page.on('pageerror', (error) => faults.push(error.stack));
-  page.on('console', (line) => /Content.Security.Policy/i.test(line.text()) && faults.push(line.text()));
-  page.on('request', (sent) => new URL(sent.url()).origin === url.origin || faults.push(`fetched ${sent.url()}`));
-  if (options.sources) {
-    await page.route('**/console/**', (route) =>
-      route.fulfill({ path: fileURLToPath(new URL(`../../main/resources${new URL(route.request().url()).pathname.replace(/\/$/, '/index.html')}`, import.meta.url)) }));
-  }
-  await page.goto(url.href);
-  return page;
-}
-
-async function signIn(party) {
-  const page = await visit(nodeOf[party]);
-  await page.getByLabel('Party', { exact: true }).selectOption(party);
-  await page.waitForFunction((name) => document.title.startsWith(name), party);
-  return page;
-}
-
-const see = (within, text) => within.getByText(text).first().waitFor();
-const press = (within, name) => within.getByRole('button', { name, exact: true }).first().click();
-const follow = (within, name) => within.getByRole('link', { name, exact: true }).first().click();
-const card = (page, name) => page.getByRole('region', { name });
-
-async function fill(page, fields) {
-  for (const [name, value] of Object.entries(fields)) {
-    const field = page.locator(`dialog [name=${name}]`);
-    await (value === true ? field.check() : ['side', 'unit'].includes(name) ? field.selectOption(value) : field.fill(value));
-  }
-}
-
-async function submit(page, verb) {
-  await press(page.locator('dialog'), verb);
-  await page.locator('dialog').waitFor({ state: 'detached' }).catch(async () =>
-    assert.fail(await page.locator('dialog').innerText()));
-}
-
-async function act(within, name, fields = {}, verb = name) {
-  const page = within.page?.() ?? within;
-  await press(within, name);
-  await fill(page, fields);
-  await submit(page, verb);
-}
-
-/** A form that the node doubts stays open, however often it is sent, until its box is ticked. */
-async function insist(page, verb, doubt) {
-  const box = page.locator('dialog');
-  for (const _ of [1, 2]) {
-    await Promise.all([page.waitForResponse('**/GetDoubts'), press(box, verb)]);
-    await see(box, new RegExp(`Nothing was sent, since .*${doubt}`));
-  }
-  await fill(page, { meant: true });
-  await submit(page, verb);
-}
-
-const closeNotices = (page) => page.locator('.notice button').evaluateAll((all) => all.forEach((each) => each.click()));
-
-async function look(page, name, fullPage = true) {
-  await page.getByText('Loading…').first().waitFor({ state: 'detached' });
-  assert.equal(await page.locator('.stale').count(), 0, `${name}: ${await page.locator('.warning').allInnerTexts()}`);
-  assert.doesNotMatch(await page.locator('main').innerText(), /undefined|NaN|\[object/, name);
-  if (options.shots) {
-    await page.evaluate(() => document.querySelector('.notice.good')?.remove());
-    await page.screenshot({ path: `${options.shots}/${name}.png`, fullPage });
-  }
-}
-
-/** Holds back a page's calls of this name, until the function that it returns is called. */
-async function hold(page, name) {
-  let release;
-  const released = new Promise((resolve) => (release = resolve));
-  await page.route(`**/keelrow.v1.Keelrow/${name}`, (route) => released.then(() => route.continue()).catch(() => {}));
-  return release;
-}
-
-/** Waits for a party's first event after a cursor that is of this kind, or passes this test. */
-async function eventAfter(party, after, kind) {
-  for (const end = Date.now() + 30_000; Date.now() < end; await new Promise((resolve) => setTimeout(resolve, 100))) {
-    const { events = [] } = await api(nodeOf[party], 'ListEvents', { party, after, page_size: 1000 });
-    const found = events.find(typeof kind === 'function' ? kind : (event) => event.kind === kind);
-    if (found) return found;
-  }
-  return assert.fail(`${party} has no ${kind} after event ${after}`);
-}
-
-const lastEvent = async (party) => (await api(nodeOf[party], 'GetSummary', { party })).last_event;
-
-/** Renewals push an event out of the latest ten within seconds, so the panel is held at this one. */
-async function seeEvent(page, party, after, kind, text) {
-  const { number } = await eventAfter(party, after, kind);
-  const held = (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), after: number - 1 }) }).catch(() => {});
-  await page.route('**/keelrow.v1.Keelrow/ListEvents', held);
-  await see(card(page, 'Latest events'), text);
-  await page.unroute('**/keelrow.v1.Keelrow/ListEvents', held);
-}
-
-async function step(name, work) {
-  await work();
-  console.log(`ok  ${name}`);
-}
-
-const trade = (peer, reference) => ({
-  side: 'buy', peer, index: 'IRON-ORE-DEMO', publisher: 'publisher', month,
-  lots: '30', unit: 'tonne', price: '24.55', own: '100,000', reference,
-});
-
-async function openContract(page, reference, typed = reference) {
-  await follow(page, 'Desk');
-  await page.getByRole('searchbox').fill(typed);
-  await page.keyboard.press('Enter');
-  await page.waitForURL(/search=/);
-  await follow(card(page, 'Contracts'), reference);
-}
+import {
+  act, api, card, check, closeNotices, execute, fill, follow, hold, insist, lastEvent, look, month, nodeOf, openContract, press, run,
+  see, seeEvent, signIn, step, submit, trade, visit,
+} from './driver.mjs';
 
 async function showsNoLiveFigures(page) {
   assert.doesNotMatch(await page.locator('main').innerText(), /Mark|Matures|runs out/);
@@ -163,7 +15,7 @@ async function showsNoLiveFigures(page) {
 
 const handedOff = {};
 
-try {
+await check(async () => {
   const desk = await signIn('charterer');
   const miller = await signIn('miller');
   const hub = await signIn('london');
@@ -214,13 +66,18 @@ try {
     await see(desk, '+$13,500.00');
     await act(desk, 'Unwind', { lots: '10', price: '25.10' });
     await see(desk, '+$14,500.00');
-    await act(desk, 'Top up', { own: '90,000' });
+    await act(desk, 'Top up', { own: '23,333.33' });
     await see(desk.locator('.tiles'), '$90,000.00');
     await look(desk, 'contract');
     await act(desk, 'Hand off');
     await see(desk, 'Ledger: a pot of');
     await look(desk, 'handed-off');
     [handedOff.lease, handedOff.contract] = await card(desk, 'Path').locator('dd code').allInnerTexts();
+  });
+
+  await step('a contract that is handed off offers no second hand-off', async () => {
+    await desk.getByRole('button', { name: 'Hand off' }).waitFor({ state: 'detached' });
+    await desk.getByRole('button', { name: 'Settle alone' }).waitFor();
   });
 
   await step('a hub finds a lease by the start of either id, and sees who repaid it and when', async () => {
@@ -302,7 +159,7 @@ try {
     await act(miller, 'Reject', { reason: `too high ${run}` });
     await see(desk.locator('.notice.bad'), `too high ${run}`);
     await press(desk.locator('.notice.bad'), 'Close');
-    await see(card(desk, 'Rejected and withdrawn'), `too high ${run}`);
+    await see(card(desk, 'Rejected and withdrawn'), `too high ${run}; the ask was to settle, with this end gaining $43,500.00`);
     await look(desk, 'rejected');
     await follow(desk, 'Desk');
     for (const [page, party, after] of ends) await seeEvent(page, party, after, 'ASK_REJECTED', 'ask rejected');
@@ -361,7 +218,44 @@ try {
     await openContract(desk, `back-${run}`);
     await act(desk, 'Withdraw');
     await see(desk.locator('h1'), 'failed');
+    await see(desk.locator('.notice.bad'), 'not our price');
+    await see(desk.locator('.notice.plain'), 'withdrawn by this end');
     await closeNotices(desk);
+  });
+
+  await step('a top-up adds what is typed, a cut takes it away, and both ends see by how much', async () => {
+    const [page, reference] = [await signIn('charterer'), `more-${run}`];
+    await act(page, 'New trade', trade('miller', reference), 'Open');
+    await act(miller.getByRole('row', { name: reference }), 'Approve');
+    await openContract(page, reference);
+    for (const [verb, own, after, by] of [['Top up', '10,000', '$110,000.00', '+$10,000.00'], ['Cut collateral', '5,000', '$105,000.00', '-$5,000.00']]) {
+      const words = `${after} yours (${by}), $100,000.00 theirs (unchanged)`;
+      await press(page, verb);
+      await fill(page, { own });
+      await see(page.locator('dialog'), words);
+      await look(page, 'collateral', false);
+      await submit(page, verb);
+      await Promise.all([see(page.locator('.notice.good'), words), act(miller.getByRole('row', { name: `${after} theirs (${by})` }), 'Approve')]);
+      await see(page.locator('.tiles'), after);
+    }
+    await page.close();
+  });
+
+  await step('an unwind of too many lots shows no gain, and a withdrawn ask says what it was, in no red', async () => {
+    const page = await signIn('charterer');
+    await openContract(page, `more-${run}`);
+    await press(page, 'Unwind');
+    await fill(page, { lots: '40', price: '25.125' });
+    await see(page.locator('dialog'), 'more lots than the 30 left');
+    assert.doesNotMatch(await page.locator('dialog').innerText(), /For you/);
+    await fill(page, { lots: '10' });
+    await see(page.locator('dialog'), '+$5,750.00');
+    await submit(page, 'Unwind');
+    await act(page, 'Withdraw');
+    await see(page.locator('.notice.plain'), 'withdrawn by this end');
+    assert.equal(await page.locator('.notice.bad').count(), 0);
+    await see(card(page, 'Rejected and withdrawn'), 'the ask was to unwind 10 of the lots at $25.125 a tonne');
+    await page.close();
   });
 
   await step('a new trade that is entered again after a reload is refused', async () => {
@@ -532,6 +426,28 @@ try {
     await see(desk.locator('h1'), 'live');
   });
 
+  await step('a doubt that a line raises stops a file until that line is accepted', async () => {
+    const page = await signIn('tanker-pool');
+    await press(page, 'Import a file');
+    await page.locator('dialog [name=file]').setInputFiles({
+      name: 'blotter.csv',
+      mimeType: 'text/csv',
+      buffer: Buffer.from(['Cancelled trades', 'trade_id,counterparty,side,price,index,month,lots,unit,own_collateral,their_collateral',
+        `${run}-c,shipowner,buy,2400,BOXES-DEMO,${month},10,container,5000,5000`].join('\r\n')),
+    });
+    for (const [accept, refusal] of [['', '--accept-line 1'], ['one', 'is not a list of line numbers'], ['3', '--accept-line 1']]) {
+      await fill(page, { publisher: 'publisher', accept });
+      await press(page, 'Import');
+      await see(page.locator('dialog .warning'), refusal);
+    }
+    await fill(page, { accept: '1' });
+    await submit(page, 'Import');
+    await see(page.locator('.notice.good'), 'Entered: 1 new');
+    const { rows } = await api(nodeOf['tanker-pool'], 'ListBlotter', { party: 'tanker-pool' });
+    assert.deepEqual(rows.map((row) => row.trade_id), [`${run}-c`]);
+    await page.close();
+  });
+
   await step('where is my money, and the statement', async () => {
     await follow(desk, 'Money');
     await see(desk, 'Free at the latest');
@@ -574,6 +490,42 @@ try {
     await submit(page, 'Save');
     await see(page, 'Trading policy: done');
     assert.deepEqual((await api(nodeOf.miller, 'GetSummary', { party: 'miller' })).policy.trusted.parties, ['london']);
+    await page.close();
+  });
+
+  await step('a form that has stood open does not trust a publisher again', async () => {
+    const trust = (...parties) => execute('miller', `publishers-${parties.length}`, { set_policy: { trust_publishers: { parties } } });
+    await trust('publisher', 'shipowner');
+    const page = await signIn('miller');
+    await press(page, 'Policy');
+    await page.locator('dialog[open]').waitFor();
+    await trust('publisher');
+    await fill(page, { publishers: 'publisher, shipowner, athens' });
+    await submit(page, 'Save');
+    await see(page, 'Trading policy: done');
+    const { policy } = await api(nodeOf.miller, 'GetSummary', { party: 'miller' });
+    assert.deepEqual(policy.trust_publishers.parties.toSorted(), ['athens', 'publisher']);
+    await page.close();
+  });
+
+  await step('a form that has stood open does not bring back an old rate', async () => {
+    const offer = async () => (await api(nodeOf.london, 'GetSummary', { party: 'london' })).offer;
+    const page = await signIn('london');
+    await press(page, 'Rate and sizes');
+    await execute('london', 'rate', { publish: { offer: { rate_ppm: 81_000 } } });
+    await fill(page, { most: '19,000,000' });
+    await submit(page, 'Publish');
+    await see(page, 'to $19,000,000.00');
+    assert.equal(Number((await offer()).rate_ppm), 81_000);
+    await page.close();
+  });
+
+  await step('marks with no neighbour are refused by the name of that field', async () => {
+    const page = await signIn('london');
+    await press(page, 'Funding');
+    await fill(page, { below: '1,000', above: '2,000' });
+    await press(page, 'Save');
+    await see(page.locator('dialog .warning'), 'Neighbour: name the one');
     await page.close();
   });
 
@@ -626,19 +578,59 @@ try {
     await page.getByLabel('Token').waitFor();
   });
 
+  await step('an amount is shown as it was read, and one with three decimals or of nothing is refused', async () => {
+    const page = await signIn('charterer');
+    const box = page.locator('dialog');
+    await press(page, 'New trade');
+    await fill(page, { ...trade('miller', ''), price: '24.550', theirs: '50.000' });
+    for (const shown of ['Read as $24.55 a tonne', 'Read as $100,000.00']) await see(box, shown);
+    await press(box, 'Open');
+    await see(box, "Their collateral: '50.000' has too many decimals");
+    await look(page, 'amounts', false);
+    await press(box, 'Back');
+    await follow(page, 'Money');
+    await press(page, 'Transfer');
+    for (const [amount, refusal] of [['50.000', "'50.000' has too many decimals"], ['1.250', "'1.250' has too many decimals"], ['0', 'at least one cent']]) {
+      await fill(page, { to: 'miller', amount });
+      await press(box, 'Transfer');
+      await see(box, refusal);
+    }
+    await fill(page, { amount: '1250' });
+    await see(box, 'Pay $1,250.00 to miller');
+    await submit(page, 'Transfer');
+    await see(page.locator('.notice.good'), 'Pay $1,250.00 to miller: done');
+    await page.close();
+  });
+
   await step('a transfer with a reference, and a redemption that is returned', async () => {
     const page = await signIn('charterer');
     await follow(page, 'Money');
     const before = await lastEvent('charterer');
     await act(page, 'Transfer', { to: 'miller', amount: '12.50', reference: `<b>${run}</b>` });
-    await seeEvent(page, 'charterer', before, (event) => event.payment, `$12.50 from charterer to miller; <b>${run}</b>`);
+    await seeEvent(page, 'charterer', before, (event) => event.payment?.amount === '1250', `$12.50 from charterer to miller; <b>${run}</b>`);
     await act(page, 'Redeem', { amount: '7.25', reference: `home-${run}` });
-    await see(card(page, 'Transfers and redemptions'), `home-${run}`);
+    await see(card(page, 'Open redemptions'), `home-${run}`);
+    await see(page.locator('.tiles > div', { hasText: 'Being redeemed' }), '$7.25');
     const { redemptions } = await api(nodeOf.publisher, 'GetIssuers', { party: 'publisher' });
     const order = { action: 'RETURN', issuer: 'publisher', member: 'charterer', redemption: redemptions.at(-1).number, reason: 'no such account' };
     await execute('publisher', 'return', { sign_order: order });
     await seeEvent(page, 'charterer', before, 'REDEMPTION_RETURNED', `home-${run}; no such account`);
     await see(page, 'No redemption is open.');
+    await page.close();
+  });
+
+  await step('a page that is opened later lists what became of each transfer and redemption', async () => {
+    const page = await signIn('charterer');
+    await follow(page, 'Money');
+    const listed = card(page, 'Transfers and redemptions');
+    await see(listed, 'redemption returned');
+    assert.deepEqual((await listed.locator('.wrap').allInnerTexts()).slice(0, 4).map((text) => text.replace(/; fees .*/, '')), [
+      `$7.25 back to charterer, not paid out by publisher; home-${run}; no such account`,
+      `$7.25 from charterer to publisher; home-${run}`,
+      `$12.50 from charterer to miller; <b>${run}</b>`,
+      '$1,250.00 from charterer to miller',
+    ]);
+    await look(page, 'payments');
     await page.close();
   });
 
@@ -656,6 +648,16 @@ try {
     await seeEvent(page, 'charterer', before, 'COLLATERAL_LOW', "over three quarters of this end's collateral");
     await see(page, 'The fixings use over three quarters of your collateral');
     await see(card(page, 'Positions'), 'up to 79% used');
+    await page.close();
+  });
+
+  await step('every column of the positions fits a screen of 1280 pixels', async () => {
+    const page = await signIn('charterer');
+    await page.setViewportSize({ width: 1280, height: 800 });
+    await see(card(page, 'Positions'), 'up to 79% used');
+    await look(page, 'positions');
+    assert.equal(await card(page, 'Positions').locator('.scroll').evaluate((box) => box.scrollWidth - box.clientWidth), 0);
+    await page.close();
   });
 
   await step("a new trade shows its price and the index, needs a tick for a slip, and ignores the browser's clock", async () => {
@@ -675,10 +677,4 @@ try {
     const { height } = await api(nodeOf.miller, 'GetCutOff', { month });
     assert.ok(Math.abs(terms.forward.cut_off - height) < 1000, `${terms.forward.cut_off} is not near ${height}`);
   });
-
-  assert.deepEqual(faults, []);
-  console.log('No script error, policy violation or outside request.');
-} finally {
-  faults.forEach((fault) => console.error(fault));
-  await browser.close();
-}
+});

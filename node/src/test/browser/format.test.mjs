@@ -5,7 +5,7 @@ import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
 
 const source = await readFile(new URL('../../main/resources/console/format.js', import.meta.url));
-const { readCapEdits, readCount, readDollars, readPercent, readRate, readTrustEdits } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
+const { readCapEdits, readCount, readDollars, readListEdits, readLots, readPercent, readPrice, readRate } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
 
 test('a percentage needs its sign, and is at most 100%', () => {
   assert.equal(readPercent('8.25%'), 82_500n);
@@ -24,8 +24,15 @@ test('an amount is not a percentage, and a count is not an amount', () => {
   assert.throws(() => readCount('$30'));
 });
 
+test('three digits after a point are decimals only in a price a tonne', () => {
+  for (const read of [readDollars, readCount, readPrice('CONTAINER'), readPrice('HALF_DAY'), readLots('TONNE'), readLots('HALF_DAY')]) {
+    for (const slip of ['50.000', '1.500']) assert.throws(() => read(slip), /too many decimals/, slip);
+  }
+  assert.equal(readPrice('TONNE')('10.285'), 1_028_500n);
+});
+
 test('an edited list of the trusted or of caps names only what was edited', () => {
-  assert.deepEqual(readTrustEdits(['kept', 'gone'])('kept, new'), { trust: { parties: ['new'] }, distrust: { parties: ['gone'] } });
+  assert.deepEqual(readListEdits(['kept', 'gone'], 'trust', 'distrust')('kept, new'), { trust: { parties: ['new'] }, distrust: { parties: ['gone'] } });
   assert.deepEqual(readCapEdits({ kept: '100', raised: '100', gone: '100' })('kept=$1.00; raised=2; new=0'),
     { cap: { by_neighbour: { raised: 200n, new: 0n } }, uncap: { parties: ['gone'] } });
 });

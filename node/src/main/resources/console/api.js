@@ -22,13 +22,20 @@ export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 const copies = [''];
 const giveUpOn = (copy) => copies[0] === copy && copies.reverse();
 
-async function send(path, options) {
+/** Calls to a copy that has gone silent would hang, so each copy has a way to end them. */
+const hangUps = new Map([['', new AbortController()]]);
+
+/** The standby when this page was loaded, which is the only one that its security policy lets it call. */
+let standbyAtLoad;
+
+async function send(path, { signal: limit, ...options } = {}) {
   const headers = {
     Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN))}`,
     'Content-Type': 'application/json',
   };
   const [copy] = copies;
-  const response = await fetch(copy + path, { ...options, headers }).catch(() => {
+  const signal = AbortSignal.any([hangUps.get(copy).signal, limit].filter(Boolean));
+  const response = await fetch(copy + path, { ...options, headers, signal }).catch(() => {
     giveUpOn(copy);
     throw new ApiError('UNREACHABLE', 'the node does not answer');
   });
@@ -50,13 +57,26 @@ export async function call(name, query = {}, limitMs = TIME_LIMIT_MS) {
   return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
 }
 
-/** Also learns of the node's other copy, and turns to that if this one does not serve. */
+/**
+ * Also learns of the node's other copy, and turns to that if this one does not serve.
+ * `needsReload` says that the node has a standby which this page cannot call.
+ */
 export async function nodeStatus() {
   const [copy] = copies;
   const node = await call('GetNode', {}, copies.length > 1 ? STATUS_LIMIT_MS : TIME_LIMIT_MS);
-  if (node.standby_api && copies.length === 1) copies.push(node.standby_api);
+  standbyAtLoad ??= node.standby_api;
+  if (standbyAtLoad && copies.length === 1) {
+    copies.push(standbyAtLoad);
+    hangUps.set(standbyAtLoad, new AbortController());
+  }
   if (node.epoch === '0') giveUpOn(copy);
-  return node;
+  else copies.filter((each) => each !== copy).forEach(hangUpOn);
+  return { ...node, needsReload: copy === '' && node.standby_api !== standbyAtLoad };
+}
+
+function hangUpOn(copy) {
+  hangUps.get(copy).abort();
+  hangUps.set(copy, new AbortController());
 }
 
 const recent = new Map();

@@ -2,12 +2,14 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { change, clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPercent, readPrice, size, unitOf } from './format.js';
+import { change, clock, count, dollars, echoDollars, echoPrice, percent, plural, price, readDollars, readLots, readNames, readPercent, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
-  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip, nameOf, peerOf, positionOf, runsOut, sides, unwindGainAt,
+  describe, describeAsk, describeCollateral, describeNewCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip,
+  nameOf, peerOf, positionOf, runsOut, sides, unwindGainAt,
 } from './forward.js';
 import { historyPanel, timeOf } from './history.js';
+import { canHandOff, findLease } from './leases.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
 import { acceptRate, describeRise } from './rates.js';
@@ -40,12 +42,13 @@ export function contractView(party, { id }) {
   ];
 }
 
-function headline(party, contract) {
+async function headline(party, contract) {
+  const lease = contract.phase === 'LIVE' ? await findLease(party, contract.state.lease) : null;
   const forward = contract.terms.forward;
   return [
     html('div', { class: 'heading' },
       html('h1', {}, `${nameOf(contract)}: ${describe(contract)}, with ${peerOf(contract)} `, badge(contract.phase)),
-      actions(party, contract)),
+      actions(party, contract, lease)),
     contract.reason && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
     contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
     contract.dispute &&
@@ -161,19 +164,19 @@ export function asksTable(party, asks) {
   }, 'Nothing waits.'));
 }
 
-function actions(party, contract) {
+function actions(party, contract, lease) {
   const live = contract.phase === 'LIVE';
   const offered = [
     ...(live && contract.terms.forward ? updates(contract) : []),
     ...(live || contract.phase === 'FROZEN' ? [settle(contract)] : []),
-    ...(live ? [reroute(contract), ...exits(contract)] : []),
+    ...(live ? [reroute(contract), ...(canHandOff(lease) ? [handOff(contract)] : []), settleAlone(contract)] : []),
   ];
   return offered.map((form) =>
     action('TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
 }
 
 /** It starts empty: the other end can move the last mark, so that is no price to suggest. */
-const priceField = (contract) => ({ name: 'price', label: `Price a ${unitOf(contract.terms.forward.unit)}` });
+const priceField = ({ terms: { forward: { unit } } }) => ({ name: 'price', label: `Price a ${unitOf(unit)}`, echo: echoPrice(unit) });
 
 /** Ties an ask to the contract as this form shows it. */
 const asSeen = (read, contract) => ({ seen_version: contract.state.version, ...lifetimeIn(read) });
@@ -198,8 +201,13 @@ function updates(contract) {
       about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots, and frees their collateral.`,
       fields: [{ name: 'lots', label: isStrip(contract) ? 'Lots a month' : 'Lots' }, priceField(contract), ...month, lifetimeField()],
       preview(read) {
-        const months = isStrip(contract) && !monthIn(read) ? choices.length : 1;
-        const lots = read('lots', readLots(contract.terms.forward.unit)) * BigInt(months);
+        const { unit } = contract.terms.forward;
+        const chosen = monthIn(read) ? [monthIn(read)] : choices;
+        const held = isStrip(contract) ? now.months.filter((each) => chosen.includes(each.month)).map((each) => each.position) : [now];
+        const asked = read('lots', readLots(unit));
+        const short = held.find((each) => BigInt(each.lots) < asked);
+        if (short) return warning(`That is more lots than the ${size(short.lots, unit)} left.`);
+        const lots = asked * BigInt(held.length);
         const at = priceIn(read, contract);
         return settlementPreview(contract, { lots, at, gain: unwindGainAt(contract, lots, at) });
       },
@@ -208,21 +216,40 @@ function updates(contract) {
         ...asSeen(read, contract),
       }),
     },
-    {
-      verb: 'Top up',
-      about: `The collateral is now ${describeCollateral(now)}.`,
-      fields: [
-        { name: 'own', label: 'Yours afterwards', value: dollars(now.own) },
-        { name: 'theirs', label: 'Theirs afterwards', value: dollars(now.theirs) },
-        lifetimeField(),
-      ],
-      command(read) {
-        const both = [read('own', readDollars), read('theirs', readDollars)];
-        const [buyer, seller] = isBuyer(contract) ? both : both.reverse();
-        return { ...update({ collateral: { buyer, seller } }), ...asSeen(read, contract) };
-      },
-    },
+    collateralForm(contract, 'Top up', 'Add to', 1n),
+    collateralForm(contract, 'Cut collateral', 'Take from', -1n),
   ];
+}
+
+/** Each form moves the collateral in one direction, so that no amount can do the opposite of its button. */
+function collateralForm(contract, verb, label, sign) {
+  const now = positionOf(contract);
+  function next(read) {
+    const [own, theirs] = ['own', 'theirs'].map((side) => read(side, (text) => {
+      const after = BigInt(now[side]) + sign * readDollars(text || '0');
+      if (after < 0n) throw new Error(`is more than the ${dollars(now[side])} that is there`);
+      return after;
+    }));
+    if (own === BigInt(now.own) && theirs === BigInt(now.theirs)) throw new Error('Give an amount for at least one side.');
+    return { own, theirs };
+  }
+  const preview = (read) => describeNewCollateral(contract, next(read));
+  return {
+    verb,
+    about: `The collateral is now ${describeCollateral(now)}.`,
+    fields: [
+      { name: 'own', label: `${label} yours`, echo: echoDollars, hint: '$', optional: true },
+      { name: 'theirs', label: `${label} theirs`, echo: echoDollars, hint: '$', optional: true },
+      lifetimeField(),
+    ],
+    preview,
+    summary: (read) => `${nameOf(contract)} · ${preview(read)}`,
+    command(read) {
+      const { own, theirs } = next(read);
+      const [buyer, seller] = isBuyer(contract) ? [own, theirs] : [theirs, own];
+      return { update: { contract: contract.id, operation: { collateral: { buyer, seller } } }, ...asSeen(read, contract) };
+    },
+  };
 }
 
 function settle(contract) {
@@ -255,15 +282,14 @@ function reroute({ id, stay, accepted_rate_ppm: accepted }) {
   };
 }
 
-const exits = ({ id }) => [
-  {
-    verb: 'Hand off',
-    about: 'Moves the collateral to the ledger, for a fee. The contract goes on, and the interest stops.',
-    command: () => ({ hand_off: { id } }),
-  },
-  {
-    verb: 'Settle alone',
-    about: 'For when the other end is silent. It freezes the contract for good, and pays at maturity by the index.',
-    command: () => ({ freeze: { contract: id } }),
-  },
-];
+const handOff = ({ id }) => ({
+  verb: 'Hand off',
+  about: 'Moves the collateral to the ledger, for a fee. The contract goes on, and the interest stops.',
+  command: () => ({ hand_off: { id } }),
+});
+
+const settleAlone = ({ id }) => ({
+  verb: 'Settle alone',
+  about: 'For when the other end is silent. It freezes the contract for good, and pays at maturity by the index.',
+  command: () => ({ freeze: { contract: id } }),
+});

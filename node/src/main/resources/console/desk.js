@@ -4,7 +4,7 @@ import { call, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, readTrustEdits, size, unitOf } from './format.js';
+import { clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
@@ -68,15 +68,13 @@ function approvals(party) {
 /** Half a day's price in whole cents could be a cent off for the day. */
 const priceIn = (row, field) => (row.by_day ? price(row.by_day[field], 'DAY') : price(row[field], row.unit));
 
+const lotsAt = (row, lots, average) => [size(row[lots], row.unit), row[average] && html('small', {}, `at ${priceIn(row, average)}`)];
+
 async function positions(party) {
   return table((await shared('GetPositions', { party })).positions, {
-    Index: ({ index, month }) => link(index, 'desk', party, { index, month }),
-    Month: (row) => row.month,
-    Unit: (row) => unitOf(row.unit),
-    '>Bought': (row) => size(row.lots_bought, row.unit),
-    '>Bought at': (row) => row.average_bought && priceIn(row, 'average_bought'),
-    '>Sold': (row) => size(row.lots_sold, row.unit),
-    '>Sold at': (row) => row.average_sold && priceIn(row, 'average_sold'),
+    Index: ({ index, month, unit }) => [link(index, 'desk', party, { index, month }), html('small', {}, `${month}, by the ${unitOf(unit)}`)],
+    '>Bought': (row) => lotsAt(row, 'lots_bought', 'average_bought'),
+    '>Sold': (row) => lotsAt(row, 'lots_sold', 'average_sold'),
     '>Net': (row) => size(row.net_lots, row.unit),
     '>Average mark': (row) => row.contracts > 0 && priceIn(row, 'average_mark'),
     '>Latest fixing': (row) => (row.latest_fixing ? priceIn(row, 'latest_fixing') : 'none'),
@@ -114,8 +112,6 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
   });
 }
 
-const readParties = (text) => ({ parties: readNames(text) });
-
 async function policy(party) {
   const { policy: now, trust_used: used } = await call('GetSummary', { party });
   ask(party, {
@@ -126,7 +122,7 @@ async function policy(party) {
       + ` until the limit is reached. ${dollars(used)} of it is at stake or lost.`,
     fields: [
       { name: 'trusted', label: 'Trusted parties', value: now.trusted.parties.join(', '), optional: true },
-      { name: 'limit', label: 'Limit on all that trust approves', value: dollars(now.trust_limit) },
+      { name: 'limit', label: 'Limit on all that trust approves', echo: echoDollars, value: dollars(now.trust_limit) },
       { name: 'publishers', label: 'Publishers that trust may open on', value: now.trust_publishers.parties.join(', '), optional: true },
       { name: 'days', label: 'Most days to maturity', value: count(now.trust_days) },
       { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },
@@ -136,9 +132,9 @@ async function policy(party) {
     ],
     command: ({ changed }) => ({
       set_policy: {
-        ...changed('trusted', readTrustEdits(now.trusted.parties)),
+        ...changed('trusted', readListEdits(now.trusted.parties, 'trust', 'distrust')),
         trust_limit: changed('limit', readDollars),
-        trust_publishers: changed('publishers', readParties),
+        ...changed('publishers', readListEdits(now.trust_publishers.parties, 'add_publishers', 'remove_publishers')),
         trust_days: changed('days', readCount),
         mark_band_ppm: changed('band', readPercent),
         rate_rise_ppm: changed('rise', readPercent),

@@ -37,6 +37,8 @@ function scaled(text, scale) {
   const match = /^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/.exec(text);
   if (!match) throw new Error('is not a number such as 1,250.50');
   const fraction = match[2] ?? '';
+  // As in a file, three digits after a point are decimals only where the unit has that many.
+  if (fraction.length > 2 && scale <= 100n) throw new Error('has too many decimals; write thousands with a comma, as in 50,000');
   const value = BigInt(match[1].replaceAll(',', '') + fraction) * scale;
   const divisor = 10n ** BigInt(fraction.length);
   if (value % divisor !== 0n) throw new Error('has too many decimals');
@@ -51,6 +53,10 @@ export const readPrice = (unit) => (text) => {
 };
 export const readLots = (unit) => (text) => scaled(text, partsOf(unit));
 export const readDollars = readPrice('DAY');
+
+/** What was typed, as it was read. */
+export const echoDollars = (text) => dollars(readDollars(text));
+export const echoPrice = (unit) => (text) => `${price(readPrice(unit)(text), unit)} a ${unitOf(unit)}`;
 
 /** The sign must be typed, since 0.08 could mean either 8% or 0.08%. */
 export function readPercent(text) {
@@ -75,18 +81,22 @@ export const readNames = (text) => text.split(/[\s,]+/).filter(Boolean);
 /** The names that are in one list and not in the other, as the API takes them. */
 const missing = (names, from) => ({ parties: names.filter((name) => !from.includes(name)) });
 
-/** Only what was added to the trusted or taken from them, so that nobody else's change is undone. */
-export const readTrustEdits = (shown) => (text) => {
+/** Only what was added to a list or taken from it, under these two fields, so that nobody else's change is undone. */
+export const readListEdits = (shown, added, removed) => (text) => {
   const typed = readNames(text);
-  return { trust: missing(typed, shown), distrust: missing(shown, typed) };
+  return { [added]: missing(typed, shown), [removed]: missing(shown, typed) };
 };
 
-/** Likewise for a hub's caps, which are shown as a map from names to cents. */
+export const capsText = (caps) => caps.map(([name, cap]) => `${name}=${dollars(cap)}`).join('; ');
+
+export const readCaps = (text) => text.split(';').filter((each) => each.trim()).map((each) => {
+  const [name, amount = ''] = each.split('=');
+  return [name.trim(), readDollars(amount.trim())];
+});
+
+/** As readListEdits, for a hub's caps, which are shown as a map from names to cents. */
 export const readCapEdits = (shown) => (text) => {
-  const typed = Object.fromEntries(text.split(';').filter((each) => each.trim()).map((each) => {
-    const [name, amount = ''] = each.split('=');
-    return [name.trim(), readDollars(amount.trim())];
-  }));
+  const typed = Object.fromEntries(readCaps(text));
   return {
     cap: { by_neighbour: Object.fromEntries(Object.entries(typed).filter(([name, cents]) => `${cents}` !== shown[name])) },
     uncap: missing(Object.keys(shown), Object.keys(typed)),

@@ -42,14 +42,16 @@ function input({ name, value = '', options, type, hint, optional, choices }) {
  * and `read(name, parser)` gives a field's value or throws an error that names the field. `read.changed` gives
  * undefined for a field that was left as it was, so that a form which has stood open undoes nobody else's change.
  * `preview(read)` draws what the form would do, as soon as its fields can be read.
+ * A field for money has `echo(text, read)`, which words what is typed as it will be sent.
  */
 export function dialog(party, { title, about, fields = [], steps, preview }) {
   // A form that had to wait for the node may come after the page has turned, or after its twin.
   if (party !== shownParty || document.querySelector('dialog[open]')) return;
   const output = html('div', { class: 'output', 'aria-live': 'polite' });
   const previewed = html('div', { class: 'output', 'aria-live': 'polite' });
+  const echoes = new Map(fields.filter(({ echo }) => echo).map((field) => [field, html('small', { class: 'echo' })]));
   const controls = html('fieldset', {},
-    fields.map((field) => html('label', { class: field.type }, html('span', {}, field.label), input(field))),
+    fields.map((field) => html('label', { class: field.type }, html('span', {}, field.label), input(field), echoes.get(field))),
     previewed,
     output,
     html('div', { class: 'buttons' },
@@ -78,9 +80,18 @@ export function dialog(party, { title, about, fields = [], steps, preview }) {
     return (type === 'checkbox' ? checked : value) === shown ? undefined : read(name, parse);
   };
 
+  function echoOf({ name, echo }) {
+    try {
+      return read.changed(name) && `Read as ${echo(read(name), read)}`;
+    } catch (error) {
+      return `This ${error.message}`;
+    }
+  }
+
   function oninput({ target }) {
     if (output.contains(target)) return;
     show(output);
+    echoes.forEach((line, field) => show(line, echoOf(field)));
     try {
       show(previewed, preview?.(read));
     } catch {
@@ -105,11 +116,14 @@ export function dialog(party, { title, about, fields = [], steps, preview }) {
   box.showModal();
 }
 
-/** A dialog for the command, or the list of commands, that `command(read)` builds. `done` words its success. */
-export function ask(party, { title, verb, about, fields, preview, command, done }) {
+/**
+ * A dialog for the command, or the list of commands, that `command(read)` builds.
+ * Notices call it by `summary(read)`, and `done` words its success.
+ */
+export function ask(party, { title, verb, about, fields, preview, command, summary = () => title, done }) {
   const send = async (read, output) => {
     const commands = [command(read)].flat();
-    return (await doubtsOf(party, commands, output)) === 'shown' || execute(party, title, commands, done);
+    return (await doubtsOf(party, commands, output)) === 'shown' || execute(party, summary(read), commands, done);
   };
   dialog(party, { title, about, fields, preview, steps: { [verb]: send } });
 }

@@ -66,6 +66,12 @@ export function describeCollateral({ own, theirs }) {
   return `${dollars(own)} yours, ${dollars(theirs)} theirs`;
 }
 
+export function describeNewCollateral(contract, next) {
+  const now = positionOf(contract);
+  const moved = (side) => (BigInt(next[side]) === BigInt(now[side]) ? 'unchanged' : change(BigInt(next[side]) - BigInt(now[side])));
+  return `Set the collateral to ${dollars(next.own)} yours (${moved('own')}), ${dollars(next.theirs)} theirs (${moved('theirs')})`;
+}
+
 /** All that a person must know in order to approve an ask. */
 export function describeAsk(contract, ask) {
   if (contract.state.lease) return describeStep(contract, ask);
@@ -93,7 +99,7 @@ function describeStep(contract, ask) {
   }
   if (operation.collateral) {
     const { buyer, seller } = operation.collateral;
-    return `Set the collateral to ${describeCollateral(sides(contract, buyer, seller))}`;
+    return describeNewCollateral(contract, sides(contract, buyer, seller));
   }
   if (operation.raw) return `Apply the operation ${operation.raw}`;
   return ask.via.length ? `Move to the hubs ${ask.via.map((hub) => hub.name).join(', ')}` : 'Move to other hubs';

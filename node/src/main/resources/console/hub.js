@@ -3,7 +3,7 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readCapEdits, readDollars, readLimit, readPercent, readRate, readSpan, spanText } from './format.js';
+import { capsText, clock, count, dollars, echoDollars, limit, percent, plural, readCapEdits, readCaps, readDollars, readLimit, readPercent, readRate, readSpan, spanText } from './format.js';
 import { action, ask } from './forms.js';
 import { foundLeases, leasesPanel } from './leases.js';
 import { channelsPanel, feeWarning, usable } from './money.js';
@@ -112,11 +112,11 @@ async function limits(party) {
         : `up to ${dollars(policy.match_limit)}, and all with ${percent(policy.match_share_ppm)} of its spare funds`],
       ['Reopens with a hub that is back', policy.reopen ? 'yes' : 'no']),
     html('div', { class: 'buttons' },
-      form('Rate and sizes', offerForm(offer ?? withdrawn)),
+      form('Rate and sizes', offerForm(offer, offer ?? withdrawn)),
       form('Limits', limitsForm(policy, caps)),
       form('Funding', fundingForm(policy)),
       policy.draining
-        ? form('Stop draining', lendAgainForm(offerForm(offer ?? withdrawn)))
+        ? form('Stop draining', lendAgainForm(offerForm(offer, offer ?? withdrawn)))
         : form('Drain', {
           title: 'Drain',
           verb: 'Drain',
@@ -133,12 +133,12 @@ const fundingForm = (policy) => ({
   verb: 'Save',
   about: 'To give a neighbour marks of its own, name it with both. Name it with neither to drop them.',
   fields: [
-    { name: 'match', label: "Match a newcomer's deposit up to", value: dollars(policy.match_limit) },
+    { name: 'match', label: "Match a newcomer's deposit up to", echo: echoDollars, value: dollars(policy.match_limit) },
     { name: 'share', label: 'Share of spare funds for all matches', value: percent(policy.match_share_ppm) },
     { name: 'reopen', label: 'Reopen with a hub that is back', type: 'checkbox', value: policy.reopen },
     { name: 'neighbour', label: 'Neighbour', optional: true },
-    { name: 'below', label: 'Deposit with it below', optional: true },
-    { name: 'above', label: 'Withdraw from it above', optional: true },
+    { name: 'below', label: 'Deposit with it below', echo: echoDollars, optional: true },
+    { name: 'above', label: 'Withdraw from it above', echo: echoDollars, optional: true },
   ],
   command: (read) => ({
     set_policy: {
@@ -153,22 +153,24 @@ const fundingForm = (policy) => ({
 function marksEdit(read) {
   const neighbour = read('neighbour');
   if (!read('below') && !read('above')) return neighbour ? { unfund: { parties: [neighbour] } } : {};
+  if (!neighbour) throw new Error('Neighbour: name the one that these marks are for. The marks for all are under Limits.');
   return { fund: { by_neighbour: { [neighbour]: { low: read('below', readDollars), high: read('above', readDollars) } } } };
 }
 
-const offerForm = (offer) => ({
+/** A withdrawn offer leaves its sizes to the next, but that needs a rate of its own. */
+const offerForm = (offer, sizes) => ({
   title: 'Rate and sizes',
   verb: 'Publish',
   about: 'It is published on the ledger, and applies to new leases and to renewals.',
   fields: [
     { name: 'rate', label: 'Rate a year', hint: '8.25%', value: offer && percent(offer.rate_ppm) },
     { name: 'unusual', label: 'Allow a rate under 0.5% or over 25%', type: 'checkbox' },
-    { name: 'least', label: 'Smallest lease', value: dollars(offer?.least ?? 0) },
-    { name: 'most', label: 'Largest lease', value: offer && dollars(offer.most) },
+    { name: 'least', label: 'Smallest lease', echo: echoDollars, value: dollars(sizes?.least ?? 0) },
+    { name: 'most', label: 'Largest lease', echo: echoDollars, value: sizes && dollars(sizes.most) },
   ],
   command: (read) => ({
     publish: {
-      offer: { rate_ppm: read('rate', readRate(read('unusual'))), least: read.changed('least', readDollars), most: read.changed('most', readDollars) },
+      offer: { rate_ppm: read.changed('rate', readRate(read('unusual'))), least: read.changed('least', readDollars), most: read.changed('most', readDollars) },
     },
   }),
 });
@@ -185,14 +187,15 @@ const limitsForm = (policy, caps) => ({
   title: 'Limits',
   verb: 'Save',
   fields: [
-    { name: 'budget', label: 'Most to lend in all', value: limit(policy.budget), hint: 'no limit', optional: true },
-    { name: 'cap', label: 'Cap for a neighbour', value: limit(policy.neighbour_cap), hint: 'no limit', optional: true },
-    { name: 'low', label: 'Rebalance: deposit below', value: dollars(policy.rebalance_low) },
-    { name: 'high', label: 'Withdraw above (0 is off)', value: dollars(policy.rebalance_high) },
+    { name: 'budget', label: 'Most to lend in all', echo: echoDollars, value: limit(policy.budget), hint: 'no limit', optional: true },
+    { name: 'cap', label: 'Cap for a neighbour', echo: echoDollars, value: limit(policy.neighbour_cap), hint: 'no limit', optional: true },
+    { name: 'low', label: 'Rebalance: deposit below', echo: echoDollars, value: dollars(policy.rebalance_low) },
+    { name: 'high', label: 'Withdraw above (0 is off)', echo: echoDollars, value: dollars(policy.rebalance_high) },
     {
       name: 'caps',
       label: 'Caps by name',
-      value: caps.map(([name, cap]) => `${name}=${dollars(cap)}`).join('; '),
+      echo: (text) => capsText(readCaps(text)),
+      value: capsText(caps),
       hint: 'london=5,000,000; athens=0',
       optional: true,
     },

@@ -76,8 +76,13 @@ const repaymentsPanel = (party, searches, ifEmpty) =>
     ifFull: 'These are the first. Type more of the id.',
   });
 
+/** Null once the party has forgotten it. */
+export const findLease = (party, id) => shared('GetLease', { party, id }).catch((error) => (error.code === 'NOT_FOUND' ? null : Promise.reject(error)));
+
+export const canHandOff = (lease) => ['ACTIVE', 'LEAVING'].includes(lease?.stage);
+
 export function leaseView(party, { id = '' }) {
-  const load = () => shared('GetLease', { party, id }).catch((error) => (error.code === 'NOT_FOUND' ? null : Promise.reject(error)));
+  const load = () => findLease(party, id);
   const form = (role, verb, about, command) =>
     action(role, verb, () => ask(party, { title: `${verb}: lease ${shortId(id)}`, verb, about, command: () => command }));
   async function heading() {
@@ -87,7 +92,7 @@ export function leaseView(party, { id = '' }) {
       html('h1', {}, `Lease ${shortId(id)}`),
       isHub && lease.stage === 'ACTIVE' &&
         form('ADMIN', 'Decline renewal', 'The contract must find other hubs by the deadline, or be handed off.', { decline_renewal: { lease: id } }),
-      ['ACTIVE', 'LEAVING'].includes(lease?.stage) &&
+      canHandOff(lease) &&
         form('TRADING', 'Hand off', 'Moves the collateral to the ledger now, for a fee.', { hand_off: { id } }));
   }
   return [

@@ -123,6 +123,8 @@ function start() {
     try {
       const node = await nodeStatus();
       if (!health.isConnected) return false;
+      // Pending commands outlast a reload, but a form and bad news would not.
+      if (node.needsReload && !document.querySelector('dialog[open], .notice.bad')) location.reload();
       const behind = node.ledger_lag_ms > Math.max(MOST_LAG_MS, MOST_LAG_BLOCKS * node.params.block_ms);
       doubt(!node.ready ? `the node is not ready (${node.waiting_for})` : behind && 'the node is behind the ledger');
       clock.height = Number(node.height);

@@ -2,12 +2,12 @@
 
 import { call, shared, statement } from './api.js';
 import { html } from './dom.js';
-import { clock, dollars, plural, readDollars, shortId, words } from './format.js';
-import { timeOf } from './history.js';
+import { clock, dollars, echoDollars, plural, readDollars, shortId, words } from './format.js';
 import { action, ask } from './forms.js';
+import { timeOf } from './history.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
-import { paymentNote, paymentsPanel } from './payments.js';
+import { paymentNote, paymentsPanels } from './payments.js';
 import { badge, button, gain, link, paged, table, tiles, warning } from './widgets.js';
 
 const EVENTS_SHOWN = 10;
@@ -29,7 +29,7 @@ export const moneyView = (party) => [
           : [clock.relative(lock.back_by), html('small', {}, lock.back_at.replace('T', ' ').replace('Z', ' UTC'))],
       }, 'Nothing is locked.')),
   }),
-  paymentsPanel(party),
+  ...paymentsPanels(party),
   channelsPanel(party, 'full'),
   eventsPanel(party),
 ];
@@ -55,6 +55,7 @@ async function totals(party) {
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
     ['Leaving channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
     ['In handed-off contracts', dollars(summary.in_pots), 'at their stakes'],
+    ['Being redeemed', dollars(ledger.redeeming), 'until an issuer pays or returns it'],
     ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`])];
 }
 
@@ -68,7 +69,7 @@ export function channelsPanel(party, width) {
   const open = () => ask(party, {
     title: 'Open a channel',
     verb: 'Open',
-    fields: [{ name: 'peer', label: 'With' }, { name: 'amount', label: 'Deposit', hint: '$' }],
+    fields: [{ name: 'peer', label: 'With' }, { name: 'amount', label: 'Deposit', echo: echoDollars, hint: '$' }],
     command: (read) => ({ open_channel: { peer: read('peer'), deposit: read('amount', readDollars) } }),
   });
   return panel({
@@ -93,7 +94,7 @@ function channelActions(party, { id: channel, peer }) {
     action('ADMIN', verb, () =>
       ask(party, { title: `${verb}: channel ${channel} with ${peer.name}`, verb, about, fields: [field], command }));
   const move = (verb, about) =>
-    form(verb, about, { name: 'amount', label: 'Amount', hint: '$' },
+    form(verb, about, { name: 'amount', label: 'Amount', echo: echoDollars, hint: '$' },
       (read) => ({ [verb.toLowerCase()]: { channel, amount: read('amount', readDollars) } }));
   return [
     move('Deposit', 'From your ledger account into the channel.'),

@@ -3,7 +3,7 @@
 import { html } from './dom.js';
 import { button } from './widgets.js';
 
-const NOTICE_MS = { good: 5000, warn: 60_000 };
+const NOTICE_MS = { good: 5000, plain: 60_000, warn: 60_000 };
 
 export const clearNotices = () => document.getElementById('notices').replaceChildren();
 

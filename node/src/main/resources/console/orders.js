@@ -6,6 +6,9 @@ import { lastingNotice, notice } from './notices.js';
 const KEPT = 'keelrow.orders';
 const ASK_AGAIN_MS = 2000;
 
+/** How a request ends when its own party takes it back, which is no bad news. */
+const WITHDRAWN = 'withdrawn by this end';
+
 /** What has not ended. An order is one form's commands, which are sent in turn. A reload keeps them. */
 let orders = JSON.parse(sessionStorage.getItem(KEPT) ?? '[]');
 const reloaded = [...orders];
@@ -41,6 +44,7 @@ async function follow(order, wasSent, onPending = () => {}) {
         const { outcome, code, detail } = await attempt({ party, request_id: `${id}/${part}`, ...command }, first, isRepeat);
         if (!orders.includes(order)) return;
         if (outcome === 'DONE') break;
+        if (code === 'REJECTED' && detail === WITHDRAWN) return notice('plain', `${nameOf(order)}: ${WITHDRAWN}.`);
         if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);
         box.firstChild.textContent = caution(`pending (${detail})`);
         onPending();

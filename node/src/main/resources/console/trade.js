@@ -3,7 +3,7 @@
 import { call, list } from './api.js';
 import { show } from './dom.js';
 import { doubtsOf } from './doubts.js';
-import { clock, count, dollars, percent, price, readDollars, readLots, readNames, readPrice, readSpan, size, spanText, unitOf } from './format.js';
+import { clock, count, dollars, echoDollars, echoPrice, percent, price, readDollars, readLots, readNames, readPrice, readSpan, size, spanText, unitOf } from './format.js';
 import { caller, dialog } from './forms.js';
 import { runsOut } from './forward.js';
 import { execute } from './orders.js';
@@ -46,10 +46,10 @@ export async function newTrade(party) {
     { name: 'life', label: 'Matures in', hint: 'three days after the month', optional: true },
     { name: 'lots', label: 'Lots a month' },
     { name: 'unit', label: 'Unit (a lot is 1,000 tonnes)', options: ['day', 'tonne', 'container'] },
-    { name: 'price', label: 'Price of one unit', hint: '$' },
+    { name: 'price', label: 'Price of one unit', echo: (text, read) => echoPrice(unitIn(read))(text), hint: '$' },
     { name: 'reference', label: 'Reference', hint: 'both ends see it', optional: true },
-    { name: 'own', label: 'Your collateral', hint: 'the most that you can lose' },
-    { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
+    { name: 'own', label: 'Your collateral', echo: echoDollars, hint: 'the most that you can lose' },
+    { name: 'theirs', label: 'Their collateral', echo: echoDollars, hint: 'the same as yours', optional: true },
     VIA,
     lifetimeField(),
   ];
@@ -86,9 +86,11 @@ async function readTrade(read) {
   return { peer: read('peer'), terms: { forward: { ...forward, cut_off: height } }, route: { via: read('via', readNames) } };
 }
 
+const unitIn = (read) => (read('unit') === 'day' && /\.50*$/.test(read('lots')) ? 'HALF_DAY' : read('unit').toUpperCase());
+
 function readForward(read) {
   const buying = read('side') === 'buy';
-  const unit = read('unit') === 'day' && /\.50*$/.test(read('lots')) ? 'HALF_DAY' : read('unit').toUpperCase();
+  const unit = unitIn(read);
   const own = read('own', readDollars);
   const theirs = read('theirs') ? read('theirs', readDollars) : own;
   return {

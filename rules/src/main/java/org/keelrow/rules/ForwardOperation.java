@@ -5,6 +5,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Refusal;
 
 /** An update to a freight forward. Prices are in cents a lot. */
@@ -24,6 +25,17 @@ public sealed interface ForwardOperation extends Writable {
 
   default Blob toBlob() {
     return new Blob(encode());
+  }
+
+  default String describe(LotUnit unit) {
+    return switch (this) {
+      case Mark mark -> "mark at " + unit.quote(mark.price());
+      case Unwind unwind ->
+          "unwind " + unit.size(unwind.lots()) + " of the lots at " + unit.quote(unwind.price());
+      case Collateral next ->
+          "set the buyer's collateral to %s and the seller's to %s"
+              .formatted(Amounts.dollars(next.buyer()), Amounts.dollars(next.seller()));
+    };
   }
 
   /** A mark to market, which moves no cash. */

@@ -63,6 +63,11 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
+  public String describe(Blob params, Blob operation) {
+    return ForwardOperation.of(operation).describe(terms(params).unit());
+  }
+
+  @Override
   public Amounts stakes(Blob params, Blob state) {
     return ForwardState.of(state).stakes(terms(params));
   }

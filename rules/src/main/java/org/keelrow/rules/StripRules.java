@@ -70,6 +70,13 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
+  public String describe(Blob params, Blob operation) {
+    StripOperation asked = StripOperation.of(operation);
+    return asked.operation().describe(terms(params).first().unit())
+        + (asked.month() == null ? "" : " in " + asked.month());
+  }
+
+  @Override
   public Amounts stakes(Blob params, Blob state) {
     return StripState.of(state).whole().stakes(terms(params).first());
   }

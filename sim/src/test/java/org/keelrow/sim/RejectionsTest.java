@@ -11,11 +11,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardOperation;
 
 /** What each end is left knowing of an ask that was rejected or withdrawn. */
 class RejectionsTest {
@@ -44,6 +46,50 @@ class RejectionsTest {
     world.wires.gates.clear();
     assertThat(scene.ended(settle).outcome)
         .isEqualTo(new Reply.Failed(Refusal.REJECTED, "the other end refused it: too high"));
+  }
+
+  @Test
+  void eachEndsEventSaysWhatWasAsked() {
+    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(contract, ask)));
+    world.run(1);
+    assertThat(rejections(ALICE))
+        .containsExactly(
+            "withdrawn by this end; the ask was to settle, with this end gaining $0.05");
+    assertThat(rejections(BOB))
+        .containsExactly(
+            "the other end gave it up; the ask was to settle, with this end losing $0.05");
+  }
+
+  @Test
+  void theLongestReasonLeavesAnEventThatCanBeRead() {
+    Clients.Request open = scene.askForForward(3 * LEASE, Scene.STAKE);
+    world.run(1);
+    Event invited = events(BOB, Event.Kind.APPROVAL_NEEDED).getLast();
+    Hash forward = invited.subject();
+    scene.done(scene.clients.ask(BOB, new Command.Decide(forward, invited.amount(), true)));
+    scene.done(open);
+    var more = new ForwardOperation.Collateral(2 * Scene.STAKE, 2 * Scene.STAKE);
+    scene.clients.ask(ALICE, new Command.Update(forward, more.toBlob()));
+    world.run(1);
+    long topUp = events(BOB, Event.Kind.APPROVAL_NEEDED).getLast().amount();
+    String reason = "é".repeat(Command.Decide.MAX_REASON / 2);
+    scene.done(scene.clients.ask(BOB, new Command.Decide(forward, topUp, false, reason)));
+    world.run(1);
+    scene.restart(ALICE);
+    assertThat(rejections(ALICE))
+        .singleElement()
+        .asString()
+        .contains(reason + "; the ask was to set the buyer's collateral");
+  }
+
+  private List<String> rejections(int account) {
+    return events(account, Event.Kind.ASK_REJECTED).stream().map(Event::text).toList();
+  }
+
+  private List<Event> events(int account, Event.Kind kind) {
+    List<Event> all = new ArrayList<>();
+    world.host(account).views().events(0, all::add);
+    return all.stream().filter(event -> event.kind() == kind).toList();
   }
 
   @Test

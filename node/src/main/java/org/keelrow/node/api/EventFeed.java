@@ -71,7 +71,10 @@ record EventFeed(Host host, Names names) {
         new Page(query.getPageSize())
             .visitor(
                 Event::number,
-                event -> event.height() >= height && subjects.has(event.subject()),
+                event ->
+                    event.height() >= height
+                        && subjects.has(event.subject())
+                        && (!query.getPaymentsOnly() || event.payment() != null),
                 event -> page.addEvents(mapping.show(event)));
     range.readOn(
         views,

@@ -2,7 +2,9 @@ package org.keelrow.protocol.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -87,6 +89,13 @@ public final class Out {
 
   public Out text(String value) {
     return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** As many whole characters of a text as fit in so many bytes. */
+  public static String fitted(String text, int mostBytes) {
+    ByteBuffer fitting = ByteBuffer.allocate(mostBytes);
+    StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(text), fitting, true);
+    return StandardCharsets.UTF_8.decode(fitting.flip()).toString();
   }
 
   /** An enum constant by position, so constants of a stored enum are only ever appended. */

@@ -118,6 +118,11 @@ public interface ContractRules {
     return null;
   }
 
+  /** What a valid operation does, in a few words that follow "the ask was to". */
+  default String describe(Blob params, Blob operation) {
+    return "update the contract";
+  }
+
   /** How the operation is agreed. */
   Manner manner(Blob operation);
 

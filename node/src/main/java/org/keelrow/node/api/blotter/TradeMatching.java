@@ -1,9 +1,5 @@
 package org.keelrow.node.api.blotter;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +11,7 @@ import org.keelrow.api.Maturity;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -359,10 +356,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
         found.isEmpty()
             ? "no trade with " + String.join("; ", differences(trade, offer))
             : String.join("; ", found);
-    // The encoder stops at the last whole character that fits.
-    ByteBuffer fitting = ByteBuffer.allocate(Command.Decide.MAX_REASON);
-    UTF_8.newEncoder().encode(CharBuffer.wrap(DIFFERS + words), fitting, true);
-    return UTF_8.decode(fitting.flip()).toString();
+    return Out.fitted(DIFFERS + words, Command.Decide.MAX_REASON);
   }
 
   private TradeNote differs(TradeNote note, Hash contract, String differences) {

@@ -106,11 +106,11 @@ final class CommandMapping {
       case DEPOSIT ->
           new Command.Deposit(
               Inputs.index("channel", request.getDeposit().getChannel()),
-              Inputs.positive("amount", request.getDeposit().getAmount()));
+              Inputs.payment("amount", request.getDeposit().getAmount()));
       case WITHDRAW ->
           new Command.Withdraw(
               Inputs.index("channel", request.getWithdraw().getChannel()),
-              Inputs.positive("amount", request.getWithdraw().getAmount()));
+              Inputs.payment("amount", request.getWithdraw().getAmount()));
       case CLOSE_CHANNEL ->
           new Command.CloseChannel(
               Inputs.index("channel", request.getCloseChannel().getChannel()),
@@ -121,7 +121,7 @@ final class CommandMapping {
       case TRANSFER ->
           new Command.Transfer(
               other("to", request.getTransfer().getTo(), account, names),
-              Inputs.positive("amount", request.getTransfer().getAmount()),
+              Inputs.payment("amount", request.getTransfer().getAmount()),
               Inputs.text("reference", request.getTransfer().getReference(), Payment.MAX_TEXT));
       case REDEEM -> IssuerMapping.read(request.getRedeem(), names);
       case SIGN_ORDER -> IssuerMapping.read(request.getSignOrder(), names);

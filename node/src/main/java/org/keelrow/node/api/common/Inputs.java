@@ -45,6 +45,12 @@ public final class Inputs {
     return cents(field, value);
   }
 
+  /** Money that is to move. */
+  public static long payment(String field, long cents) {
+    require(cents > 0, field + " must be at least one cent");
+    return cents(field, cents);
+  }
+
   public static long positive(String field, long value) {
     return range(field, value, 1, In.MAX_CENTS);
   }

@@ -20,7 +20,7 @@ public final class IssuerMapping {
   public static Command read(RedeemFunds asked, Names names) {
     return Command.ToIssuer.redeem(
         names.account("issuer", asked.getIssuer()),
-        Inputs.positive("amount", asked.getAmount()),
+        Inputs.payment("amount", asked.getAmount()),
         Inputs.text("reference", asked.getReference(), Payment.MAX_TEXT));
   }
 

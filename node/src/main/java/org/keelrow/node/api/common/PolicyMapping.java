@@ -1,5 +1,6 @@
 package org.keelrow.node.api.common;
 
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +32,23 @@ public final class PolicyMapping {
     PartyPolicy.Builder change = edit.toBuilder();
     if (edit.hasTrust() || edit.hasDistrust()) {
       Inputs.require(!edit.hasTrusted(), "give trusted, or trust and distrust, but not both");
-      Set<Integer> trusted = new LinkedHashSet<>(policy.trading().trusted());
-      trusted.addAll(names.accounts("trust", edit.getTrust().getPartiesList()));
-      for (String party : edit.getDistrust().getPartiesList()) {
-        Inputs.require(
-            trusted.remove(names.account("distrust", party)),
-            party + " is not among the trusted, so nothing was changed");
-      }
-      change.getTrustedBuilder().addAllParties(trusted.stream().map(names::nameOf).toList());
+      change.setTrusted(
+          edited(
+              policy.trading().trusted(),
+              names.accounts("trust", edit.getTrust().getPartiesList()),
+              names.accounts("distrust", edit.getDistrust().getPartiesList()),
+              names));
+    }
+    if (edit.hasAddPublishers() || edit.hasRemovePublishers()) {
+      Inputs.require(
+          !edit.hasTrustPublishers(),
+          "give trust_publishers, or add_publishers and remove_publishers, but not both");
+      change.setTrustPublishers(
+          edited(
+              policy.trustLimits().publishers(),
+              names.accounts("add_publishers", edit.getAddPublishers().getPartiesList()),
+              names.accounts("remove_publishers", edit.getRemovePublishers().getPartiesList()),
+              names));
     }
     if (edit.hasCap() || edit.hasUncap()) {
       Inputs.require(!edit.hasCaps(), "give caps, or cap and uncap, but not both");
@@ -69,6 +79,20 @@ public final class PolicyMapping {
       change.setFunding(funding);
     }
     return change.build();
+  }
+
+  private static PartyPolicy.Parties edited(
+      Collection<Integer> now, List<Integer> added, List<Integer> removed, Names names) {
+    Set<Integer> trusted = new LinkedHashSet<>(now);
+    trusted.addAll(added);
+    for (int party : removed) {
+      Inputs.require(
+          trusted.remove(party),
+          names.nameOf(party) + " is not among the trusted, so nothing was changed");
+    }
+    return PartyPolicy.Parties.newBuilder()
+        .addAllParties(trusted.stream().map(names::nameOf).toList())
+        .build();
   }
 
   public static Policy change(Policy policy, PartyPolicy edit, Names names) {

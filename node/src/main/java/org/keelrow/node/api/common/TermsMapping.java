@@ -97,7 +97,7 @@ public final class TermsMapping {
                   Inputs.given("buyer", collateral.hasBuyer(), collateral.getBuyer()),
                   Inputs.given("seller", collateral.hasSeller(), collateral.getSeller()))
               .toBlob();
-      case PAY -> new BalancePayment(Inputs.positive("pay", operation.getPay())).toBlob();
+      case PAY -> new BalancePayment(Inputs.payment("pay", operation.getPay())).toBlob();
       case RAW -> Inputs.blob("raw", operation.getRaw(), Step.MAX_OPERATION);
       case KIND_NOT_SET -> throw ApiError.invalid("an update needs an operation");
     };
