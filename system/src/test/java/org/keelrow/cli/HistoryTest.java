@@ -96,8 +96,7 @@ class HistoryTest extends OnAMachineTestBase {
 
   /** Nothing of the contract is packed sooner. */
   private void awaitTheEndOfMandates() throws Exception {
-    var calls = calls();
-    Callable<Long> height = () -> calls.getLedger(LedgerQuery.getDefaultInstance()).getHeight();
+    Callable<Long> height = () -> calls().getLedger(LedgerQuery.getDefaultInstance()).getHeight();
     long end = height.call() + new Margins(QUICK).mandate();
     while (height.call() < end) {
       long next = Math.min(end, height.call() + QUICK.lease());
