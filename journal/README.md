@@ -132,6 +132,7 @@ is a measurement, investigation or review, which decides no design.
 
 - [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
 - [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
+- [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
 - [old-papers](old-papers.md): Old papers in the simulator. **Current.**
 - [one-market](one-market.md): One market for trust, tokens and people. **Current.**
 - [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
@@ -187,7 +188,7 @@ is a measurement, investigation or review, which decides no design.
 
 ## Testing and reviews
 
-- [open-bugs](open-bugs.md): Fixes that were begun, and leads. **Record.**
+- [open-bugs](open-bugs.md): What fixes left open, and leads. **Record.**
 - [manual](manual.md): Guides by task, and references that a test holds to the source. **Current.**
 - [quick-suite](quick-suite.md): Where the suite spent its 24 minutes, and how its tests now run side by side. **Current.**
 - [simulator](simulator.md): Simulating the real state machines against cheats. **Current.**

@@ -1,23 +1,31 @@
-# Fixes that were begun, and leads
+# What fixes left open, and leads
 
-[The README](../README.md#known-issues) lists the open bugs. These patches in [unfinished](unfinished) are work on them that is not in the product.
-
-| patch | bugs | how far it got |
-|---|---|---|
-| `claims-and-packing` | seam-1, seam-2, seam-4, sleep-1, quorum-1 | The five scripts and the simulator's tests passed. The controls and the tests on networks were not run, and no test was seen to fail without it. Bringing back packed records has no test. Several mutations quote code that it moves, and it changes tests that need a second reader. It has a design for caveat-9. |
-| `sleepers` | caveat-11, caveat-1, caveat-2 | Pricing by the highest term passes in the simulator, and its script was not run. Notices that keepers send pass there too, but **both scripts still show their bugs on real processes**, for a cause that was not found. They also break five tests, and let a lying keeper cost its owner a cent a contract. |
-| `limit-4` | limit-4 | Its tests pass, and two fail without it. Its script needs `nft`, and proved nothing. |
-| `keepers` | What a member can send to a keeper | A draft, with no known results. |
-| `added-interest` | caveat-3, caveat-4 | A draft, with no known results. It also has the pages of the fixed bugs about prices and dates. |
-| `files` | caveat-5, caveat-10, caller-4 to 6, caller-10, caller-11 | The seven scripts and their controls held, and its test fails without it. The linters and the tests on networks were not run, and the console lacks its new options. |
+[The README](../README.md#known-issues) lists the open bugs. Models found all that is on this page.
 
 ## Leads
 
-Models found these by reading, and none has been run.
+| lead | state |
+|---|---|
+| A `keeper serve` line can name another's log, since it has no signature by the log's key. | By reading |
+| One guest's slow keepers can hold up other guests' history. | By reading |
+| Three guests' downloads at once may hold over 250 MB of a keeper's heap, and a guest's 72 peers may each pin two uploads. | By reading |
+| A keeper's file of guests drops half a character of a guest's own host name. | Shown in a direct call |
+| Seed 1423 of the standby's simulator fails with "no progress with takeover 1". | Seen once, not traced |
+| A hub of 0.7.0's kept folder waited two minutes to load its parties, with a load of 400 on 32 cores. | Seen twice in one run, and not at a load of 200 |
+| The demo stopped with "this party has no lease" after its hand-off, at that load too. | Seen once |
+| No open finished for 38 s while two sites were cut from each other and one had restarted. | Seen once |
+| With 30% of packets lost at one site, opens stall everywhere for up to 30 s. | Seen |
+| The Java client's watch for silence ignores a connection that fell back to HTTP/1.1. | By reading |
+| A flipped hex digit of a signing key passes `backup`. | By reading |
+| `standby` does not copy the node's proxy. | By reading |
+| The command line of 0.7.0 cannot send a collateral of 0 to a node of 0.8.0. | Seen once |
+| A link with another name defeats `restore`. | Did not show, since `backup` refuses the path |
+| A number past 2^62 in a keeper's packet, and a segment's number of 19 digits. | Shown in tests, and fixed |
+| Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
 
-- A note that `recover` wrote stays final beside a standby, so [twin-13](bugs/twin-13.md) may recur after it.
-- The keepers' simulator became a little less strict with [the rule about notes](what-a-note-proves.md). It does not check why a first start was refused,
-  and it forgives a lost save wherever `mayLoseSaves` is true, which is now more often.
-- A crash in `keeper use`, between the config and the note, leaves a first start that needs `recover`.
-- An absolute path through a link with another name may still defeat `restore`.
-- A cheat can pose as keepers that are switched off, and so lift [an upgrade's hold](holding-an-upgrade.md).
+## Checks that are not built or run
+
+- A keeper on a line of 2 Mbit/s during an exit, and kills in the middle of `replica replace`.
+- A seeded test of the operator's procedures in random order.
+- One function for a channel's target and one gate for locked money, with their bounds asserted in the simulator.
+- A cheat or a mass exit during a partition between sites.

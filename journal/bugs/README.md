@@ -5,6 +5,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 ## Bugs of 0.7.0
 
 - [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
+- [a-second-majority](a-second-majority.md): An election during `replica remove` could leave two majorities, and lose confirmed entries.
+- [caller-1](caller-1.md): caller-1: after a top-up, `COLLATERAL_LOW` never came again.
 - [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
 - [caller-3](caller-3.md): A far mark needed no yes, and then turned the other guards off.
 - [caller-4](caller-4.md): caller-4: a second title line undid `Cancelled trades`.
@@ -15,24 +17,44 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [caller-10](caller-10.md): caller-10: a size's unit was dropped.
 - [caller-11](caller-11.md): caller-11: a counterparty's reference stopped `bulk approve`.
 - [caller-12](caller-12.md): Trust opened a month whose price was known.
+- [caveat-1](caveat-1.md): A desk that switched off after signing gave the other end a free option.
+- [caveat-2](caveat-2.md): Hubs extended a settled contract's lease for 17 days if its ends switched off.
 - [caveat-3](caveat-3.md): The second end could run up the first end's interest by re-routing.
 - [caveat-4](caveat-4.md): A token's unwinds cost interest that its limit did not count.
 - [caveat-5](caveat-5.md): caveat-5: rows with remarks such as `Client cancelled` opened.
 - [caveat-8](caveat-8.md): An open at a tenth of the index needed no yes.
 - [caveat-9](caveat-9.md): Keepers were not shown an end's last accepted mark.
 - [caveat-10](caveat-10.md): caveat-10: `25-Dec-01` was read with its day first, whatever order was stated.
+- [caveat-11](caveat-11.md): A hub could undo a complete renewal at a lower rate.
 - [caveat-12](caveat-12.md): A rejected settlement kept a frozen contract from thawing.
+- [caveat-13](caveat-13.md): caveat-13: `--unfund` emptied a hub's side of a channel that was in use.
 - [chain-1](chain-1.md): Newcomers that restarted during `replica admit` stopped the ledger for good.
 - [chain-2](chain-2.md): `ledger verify` rejected an honest ledger that had an added kind of contract.
+- [chain-3](chain-3.md): After a change of replicas, commands went by a config's first list.
 - [chain-4](chain-4.md): A newcomer that died while it copied blocked every later change of replicas.
+- [chain-5](chain-5.md): `replica remove` counted a new replacement as having served for 14 days.
 - [chain-6](chain-6.md): The leader's death during `replica remove` stopped the ledger.
 - [chain-7](chain-7.md): One wrong clock pruned the archive.
+- [chain-8](chain-8.md): A node behind a line of 2 Mbit/s never got a large directory.
+- [chain-9](chain-9.md): A replica behind a line of 3 Mbit/s was sent the same part of a snapshot for ever.
+- [chain-10](chain-10.md): A replica copied a lost file of its archive until its disk was full.
 - [chain-11](chain-11.md): `replica admit` seated replicas that lacked the ledger's rules.
 - [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
 - [ci-6](ci-6.md): A test of host names found its port taken.
+- [console-3](console-3.md): An amount typed as `50.000` was sent as $50.00.
 - [console-4](console-4.md): The worst settlement had the weakest warning.
 - [console-5](console-5.md): New trade did not check its price.
+- [console-6](console-6.md): A form that was left open brought back an old rate.
+- [console-7](console-7.md): "Top up" could cut the collateral without saying so.
+- [console-8](console-8.md): What became of a redemption or transfer could not be seen.
+- [console-9](console-9.md): Small faults in the console's words and buttons.
+- [console-takeover](console-takeover.md): An open console did not follow a takeover.
+- [gauge-1](gauge-1.md): gauge-1: a trading token opened at ten times the index, by a blotter or in two steps.
 - [gauge-2](gauge-2.md): One operator split the ledger with `replica replace`, and members followed it.
+- [gauge-3](gauge-3.md): gauge-3: trust opened a month that had ended, if its last dates had no value.
+- [gauge-4](gauge-4.md): gauge-4: the repeat of a done command was taken for a slip once the index had moved.
+- [gauge-5](gauge-5.md): gauge-5: a strip that the nodes settled by the index was shown as settled by agreement.
+- [gauge-6](gauge-6.md): gauge-6: trust sold at $0 while its publisher had posted nothing.
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
@@ -42,10 +64,27 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [limit-4](limit-4.md): limit-4: keepers were ready before they had the history.
 - [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
 - [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
+- [limit-9](limit-9.md): A replica whose open log file was deleted looked healthy, and exited at the next election.
 - [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
+- [lone-1](lone-1.md): lone-1: a hub with marks could not withdraw alone from a sleeper, and closed its channel.
+- [lone-2](lone-2.md): lone-2: two newcomers drew 95% of a hub's account into matches.
+- [lone-3](lone-3.md): lone-3: a hub that was back did not refill the channel that a trader reopened.
+- [lone-4](lone-4.md): lone-4: a transfer could spend a channel's fee reserve during a withdrawal.
+- [lone-5](lone-5.md): lone-5: a stake in a half-signed version was reported as free.
+- [lone-6](lone-6.md): lone-6: with the usual marks, a hub answered a reopened channel of $1 with $20,000,000.
+- [lone-7](lone-7.md): lone-7: a hub never left a dead neighbouring hub while its traders slept.
+- [lone-9](lone-9.md): lone-9: a hub that caught a stale lone withdrawal kept the cheat's channel open.
+- [lone-10](lone-10.md): lone-10: a claim made money that a hub had withdrawn alone look locked again.
+- [lone-11](lone-11.md): lone-11: `--unfund` emptied a hub's side of a channel that another hub had opened.
+- [lone-12](lone-12.md): lone-12: a newcomer that came while the hub had no offer was never matched.
 - [member-1](member-1.md): member-1: keepers saved for a node's parties past the hundredth, and did not defend them.
 - [member-2](member-2.md): A backup with absolute paths in its config could not be restored.
+- [member-5](member-5.md): member-5: a keeper that a member had left was never ready after its next restart.
+- [member-7](member-7.md): After the ledger had moved, a new backup restored a node that could not find it.
+- [member-8](member-8.md): `keys new-identity` gave up after a minute, and cut a large node's parties off.
 - [member-10](member-10.md): A restored node kept the lost machine's address.
+- [porter-2](porter-2.md): porter-2: a decision of `recover` stayed in force while the standby went on.
+- [porter-3](porter-3.md): porter-3: `backup` reported success with damaged keys, and `restore` never brought the node back.
 - [quorum-1](quorum-1.md): A packed lease paid out a second time.
 - [quorum-2](quorum-2.md): Segments were checked only in the page cache.
 - [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
@@ -62,12 +101,16 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sleep-4](sleep-4.md): A hub's decline was sent once, and a failed move was not tried again.
 - [sleep-5](sleep-5.md): A waking first end paid a new rate for the days that it had slept.
 - [sleep-6](sleep-6.md): A second end that had missed a lower rate would not sign the close.
+- [sleep-7](sleep-7.md): sleep-7: depositing what `MANDATE_SHORT` asked for did not make the next mandate whole.
 - [spec-1](spec-1.md): spec-1: a guest's forged answers drowned a hub's true one.
 - [spec-2](spec-2.md): spec-2: one frame of small writes killed a member's keepers, at every start.
 - [spec-3](spec-3.md): Preflights with no token ran a node out of memory.
 - [spec-4](spec-4.md): A card that `replica admit` refused kept a replica's rights.
 - [spec-5](spec-5.md): One frame of pings killed a hub's node.
+- [spec-6](spec-6.md): spec-6: a copy from a peer ignored the quota, and filled the keeper's disk.
+- [spec-7](spec-7.md): spec-7: keepers that a guest named could fill a keeper's memory for buffers.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
+- [tape-2](tape-2.md): tape-2: after a restart, money stayed locked past the height that the node gave.
 - [teller-1](teller-1.md): After any standstill of the ledger, `keelrow events` gives every earlier event a wrong time, for good.
 - [teller-2](teller-2.md): After 90 days, the exact repeat of a done payment is `FAILED`, as "used for a different request".
 - [teller-3](teller-3.md): The console's policy form trusts a removed publisher again.
@@ -77,11 +120,13 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [twin-4](twin-4.md): A replaced copy answered about tokens and the audit trail from its old state.
 - [twin-5](twin-5.md): A client with both addresses went to a replaced copy that answered first.
 - [twin-8](twin-8.md): A standby gave final answers from its old file of tokens.
+- [twin-9](twin-9.md): After a change of replicas, a new standby never reached the ledger.
 - [twin-10](twin-10.md): An agent ran any JVM flags that it was sent.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
 - [wild-4](wild-4.md): A slow clock made a forward mature late.
 - [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.
+- [wild-7](wild-7.md): With a round trip of just over a second, a payment stayed unsigned for minutes.
 - [yield-1](yield-1.md): yield-1: a starting copy could fence the copy that had just beaten it.
 
 ## Bugs of 0.6.0, by kind
