@@ -14,12 +14,17 @@ last upgrade. These options were weighed by reading, and only the last was built
 
 ## Who counts as defended
 
-The ledger does not know an absent member's keepers. It does see which accounts each follower asks for. So a party that has had a channel needs three
-followers besides its node, since any three keepers include one of each quorum that saves.
+A party that has had a channel counts only by proof. Its node, under the identity that the ledger lists, names the keepers in its open log, and a
+majority of those follow a replica. For a party that is away there is no proof, so an operator must name it.
 
-Anyone can follow an account, so a cheat could pose as three keepers. It cannot silence the true ones, which go on dialling with the old greeting. So
-while any such process has dialled in the last ten seconds, no party whose node is away counts as defended. Two cases are left: a cheat poses as keepers that
-are switched off, or as those of a node that runs and so reports them missing. A stranger can prolong the hold, until an operator names the absent.
+| option | verdict |
+|---|---|
+| Any three followers of the account, while no old process dials | Built first, and wrong. [Former keepers still follow](bugs/porter-1.md), and so can a cheat. |
+| Keepers drop the accounts of nodes that have left | A keeper that was off during the change never learns of it, and a cheat would not obey. |
+| Keepers show a list that the log's key signed | An old list is signed too, and the ledger knows no log's key. |
+| Members publish their keepers on the ledger | It could spare a later upgrade the names. No release so far has done it, so it proves nothing now. |
+| The node names the keepers in its config | An old backup names former keepers, and a fresh edit names empty ones. |
+| The node names the keepers in its open log | Chosen. |
 
 ## When it applies
 

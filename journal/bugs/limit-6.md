@@ -8,7 +8,6 @@ replicas' first block, and not from the new edition.
 
 **Fix.** The ledger [makes no block](../holding-an-upgrade.md) after an upgrade until every member's keepers follow it, or an operator names the member.
 
-**Test.** `UpgradeTest.noBlockIsMadeUntilEachMembersKeepersFollowOrItIsNamed` and `AttendanceTest`.
+**Test.** `UpgradeTest.noBlockIsMadeUntilEachAbsentMemberIsNamedWhoeverFollowsItsAccount` and `AttendanceTest`.
 
-**Cost.** One forgotten machine can hold the whole ledger up until an operator acts. With a member away, blocks begin ten seconds after the replicas start
-at the soonest.
+**Cost.** One forgotten machine can hold the whole ledger up until an operator acts. So does [any member that is away](porter-1.md).

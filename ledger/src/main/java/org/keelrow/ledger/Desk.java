@@ -83,7 +83,7 @@ final class Desk implements AutoCloseable {
       SeatChanges seats) {
     this.clock = clock;
     this.seats = seats;
-    this.keepers = new KeeperRoll(seats.links(), chain);
+    this.keepers = upgrades.hold().keepers;
     this.upgrades = upgrades;
     this.hold = upgrades.hold();
     this.log = log;
@@ -132,7 +132,7 @@ final class Desk implements AutoCloseable {
       case Request.AskAttendance _ ->
           CompletableFuture.supplyAsync(
               () -> {
-                Attendance.Report report = hold.report();
+                UpgradeHold.Report report = hold.report();
                 return (Writable) out -> out.maybe(report);
               },
               reader);

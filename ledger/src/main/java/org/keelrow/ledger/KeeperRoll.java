@@ -23,17 +23,30 @@ import org.keelrow.protocol.rules.Refusal;
 final class KeeperRoll {
   private static final int MOST_SHOWN = 8;
 
-  /** What one replica has seen. */
-  record Report(List<Endpoint> listed, List<Fingerprint> following) implements Writable {
-    static Report read(In in) {
-      return new Report(
-          in.list(Integer.MAX_VALUE, Seats::readCard),
-          in.list(Integer.MAX_VALUE, each -> Fingerprint.of(each.raw(Fingerprint.BYTES))));
+  /** The keepers of a serving node's log, as that node told them. */
+  record Listed(Fingerprint node, List<Endpoint> keepers) implements Writable {
+    static Listed read(In in) {
+      return new Listed(readPeer(in), in.list(Request.ListKeepers.MAX_COUNT, Seats::readCard));
     }
 
     @Override
     public void write(Out out) {
-      out.list(listed.stream().map(Seats::card).toList()).count(following.size());
+      out.raw(node.bytes()).list(keepers.stream().map(Seats::card).toList());
+    }
+  }
+
+  /** What one replica has seen. */
+  record Report(List<Listed> listed, List<Fingerprint> following) implements Writable {
+    static final Report SILENCE = new Report(List.of(), List.of());
+
+    static Report read(In in) {
+      return new Report(
+          in.list(Integer.MAX_VALUE, Listed::read), in.list(Integer.MAX_VALUE, KeeperRoll::readPeer));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.list(listed).count(following.size());
       following.forEach(peer -> out.raw(peer.bytes()));
     }
   }
@@ -58,7 +71,7 @@ final class KeeperRoll {
 
   Report report() {
     return new Report(
-        followers.values().stream().flatMap(List::stream).distinct().toList(),
+        followers.entrySet().stream().filter(one -> !one.getValue().isEmpty()).map(one -> new Listed(one.getKey().peer(), one.getValue())).distinct().toList(),
         followers.keySet().stream().map(Connection::peer).toList());
   }
 
@@ -76,7 +89,7 @@ final class KeeperRoll {
                 seat ->
                     links
                         .ask(seat, new Request.AskKeepers(), Report::read)
-                        .exceptionally(_ -> new Report(List.of(), List.of())))
+                        .exceptionally(_ -> Report.SILENCE))
             .toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
         .thenRun(
@@ -86,10 +99,13 @@ final class KeeperRoll {
                         .toList()));
   }
 
+  private static Fingerprint readPeer(In in) {
+    return Fingerprint.of(in.raw(Fingerprint.BYTES));
+  }
+
   private static void requireAll(List<Report> reports) {
     Map<Fingerprint, Endpoint> absent = new LinkedHashMap<>();
-    reports.forEach(
-        report -> report.listed.forEach(keeper -> absent.put(keeper.fingerprint(), keeper)));
+    reports.stream().flatMap(report -> report.listed.stream()).flatMap(one -> one.keepers.stream()).forEach(keeper -> absent.put(keeper.fingerprint(), keeper));
     reports.forEach(report -> report.following.forEach(absent::remove));
     Refusal.NOT_READY.unless(
         absent.isEmpty(),

@@ -147,7 +147,7 @@ public final class LedgerServer implements AutoCloseable {
         new Port(
             links,
             admission,
-            hold.attendance,
+            hold,
             config.threads(),
             from -> new Session(from, network, links, desk, allowances, admission));
     transport.listen(config.listen(), _ -> true, port);

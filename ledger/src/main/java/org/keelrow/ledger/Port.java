@@ -15,7 +15,7 @@ final class Port implements FrameHandler {
 
   private final ReplicaLinks links;
   private final Admission admission;
-  private final Attendance attendance;
+  private final UpgradeHold hold;
   private final int threads;
   private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
@@ -23,12 +23,12 @@ final class Port implements FrameHandler {
   Port(
       ReplicaLinks links,
       Admission admission,
-      Attendance attendance,
+      UpgradeHold hold,
       int threads,
       Function<Connection, Session> opener) {
     this.links = links;
     this.admission = admission;
-    this.attendance = attendance;
+    this.hold = hold;
     this.threads = threads;
     this.opener = opener;
   }
@@ -75,7 +75,7 @@ final class Port implements FrameHandler {
 
   @Override
   public void onOtherRelease(String host) {
-    attendance.onOtherRelease(host);
+    hold.onOtherRelease(host);
   }
 
   @Override

@@ -182,7 +182,6 @@ final class Session {
                 tellSeats();
                 subscription = desk.subscribe(connection, id, request);
                 desk.keepers.add(connection, List.of());
-                desk.hold.attendance.onFollow(connection, request.accounts());
                 if (admission.hasRoomToSpare(desk.listedNodes())) {
                   send(Frames.reply(Frames.ROOM_TO_SPARE, _ -> {}));
                 }
@@ -227,7 +226,6 @@ final class Session {
   void close() {
     relay.close();
     desk.keepers.remove(connection);
-    desk.hold.attendance.onClose(connection);
     if (subscription != null) {
       subscription.close();
     }

@@ -1,5 +1,13 @@
 package org.keelrow.ledger;
 
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.rules.Refusal;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Files;
@@ -26,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a ledger that another release ran from making blocks, and so every window and deadline from
- * running, until each member's keepers follow it again or an operator names those to do without.
+ * running, until each member's keepers are proven to follow it or an operator names those to do without.
  * Keepers of another release cannot follow. The hold ends once for each edition, at every replica
  * that hears of it. See journal/holding-an-upgrade.md.
  */
@@ -35,7 +43,27 @@ final class UpgradeHold {
   private static final Duration PACE = Duration.ofMillis(500);
   private static final int MOST_SHOWN = 8;
 
-  final Attendance attendance = new Attendance();
+  /** A follower that is refused dials again within three seconds. */
+  private static final Duration REDIAL = Duration.ofSeconds(10);
+
+  /** What one replica sees. The hosts are only a hint for the operator. */
+  record Report(KeeperRoll.Report roll, List<String> oldHosts) implements Writable {
+    static final Report SILENCE = new Report(KeeperRoll.Report.SILENCE, List.of());
+
+    static Report read(In in) {
+      return new Report(KeeperRoll.Report.read(in), Undefended.readNames(in));
+    }
+
+    @Override
+    public void write(Out out) {
+      Undefended.writeNames(out.put(roll), oldHosts);
+    }
+  }
+
+  private final Cache<String, Boolean> oldHosts =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_SHOWN).expireAfterWrite(REDIAL).build();
+
+  final KeeperRoll keepers;
 
   private final ReplicaLinks links;
   private final Chain chain;
@@ -45,6 +73,7 @@ final class UpgradeHold {
   private volatile Undefended lastFound = Undefended.NOBODY;
 
   UpgradeHold(Path data, ReplicaLinks links, Chain chain, BooleanSupplier caughtUp) {
+    this.keepers = new KeeperRoll(links, chain);
     this.links = links;
     this.chain = chain;
     this.caughtUp = caughtUp;
@@ -61,14 +90,22 @@ final class UpgradeHold {
     Undefended found = lastFound;
     return isOn() && !found.parties().isEmpty()
         ? Problem.waitingFor(
-            "undefended",
+            Undefended.CAUSE,
             found.inWords(MOST_SHOWN) + ", and makes no block. See 'keelrow replica upgrade'")
         : null;
   }
 
+  void onOtherRelease(String host) {
+    oldHosts.put(host, true);
+  }
+
   /** What another replica needs to know. It is null once the hold has been lifted here. */
-  Attendance.@Nullable Report report() {
-    return lifted ? null : attendance.report(members());
+  @Nullable Report report() {
+    return lifted ? null : ownReport();
+  }
+
+  private Report ownReport() {
+    return new Report(keepers.report(), List.copyOf(oldHosts.asMap().keySet()));
   }
 
   void review() throws InterruptedException {
@@ -86,6 +123,7 @@ final class UpgradeHold {
     if (!isOn()) {
       return Undefended.NOBODY;
     }
+    requireListed(forsaken);
     Undefended found = chain.height() == 0 ? Undefended.NOBODY : callRoll();
     lastFound = found;
     List<String> others = new ArrayList<>(found.parties());
@@ -101,26 +139,39 @@ final class UpgradeHold {
     return Undefended.NOBODY;
   }
 
+  private void requireListed(List<String> names) {
+    Set<String> unknown = chain.locked(ledger -> {
+      Set<String> left = new TreeSet<>(names);
+      for (int id = 0; !left.isEmpty() && ledger.listing(id) instanceof Status.Listing one; id++) {
+        left.remove(one.profile().name());
+      }
+      return left;
+    });
+    Refusal.INVALID.unless(unknown.isEmpty(), "the ledger lists no party named " + unknown.stream().limit(MOST_SHOWN).collect(Collectors.joining(" or ")));
+  }
+
   private Undefended callRoll() {
-    Map<Integer, Profile> members = members();
-    List<Attendance.Report> reports = new ArrayList<>(List.of(attendance.report(members)));
+    List<Report> reports = new ArrayList<>(List.of(ownReport()));
     for (var asked : links.others().stream().map(this::reportAt).toList()) {
-      Optional<Attendance.Report> report = asked.join();
+      Optional<Report> report = asked.join();
       if (report.isEmpty()) {
         return Undefended.NOBODY;
       }
       reports.add(report.get());
     }
-    return Attendance.undefended(members, reports);
+    var attendance = new Attendance(reports.stream().map(Report::roll).toList());
+    return new Undefended(
+        members().values().stream().filter(member -> !attendance.isDefended(member)).map(Profile::name).toList(),
+        reports.stream().flatMap(report -> report.oldHosts.stream()).distinct().sorted().toList());
   }
 
-  private CompletableFuture<Optional<Attendance.Report>> reportAt(int seat) {
+  private CompletableFuture<Optional<Report>> reportAt(int seat) {
     return links
         .ask(
             seat,
             new Request.AskAttendance(),
-            in -> Optional.ofNullable(in.maybe(Attendance.Report::read)))
-        .exceptionally(_ -> Optional.of(Attendance.Report.SILENCE));
+            in -> Optional.ofNullable(in.maybe(Report::read)))
+        .exceptionally(_ -> Optional.of(Report.SILENCE));
   }
 
   /** Those that a claim can name, by account. Every lease and contract begins with a channel. */

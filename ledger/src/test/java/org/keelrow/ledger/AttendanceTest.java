@@ -3,45 +3,53 @@ package org.keelrow.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.ledger.KeeperRoll.Listed;
+import org.keelrow.ledger.KeeperRoll.Report;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.crypto.Hash;
 
 class AttendanceTest {
-  private static final int NODE = 0;
-  private static final Map<Integer, Profile> MEMBERS =
-      Map.of(7, new Profile("ann", "", process(NODE), null));
+  private static final int NODE = 99;
+  private static final Profile ANN = new Profile("ann", "", new Hash(0, 0, 0, NODE), null);
 
   @Test
-  void aMemberNeedsThreeDifferentKeepersBesidesItsNode() {
-    assertThat(undefended(seeing(NODE, 1, 2), seeing(2))).containsExactly("ann");
-    assertThat(undefended(seeing(1, 2), seeing(3))).isEmpty();
+  void aMemberNeedsAMajorityOfTheKeepersThatItsNodeNames() {
+    assertThat(isDefended(naming(NODE, 1, 2, 3, 4), seeing(1, 2), seeing(3))).isTrue();
+    assertThat(isDefended(naming(NODE, 1, 2, 3, 4), seeing(1, 2), seeing(2, 7, 8, 9))).isFalse();
+    assertThat(isDefended(naming(NODE, 1, 2, 3, 4, 5, 6), seeing(1, 2, 3))).isFalse();
   }
 
   @Test
-  void followersDoNotVouchForAnAbsentMemberWhileItsTrueKeepersMayBeRefused() {
-    var refusing = new Attendance.Report(List.of(), List.of("10.0.0.9"), false);
-    var justStarted = new Attendance.Report(List.of(), List.of(), true);
-
-    assertThat(undefended(seeing(1, 2, 3), refusing)).containsExactly("ann");
-    assertThat(undefended(seeing(1, 2, 3), justStarted)).containsExactly("ann");
-    assertThat(undefended(seeing(NODE, 1, 2, 3), refusing, justStarted)).isEmpty();
+  void nobodyElseVouchesForAMember() {
+    assertThat(isDefended(seeing(1, 2, 3, 4))).isFalse();
+    assertThat(isDefended(seeing(NODE, 1, 2, 3, 4))).isFalse();
+    assertThat(isDefended(naming(98, 1, 2, 3, 4), seeing(1, 2, 3, 4))).isFalse();
   }
 
-  private static List<String> undefended(Attendance.Report... reports) {
-    return Attendance.undefended(MEMBERS, List.of(reports)).parties();
+  @Test
+  void anOldCopysListDoesNotOutweighTheNewOne() {
+    assertThat(isDefended(naming(NODE, 1, 2, 3, 4), naming(NODE, 5, 6, 7, 8), seeing(1, 2, 3, 4))).isFalse();
   }
 
-  private static Attendance.Report seeing(int... processes) {
-    return new Attendance.Report(
-        IntStream.of(processes).mapToObj(one -> new Attendance.Watcher(7, process(one))).toList(),
-        List.of(),
-        false);
+  private static boolean isDefended(Report... reports) {
+    return new Attendance(List.of(reports)).isDefended(ANN);
   }
 
-  private static Hash process(int number) {
-    return new Hash(0, 0, 0, number);
+  private static Report naming(int node, int... keepers) {
+    List<Endpoint> cards = IntStream.of(keepers).mapToObj(one -> new Endpoint(Address.loopback(one), process(one))).toList();
+    return new Report(List.of(new Listed(process(node), cards)), List.of(process(node)));
+  }
+
+  private static Report seeing(int... processes) {
+    return new Report(List.of(), IntStream.of(processes).mapToObj(AttendanceTest::process).toList());
+  }
+
+  private static Fingerprint process(int number) {
+    return Fingerprint.of(new Hash(0, 0, 0, number).encode());
   }
 }

@@ -44,6 +44,7 @@ final class Checkup implements AutoCloseable {
     partiesFile.update();
     host.problems().watch(keysCheck::problem);
     keepers.reportTo(host.problems());
+    keepers.listAt(host.ledger());
     thread.start();
   }
 
@@ -59,6 +60,7 @@ final class Checkup implements AutoCloseable {
   private void run() {
     try {
       while (true) {
+        keepers.listAt(host.ledger());
         parties.turn();
         keysCheck.turn();
         partiesFile.update();

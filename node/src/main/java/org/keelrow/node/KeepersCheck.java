@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.ledger.client.LedgerClient;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -23,6 +24,11 @@ import org.keelrow.net.Problems;
 record KeepersCheck(Saver saver, Supplier<List<Endpoint>> wanted) {
   void reportTo(Problems problems) {
     problems.watch(this::quota).watch(this::away).watch(this::change).watch(this::tooFew);
+  }
+
+  /** It goes by the log, since the config may name keepers that lack its saves. */
+  void listAt(LedgerClient ledger) {
+    ledger.listKeepers(saver.keepers().keepers());
   }
 
   private @Nullable Problem quota() {

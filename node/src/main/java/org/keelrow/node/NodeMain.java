@@ -78,7 +78,6 @@ public final class NodeMain implements AutoCloseable {
     Node node = new Node(booted.withStandby(edited.standby()), tenure);
     node.useKeepers(edited.keepers());
     node.ledger().configure(edited.ledger());
-    node.ledger().listKeepers(edited.keepers());
     node.problems().watch(applications::problem);
     node.fenced().thenRun(() -> exitUnlessPaired(node));
     var reloader = new ConfigWatch(configFile, config -> onEdited(node, config));
@@ -134,7 +133,6 @@ public final class NodeMain implements AutoCloseable {
 
   private void onEdited(Node node, ProcessConfig config) {
     node.ledger().configure(config.ledger());
-    node.ledger().listKeepers(config.keepers());
     node.useKeepers(config.keepers());
     node.useStandby(config.standby());
     edited = config;

@@ -1,5 +1,7 @@
 package org.keelrow.cli;
 
+import org.keelrow.net.Identity;
+import org.keelrow.ledger.client.Operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
@@ -47,6 +49,18 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     awaitOutput("token audit --since 36500d --as trader-0", 0, "SETTLED");
     await("its history", () -> !keelrow("status").out().contains("[history]"));
     theHistoryIsAsItWas();
+  }
+
+  /** The ledger waits for the sleeper alone, and goes on under its old rules once that is named. */
+  @Override
+  void whileItStarts() throws Exception {
+    Home replica = home("ledger-0");
+    var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
+    List<String> away = List.of("newcomer");
+    try (var operator = new Operator(List.of(key), new Site(folder).genesis().network())) {
+      await("the other members", () -> operator.ledger().liftHold(List.of()).thenApply(found -> found.parties().equals(away)).exceptionally(_ -> false).get());
+      await("the hold's end", () -> operator.ledger().liftHold(away).thenApply(found -> found.parties().isEmpty()).exceptionally(_ -> false).get());
+    }
   }
 
   /** The oldest events, requests and contracts, and the audit trail, are in segments. */

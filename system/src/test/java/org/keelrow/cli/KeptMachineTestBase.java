@@ -36,9 +36,12 @@ abstract class KeptMachineTestBase extends OnAMachineTestBase {
             Jvm.command(Resources.LIGHT, Keelrow.class.getName(), "up", "--dir", "" + folder));
     up.environment().put(EncryptedText.PASSPHRASE_VARIABLE, "" + folder.resolve("passphrase"));
     Process process = up.redirectErrorStream(true).start();
+    whileItStarts();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }
+
+  void whileItStarts() throws Exception {}
 
   /** Only the rows of events. */
   static List<NamedCsvRecord> statement(String csv) {

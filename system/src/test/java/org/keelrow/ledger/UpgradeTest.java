@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,7 +196,7 @@ class UpgradeTest {
   }
 
   @Test
-  void noBlockIsMadeUntilEachMembersKeepersFollowOrItIsNamed() throws Exception {
+  void noBlockIsMadeUntilEachAbsentMemberIsNamedWhoeverFollowsItsAccount() throws Exception {
     List<AutoCloseable> keepers = new ArrayList<>();
     try (TestNetwork net = stored();
         var operator = net.operatorOf(0)) {
@@ -211,25 +212,25 @@ class UpgradeTest {
         var transport = new Transport(Identity.generate(), null, 1);
         var keeper = new LedgerClient(transport, List.of(net.seats.get(seat)), net.network);
         keepers.addAll(List.of(keeper, transport));
-        keeper.follow(
-            IntStream.range(seat == 0 ? 1 : 0, all.size()).boxed().toList(), new Recorder());
+        var recorder = new Recorder();
+        keeper.follow(IntStream.range(0, all.size()).boxed().toList(), recorder);
+        keeper.listKeepers(List.of(new Endpoint(net.unusedAddress(), transport.identity().fingerprint())));
+        recorder.awaitCurrent();
       }
+      // No length of time makes them its keepers.
+      for (int second = 0; second < 12; second++, Thread.sleep(1000)) {
+        assertThat(operator.ledger().liftHold(List.of()).get().parties()).isEqualTo(all);
+      }
+      assertThat(operator.ledger().liftHold(all.subList(1, all.size())).get().parties()).containsExactly("party-0");
+      List<String> misspelt = Stream.concat(all.stream(), Stream.of("nobody")).toList();
+      assertThatThrownBy(operator.ledger().liftHold(misspelt)::get).hasMessageContaining("no party named nobody");
       Await.until(
-          "only one to lack a keeper",
-          () ->
-              operator
-                  .ledger()
-                  .liftHold(List.of("party-1"))
-                  .get()
-                  .parties()
-                  .equals(List.of("party-0")));
-      Await.until(
-          "its name in the status",
-          () -> problems(net, 1).toString().contains("keepers of party-0 to"));
+          "their names in the status",
+          () -> problems(net, 1).toString().contains("keepers of party-0,party-1"));
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keepers do not follow");
       assertThat(net.client.height().get()).isEqualTo(stopped);
 
-      assertThat(operator.ledger().liftHold(List.of("party-0")).get().parties()).isEmpty();
+      assertThat(operator.ledger().liftHold(all).get().parties()).isEmpty();
       Await.until("blocks", () -> net.client.height().get() > 34);
       for (int seat = 0; seat < 3; seat++) {
         start(net, seat, FULL);

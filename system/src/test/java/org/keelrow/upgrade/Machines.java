@@ -1,5 +1,7 @@
 package org.keelrow.upgrade;
 
+import org.keelrow.net.Identity;
+import org.keelrow.ledger.client.Operator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +98,17 @@ final class Machines implements AutoCloseable {
 
   static void bringBack(Home home) throws IOException {
     Files.move(home.folder().resolve("hidden.toml"), home.configFile());
+  }
+
+  /** Starts the new release, and lets it make blocks under the old rules while these are away. */
+  void startWithout(List<String> parties) {
+    sites.forEach(site -> keelrow(next, "up --dir " + site.folder(), false));
+    Home replica = homes("ledger").getFirst();
+    var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
+    try (var operator = new Operator(List.of(key), siteOf(replica).genesis().network())) {
+      await("the other members", () -> operator.ledger().liftHold(parties).thenApply(others -> others.parties().isEmpty()).exceptionally(_ -> false).join());
+    }
+    sites.forEach(site -> awaitStatus(next, site));
   }
 
   void convert() {

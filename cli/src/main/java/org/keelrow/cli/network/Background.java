@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import org.keelrow.net.Problem;
+import org.keelrow.ledger.client.Undefended;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -88,7 +90,7 @@ public final class Background {
     Condition stopped = null;
     while (true) {
       Condition now = look.get();
-      if (now.isSettled()) {
+      if (waitsAtMostForMembers(now.problems())) {
         return now;
       }
       // A process that keeps stopping is silent during each new start, which would hide the cause.
@@ -106,6 +108,13 @@ public final class Background {
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
+  }
+
+  /** An upgrade's hold may last until an operator ends it, so it does not get a start's patience. */
+  static boolean waitsAtMostForMembers(List<Problem> problems) {
+    return problems.stream()
+        .filter(problem -> problem.kind() == Problem.Kind.WAITING)
+        .allMatch(problem -> problem.cause().equals(Undefended.CAUSE));
   }
 
   /** Returns whether it was running. */

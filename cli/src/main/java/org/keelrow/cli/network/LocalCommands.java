@@ -1,5 +1,6 @@
 package org.keelrow.cli.network;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
@@ -101,13 +102,18 @@ public final class LocalCommands {
   }
 
   /**
-   * A process that was ready may wait again while later ones start, so it looks until none does.
+   * A process that was ready may wait again while later ones start, so it looks until none does. An
+   * upgrade's hold then gets an eighth of that time, to hear of the nodes that have just started.
    */
   static List<State> settled(Supplier<List<State>> look, Duration patience) {
+    List<State> started = lookWhile(state -> !Background.waitsAtMostForMembers(state.problems()), look.get(), look, patience);
+    return lookWhile(State::waits, started, look, patience.dividedBy(8));
+  }
+
+  private static List<State> lookWhile(Predicate<State> waits, List<State> first, Supplier<List<State>> look, Duration patience) {
     long started = System.nanoTime();
-    List<State> states = look.get();
-    while (states.stream().anyMatch(State::waits)
-        && System.nanoTime() - started < patience.toNanos()) {
+    List<State> states = first;
+    while (states.stream().anyMatch(waits) && System.nanoTime() - started < patience.toNanos()) {
       LockSupport.parkNanos(Background.POLL.toNanos());
       states = look.get();
     }

@@ -98,7 +98,7 @@ public final class ReplicaCommands {
               paramLabel = "PARTY",
               split = ",",
               description =
-                  "Let blocks be made though these parties' keepers do not follow, so that a stale claim can take their money")
+                  "Let blocks be made though these parties' keepers are not proven to follow, so that a stale claim may take their money")
           @Nullable List<String> undefended,
       @Mixin IssuerOption issuers,
       @Mixin SiteOption folder,

@@ -62,7 +62,7 @@ final class ReplicaOperator implements AutoCloseable {
         throw Failure.refused(
             "Nothing was changed. The ledger makes no block, and waits for "
                 + others.inWords(Integer.MAX_VALUE)
-                + ". Upgrade and start them. To go on without them, name those parties with --undefended. A stale claim can then take their money.");
+                + ". Upgrade and start them, since only a node can show who its keepers are. To go on without that, name those parties with --undefended. Unless their keepers run this release, a stale claim can then take their money.");
       }
       Thread.sleep(Duration.ofSeconds(1));
     }

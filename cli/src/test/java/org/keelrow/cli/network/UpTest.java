@@ -1,5 +1,6 @@
 package org.keelrow.cli.network;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -32,6 +33,15 @@ class UpTest {
   @Test
   void aProcessThatGoesOnWaitingIsShownInTheEnd() {
     assertThat(LocalCommands.settled(() -> WAITING, Duration.ofMillis(1))).isEqualTo(WAITING);
+  }
+
+  @Test
+  @Timeout(15)
+  void anUpgradesHoldIsShownLongBeforeThePatienceEnds() {
+    List<State> held = keeperWith(Problem.waitingFor("undefended", "the keepers of ann"));
+
+    assertThat(LocalCommands.settled(List.of(held, READY).iterator()::next, Duration.ofMinutes(1))).isEqualTo(READY);
+    assertThat(LocalCommands.settled(() -> held, Duration.ofSeconds(16))).isEqualTo(held);
   }
 
   private static List<State> keeperWith(Problem... problems) {

@@ -6,12 +6,15 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
 /**
- * Who would have nobody to answer a claim, if the ledger went on after an upgrade.
+ * Who might have nobody to answer a claim, if the ledger went on after an upgrade.
  *
  * @param parties their names
  * @param oldHosts some hosts from which a process of another release still dials
  */
 public record Undefended(List<String> parties, List<String> oldHosts) implements Writable {
+  /** That of a replica's problem while there are any. */
+  public static final String CAUSE = "undefended";
+
   public static final Undefended NOBODY = new Undefended(List.of(), List.of());
 
   private static final int LONGEST_NAME = 260;
@@ -31,7 +34,7 @@ public record Undefended(List<String> parties, List<String> oldHosts) implements
 
   /** Whom the ledger waits for, with at most so many names. */
   public String inWords(int most) {
-    return "the keepers of "
+    return "the nodes and keepers of "
         + String.join(",", parties.subList(0, Math.min(most, parties.size())))
         + (parties.size() > most ? " and " + (parties.size() - most) + " more" : "")
         + " to follow the ledger with this release"
