@@ -72,23 +72,40 @@ public record Rewiring(Site site) {
           List<Home> serving = addServed(node.asServed().withKeepers(keepers));
           ProcessConfig config = node.config();
           save(node, with(config, config.ledger(), keepers, config.serves()));
-          if (hasNeverSaved(node, config.keepers())) {
-            new NodeData(config.data()).beginLog(node.logId(), keepers);
-          }
+          moveNewLog(node);
           return serving;
         });
   }
 
-  /** Its own disk may be a copy from before its first start, so its keepers must bear it out. */
-  private boolean hasNeverSaved(Home node, List<Endpoint> itsKeepers) {
-    List<Endpoint> unused =
-        keepers().stream()
+  /** Finishes each {@link #use} that was cut short. It must come before any keeper here starts. */
+  void moveNewLogs() {
+    site.homes().stream().filter(Home::isNode).forEach(this::moveNewLog);
+  }
+
+  /**
+   * Lets a node that has never saved begin its log at the keepers of its config. Its own disk may be
+   * a copy from before its first start, so the keepers that it was planned for must bear it out.
+   */
+  private void moveNewLog(Home node) {
+    ProcessConfig config = node.config();
+    NodeData data = new NodeData(config.data());
+    if (data.lastSave() instanceof byte[] stored) {
+      LastSave note = LastSave.decode(stored);
+      if (note.isOfNewLog()
+          && !note.equals(LastSave.ofNewLog(note.log(), config.keepers()))
+          && haveNeverRun(note.keepers())) {
+        data.beginLog(note.log(), config.keepers());
+      }
+    }
+  }
+
+  private boolean haveNeverRun(List<Fingerprint> planned) {
+    return !planned.isEmpty()
+        && keepers().stream()
             .filter(home -> Files.notExists(home.config().data()))
-            .map(Home::endpoint)
-            .toList();
-    return itsKeepers.stream().allMatch(keeper -> lists(unused, keeper))
-        && LastSave.ofNewLog(node.logId(), itsKeepers)
-            .equals(LastSave.decode(node.logId(), new NodeData(node.config().data()).lastSave()));
+            .map(home -> home.endpoint().fingerprint())
+            .toList()
+            .containsAll(planned);
   }
 
   /** Every node that a keeper here serves, once for each such keeper. */

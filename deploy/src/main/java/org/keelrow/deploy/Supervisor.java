@@ -58,6 +58,7 @@ public final class Supervisor {
   /** Runs until {@link #stop}. */
   public void run() throws InterruptedException {
     try (var _ = lock()) {
+      finishEdits();
       try {
         do {
           tick();
@@ -84,6 +85,15 @@ public final class Supervisor {
       throw new DeployException(site.folder() + " holds no process to run.");
     }
     return RunLock.take(site);
+  }
+
+  private void finishEdits() {
+    try {
+      new Rewiring(site).moveNewLogs();
+    } catch (RuntimeException e) {
+      // One wrong file must not keep the other processes down.
+      complaints.warn("{}", e.getMessage());
+    }
   }
 
   private void checkThatItCanStart() {

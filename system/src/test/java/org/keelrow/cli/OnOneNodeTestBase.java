@@ -33,8 +33,11 @@ abstract class OnOneNodeTestBase extends OnAMachineTestBase {
             List.of(new Blueprint.Party("alice", "alice", 1_000_000, null)),
             List.of()),
         folder);
+    beforeTheFirstStart();
     keelrow("up").done();
   }
+
+  void beforeTheFirstStart() {}
 
   Home node() {
     return new Site(folder).home("alice");

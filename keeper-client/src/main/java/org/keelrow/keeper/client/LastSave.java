@@ -63,6 +63,13 @@ public record LastSave(
     return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of());
   }
 
+  /** Whichever log it is of. */
+  public static LastSave decode(byte[] stored) {
+    In in = new In(stored);
+    var _ = in.formatUpTo(FORMAT);
+    return decode(Packet.readNode(in), stored);
+  }
+
   /** A note that is missing, or is of another log, says nothing. */
   public static LastSave decode(Fingerprint log, byte @Nullable [] stored) {
     if (stored == null) {
@@ -113,9 +120,7 @@ public record LastSave(
    * that was seen or accepted before then says nothing about what the other has saved since.
    */
   public static byte[] lapsed(byte[] stored) {
-    In in = new In(stored);
-    var _ = in.formatUpTo(FORMAT);
-    LastSave note = decode(Packet.readNode(in), stored);
+    LastSave note = decode(stored);
     return note.sawLoss ? running(note.log, note.position).encode() : stored;
   }
 
