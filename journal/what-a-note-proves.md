@@ -28,6 +28,9 @@ The keepers' simulator failed in seed 661 with "a start was refused". I took tha
 replaced keepers. The trace showed a config that changed half of its keepers 294 ms into the very first start. The node cannot tell that from limit-3, so
 the simulator had required the bug. Its operator now runs `recover` in exactly that case, and only if nothing was ever saved.
 
+That change also loosened two checks. Any refusal of such a start passed, and a lost save was forgiven wherever `recover` warned. Now the refusal must be
+the verdict on the keepers' records, and `recover` must agree that it is needed. After a stop in good order no loss is forgiven.
+
 ## What it costs, and what is left
 
 A node needs `recover` if half of its keepers are replaced before its first start, or if 0.7.0 planned it and it never ran.

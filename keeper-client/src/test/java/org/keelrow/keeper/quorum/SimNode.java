@@ -298,7 +298,7 @@ final class SimNode implements Start.Host {
     } catch (StartRefused e) {
       refused = true;
       SavedLog.check(
-          world.mayRefuse() || world.recoversAFirstStart(cache),
+          world.mayRefuse() || world.recoversAFirstStart(cache, writer.adoption().verdict()),
           "no progress: a start was refused, since " + e.getMessage());
     } catch (SimSource.Killed | InterruptedException e) {
       world.trace(this, "died while it read");

@@ -183,15 +183,18 @@ final class Simulation {
    * A first start needs its operator once half of the keepers that it was planned for are replaced.
    * Returns whether this was one.
    */
-  boolean recoversAFirstStart(SimCache disk) {
+  boolean recoversAFirstStart(SimCache disk, Adoption.Verdict verdict) {
     LastSave note = LastSave.decode(CheapSignatures.KEY.id(), disk.lastSave());
     long left = wanted.stream().map(Endpoint::fingerprint).filter(note.keepers()::contains).count();
     boolean isOne =
-        note.isOfNewLog()
+        verdict == Adoption.Verdict.REFUSE
+            && note.isOfNewLog()
             && 2 * left <= note.keepers().size()
             && log.saved().equals(Position.START);
     if (isOne) {
-      disk.noteLastSave(survey(disk).decision());
+      Recovery found = survey(disk);
+      SavedLog.check(found.isNeeded(), "a first start is refused, and recover finds nothing to do");
+      disk.noteLastSave(found.decision());
     }
     return isOne;
   }
@@ -295,9 +298,11 @@ final class Simulation {
     Recovery found = survey(disk);
     trace("the operator recovers", found);
     SavedLog.check(found.isNeeded(), "no progress, and recover finds nothing to do");
-    if (found.mayLoseSaves()) {
+    // Recover warns after a stop in good order too, but this disk is known to be the latest.
+    if (found.mayLoseSaves() && !closedInGoodOrder && !found.note().isFinal()) {
       log.giveUpBeyond(found.reachable());
     }
+    SavedLog.check(!log.saved().isAfter(found.reachable()), "recover gives up a save needlessly");
     disk.noteLastSave(found.decision());
     closedInGoodOrder = true;
   }
