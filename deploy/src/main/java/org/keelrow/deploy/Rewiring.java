@@ -83,8 +83,8 @@ public record Rewiring(Site site) {
   }
 
   /**
-   * Lets a node that has never saved begin its log at the keepers of its config. Its own disk may be
-   * a copy from before its first start, so the keepers that it was planned for must bear it out.
+   * Lets a node that has never saved begin its log at the keepers of its config. Its own disk may
+   * be a copy from before its first start, so the keepers that it was planned for must bear it out.
    */
   private void moveNewLog(Home node) {
     ProcessConfig config = node.config();

@@ -41,7 +41,8 @@ final class KeeperRoll {
 
     static Report read(In in) {
       return new Report(
-          in.list(Integer.MAX_VALUE, Listed::read), in.list(Integer.MAX_VALUE, KeeperRoll::readPeer));
+          in.list(Integer.MAX_VALUE, Listed::read),
+          in.list(Integer.MAX_VALUE, KeeperRoll::readPeer));
     }
 
     @Override
@@ -71,7 +72,11 @@ final class KeeperRoll {
 
   Report report() {
     return new Report(
-        followers.entrySet().stream().filter(one -> !one.getValue().isEmpty()).map(one -> new Listed(one.getKey().peer(), one.getValue())).distinct().toList(),
+        followers.entrySet().stream()
+            .filter(one -> !one.getValue().isEmpty())
+            .map(one -> new Listed(one.getKey().peer(), one.getValue()))
+            .distinct()
+            .toList(),
         followers.keySet().stream().map(Connection::peer).toList());
   }
 
@@ -105,7 +110,10 @@ final class KeeperRoll {
 
   private static void requireAll(List<Report> reports) {
     Map<Fingerprint, Endpoint> absent = new LinkedHashMap<>();
-    reports.stream().flatMap(report -> report.listed.stream()).flatMap(one -> one.keepers.stream()).forEach(keeper -> absent.put(keeper.fingerprint(), keeper));
+    reports.stream()
+        .flatMap(report -> report.listed.stream())
+        .flatMap(one -> one.keepers.stream())
+        .forEach(keeper -> absent.put(keeper.fingerprint(), keeper));
     reports.forEach(report -> report.following.forEach(absent::remove));
     Refusal.NOT_READY.unless(
         absent.isEmpty(),

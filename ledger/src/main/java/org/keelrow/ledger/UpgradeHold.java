@@ -1,15 +1,9 @@
 package org.keelrow.ledger;
 
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
-import org.keelrow.protocol.rules.Refusal;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Undefended;
@@ -29,14 +25,18 @@ import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.rules.Refusal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a ledger that another release ran from making blocks, and so every window and deadline from
- * running, until each member's keepers are proven to follow it or an operator names those to do without.
- * Keepers of another release cannot follow. The hold ends once for each edition, at every replica
- * that hears of it. See journal/holding-an-upgrade.md.
+ * running, until each member's keepers are proven to follow it or an operator names those to do
+ * without. Keepers of another release cannot follow. The hold ends once for each edition, at every
+ * replica that hears of it. See journal/holding-an-upgrade.md.
  */
 final class UpgradeHold {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeHold.class);
@@ -61,7 +61,11 @@ final class UpgradeHold {
   }
 
   private final Cache<String, Boolean> oldHosts =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_SHOWN).expireAfterWrite(REDIAL).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MOST_SHOWN)
+          .expireAfterWrite(REDIAL)
+          .build();
 
   final KeeperRoll keepers;
 
@@ -140,14 +144,21 @@ final class UpgradeHold {
   }
 
   private void requireListed(List<String> names) {
-    Set<String> unknown = chain.locked(ledger -> {
-      Set<String> left = new TreeSet<>(names);
-      for (int id = 0; !left.isEmpty() && ledger.listing(id) instanceof Status.Listing one; id++) {
-        left.remove(one.profile().name());
-      }
-      return left;
-    });
-    Refusal.INVALID.unless(unknown.isEmpty(), "the ledger lists no party named " + unknown.stream().limit(MOST_SHOWN).collect(Collectors.joining(" or ")));
+    Set<String> unknown =
+        chain.locked(
+            ledger -> {
+              Set<String> left = new TreeSet<>(names);
+              for (int id = 0;
+                  !left.isEmpty() && ledger.listing(id) instanceof Status.Listing one;
+                  id++) {
+                left.remove(one.profile().name());
+              }
+              return left;
+            });
+    Refusal.INVALID.unless(
+        unknown.isEmpty(),
+        "the ledger lists no party named "
+            + unknown.stream().limit(MOST_SHOWN).collect(Collectors.joining(" or ")));
   }
 
   private Undefended callRoll() {
@@ -161,16 +172,16 @@ final class UpgradeHold {
     }
     var attendance = new Attendance(reports.stream().map(Report::roll).toList());
     return new Undefended(
-        members().values().stream().filter(member -> !attendance.isDefended(member)).map(Profile::name).toList(),
+        members().values().stream()
+            .filter(member -> !attendance.isDefended(member))
+            .map(Profile::name)
+            .toList(),
         reports.stream().flatMap(report -> report.oldHosts.stream()).distinct().sorted().toList());
   }
 
   private CompletableFuture<Optional<Report>> reportAt(int seat) {
     return links
-        .ask(
-            seat,
-            new Request.AskAttendance(),
-            in -> Optional.ofNullable(in.maybe(Report::read)))
+        .ask(seat, new Request.AskAttendance(), in -> Optional.ofNullable(in.maybe(Report::read)))
         .exceptionally(_ -> Optional.of(Report.SILENCE));
   }
 

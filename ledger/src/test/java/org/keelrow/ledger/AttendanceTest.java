@@ -33,7 +33,8 @@ class AttendanceTest {
 
   @Test
   void anOldCopysListDoesNotOutweighTheNewOne() {
-    assertThat(isDefended(naming(NODE, 1, 2, 3, 4), naming(NODE, 5, 6, 7, 8), seeing(1, 2, 3, 4))).isFalse();
+    assertThat(isDefended(naming(NODE, 1, 2, 3, 4), naming(NODE, 5, 6, 7, 8), seeing(1, 2, 3, 4)))
+        .isFalse();
   }
 
   private static boolean isDefended(Report... reports) {
@@ -41,12 +42,16 @@ class AttendanceTest {
   }
 
   private static Report naming(int node, int... keepers) {
-    List<Endpoint> cards = IntStream.of(keepers).mapToObj(one -> new Endpoint(Address.loopback(one), process(one))).toList();
+    List<Endpoint> cards =
+        IntStream.of(keepers)
+            .mapToObj(one -> new Endpoint(Address.loopback(one), process(one)))
+            .toList();
     return new Report(List.of(new Listed(process(node), cards)), List.of(process(node)));
   }
 
   private static Report seeing(int... processes) {
-    return new Report(List.of(), IntStream.of(processes).mapToObj(AttendanceTest::process).toList());
+    return new Report(
+        List.of(), IntStream.of(processes).mapToObj(AttendanceTest::process).toList());
   }
 
   private static Fingerprint process(int number) {

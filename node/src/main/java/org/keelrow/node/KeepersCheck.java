@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.ledger.client.LedgerClient;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.KeeperCount;

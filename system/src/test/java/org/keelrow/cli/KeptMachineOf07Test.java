@@ -1,7 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.net.Identity;
-import org.keelrow.ledger.client.Operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
@@ -16,6 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.Operator;
+import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Records;
 
 /** A folder of 0.7.0, with the stored formats that were new in that release. */
@@ -58,8 +58,24 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
     List<String> away = List.of("newcomer");
     try (var operator = new Operator(List.of(key), new Site(folder).genesis().network())) {
-      await("the other members", () -> operator.ledger().liftHold(List.of()).thenApply(found -> found.parties().equals(away)).exceptionally(_ -> false).get());
-      await("the hold's end", () -> operator.ledger().liftHold(away).thenApply(found -> found.parties().isEmpty()).exceptionally(_ -> false).get());
+      await(
+          "the other members",
+          () ->
+              operator
+                  .ledger()
+                  .liftHold(List.of())
+                  .thenApply(found -> found.parties().equals(away))
+                  .exceptionally(_ -> false)
+                  .get());
+      await(
+          "the hold's end",
+          () ->
+              operator
+                  .ledger()
+                  .liftHold(away)
+                  .thenApply(found -> found.parties().isEmpty())
+                  .exceptionally(_ -> false)
+                  .get());
     }
   }
 

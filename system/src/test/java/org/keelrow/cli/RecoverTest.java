@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.keelrow.cli.network.Background;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.net.ProcessConfig;
@@ -61,6 +62,21 @@ class RecoverTest extends OnOneNodeTestBase {
 
     keelrow("down").done();
     assertThat(keelrow("recover alice " + consent()).failed(1)).contains("could save more");
+  }
+
+  @Test
+  void keepersThatWereDeclaredLostComeBackEmpty() throws Exception {
+    String confirmed = save();
+    keelrow("down").done();
+    for (Home keeper : keepers(0, 1, 2, 3)) {
+      Folders.delete(keeper.data());
+    }
+    keelrow("recover alice " + consent()).done();
+
+    var _ = Background.detach(folder.resolve("run.log"), "run", folder.toString());
+    awaitStatus(4, "recover to be run again");
+    recover();
+    awaitWholeWith(confirmed);
   }
 
   private String consent() {

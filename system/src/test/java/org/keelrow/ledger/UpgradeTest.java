@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.ratis.util.MD5FileUtil;
@@ -214,16 +214,19 @@ class UpgradeTest {
         keepers.addAll(List.of(keeper, transport));
         var recorder = new Recorder();
         keeper.follow(IntStream.range(0, all.size()).boxed().toList(), recorder);
-        keeper.listKeepers(List.of(new Endpoint(net.unusedAddress(), transport.identity().fingerprint())));
+        keeper.listKeepers(
+            List.of(new Endpoint(net.unusedAddress(), transport.identity().fingerprint())));
         recorder.awaitCurrent();
       }
       // No length of time makes them its keepers.
       for (int second = 0; second < 12; second++, Thread.sleep(1000)) {
         assertThat(operator.ledger().liftHold(List.of()).get().parties()).isEqualTo(all);
       }
-      assertThat(operator.ledger().liftHold(all.subList(1, all.size())).get().parties()).containsExactly("party-0");
+      assertThat(operator.ledger().liftHold(all.subList(1, all.size())).get().parties())
+          .containsExactly("party-0");
       List<String> misspelt = Stream.concat(all.stream(), Stream.of("nobody")).toList();
-      assertThatThrownBy(operator.ledger().liftHold(misspelt)::get).hasMessageContaining("no party named nobody");
+      assertThatThrownBy(operator.ledger().liftHold(misspelt)::get)
+          .hasMessageContaining("no party named nobody");
       Await.until(
           "their names in the status",
           () -> problems(net, 1).toString().contains("keepers of party-0,party-1"));

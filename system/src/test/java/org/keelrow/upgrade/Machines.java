@@ -1,7 +1,5 @@
 package org.keelrow.upgrade;
 
-import org.keelrow.net.Identity;
-import org.keelrow.ledger.client.Operator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.drill.run.Threads;
+import org.keelrow.ledger.client.Operator;
+import org.keelrow.net.Identity;
 
 /** Five machines' folders, planned by the old release, and an operator's steps on them. */
 final class Machines implements AutoCloseable {
@@ -106,7 +106,15 @@ final class Machines implements AutoCloseable {
     Home replica = homes("ledger").getFirst();
     var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
     try (var operator = new Operator(List.of(key), siteOf(replica).genesis().network())) {
-      await("the other members", () -> operator.ledger().liftHold(parties).thenApply(others -> others.parties().isEmpty()).exceptionally(_ -> false).join());
+      await(
+          "the other members",
+          () ->
+              operator
+                  .ledger()
+                  .liftHold(parties)
+                  .thenApply(others -> others.parties().isEmpty())
+                  .exceptionally(_ -> false)
+                  .join());
     }
     sites.forEach(site -> awaitStatus(next, site));
   }

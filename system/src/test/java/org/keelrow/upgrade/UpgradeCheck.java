@@ -250,7 +250,10 @@ public final class UpgradeCheck {
     }
     ledger.follow(machines.next, disputes::onStatus);
     machines.convert();
-    machines.startWithout(Stream.concat(away.stream(), Stream.of(absent.getFirst().node())).flatMap(node -> node.parties().stream()).toList());
+    machines.startWithout(
+        Stream.concat(away.stream(), Stream.of(absent.getFirst().node()))
+            .flatMap(node -> node.parties().stream())
+            .toList());
     claim.run();
     await("the keepers' answer", disputes::isLastDecided);
     for (Home node : away) {

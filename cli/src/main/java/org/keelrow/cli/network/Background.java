@@ -1,7 +1,5 @@
 package org.keelrow.cli.network;
 
-import org.keelrow.net.Problem;
-import org.keelrow.ledger.client.Undefended;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -23,6 +21,8 @@ import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
 import org.keelrow.deploy.TextFiles;
+import org.keelrow.ledger.client.Undefended;
+import org.keelrow.net.Problem;
 
 /** A site whose supervisor, {@code keelrow run}, outlives the command that started it. */
 public final class Background {
@@ -110,7 +110,9 @@ public final class Background {
     }
   }
 
-  /** An upgrade's hold may last until an operator ends it, so it does not get a start's patience. */
+  /**
+   * An upgrade's hold may last until an operator ends it, so it does not get a start's patience.
+   */
   static boolean waitsAtMostForMembers(List<Problem> problems) {
     return problems.stream()
         .filter(problem -> problem.kind() == Problem.Kind.WAITING)

@@ -1,6 +1,5 @@
 package org.keelrow.cli.network;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -106,11 +106,17 @@ public final class LocalCommands {
    * upgrade's hold then gets an eighth of that time, to hear of the nodes that have just started.
    */
   static List<State> settled(Supplier<List<State>> look, Duration patience) {
-    List<State> started = lookWhile(state -> !Background.waitsAtMostForMembers(state.problems()), look.get(), look, patience);
+    List<State> started =
+        lookWhile(
+            state -> !Background.waitsAtMostForMembers(state.problems()),
+            look.get(),
+            look,
+            patience);
     return lookWhile(State::waits, started, look, patience.dividedBy(8));
   }
 
-  private static List<State> lookWhile(Predicate<State> waits, List<State> first, Supplier<List<State>> look, Duration patience) {
+  private static List<State> lookWhile(
+      Predicate<State> waits, List<State> first, Supplier<List<State>> look, Duration patience) {
     long started = System.nanoTime();
     List<State> states = first;
     while (states.stream().anyMatch(waits) && System.nanoTime() - started < patience.toNanos()) {

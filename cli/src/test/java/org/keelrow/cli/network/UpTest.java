@@ -1,12 +1,12 @@
 package org.keelrow.cli.network;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.keelrow.cli.network.LocalCommands.State;
 import org.keelrow.net.Problem;
 
@@ -40,7 +40,8 @@ class UpTest {
   void anUpgradesHoldIsShownLongBeforeThePatienceEnds() {
     List<State> held = keeperWith(Problem.waitingFor("undefended", "the keepers of ann"));
 
-    assertThat(LocalCommands.settled(List.of(held, READY).iterator()::next, Duration.ofMinutes(1))).isEqualTo(READY);
+    assertThat(LocalCommands.settled(List.of(held, READY).iterator()::next, Duration.ofMinutes(1)))
+        .isEqualTo(READY);
     assertThat(LocalCommands.settled(() -> held, Duration.ofSeconds(16))).isEqualTo(held);
   }
 

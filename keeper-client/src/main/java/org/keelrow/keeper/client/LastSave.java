@@ -138,6 +138,11 @@ public record LastSave(
     return sawLoss ? keepers : List.of();
   }
 
+  /** A start vouches for no keeper that was declared lost, and the rest must be at least half. */
+  boolean hasLostMostOf(Membership members) {
+    return !lost().isEmpty() && !members.isHalf(keeper -> !lost().contains(keeper));
+  }
+
   /** Whether a log that ends here has all that was confirmed, and shows no run on another disk. */
   boolean isFinalFor(Position end) {
     return isFinal

@@ -159,7 +159,8 @@ public record Recovery(
         !note.sawLoss()
             && summaries(keepers)
                 .anyMatch(each -> each.status() == Status.BLANK && each.filesAside());
-    boolean refillsUnasked = !mayBeOld && note.isFinalFor(reachable());
+    boolean refillsUnasked =
+        !mayBeOld && note.isFinalFor(reachable()) && !note.hasLostMostOf(members);
     return unproven || (mayLoseSaves() && !refillsUnasked) || !members.isAll(having(_ -> true));
   }
 

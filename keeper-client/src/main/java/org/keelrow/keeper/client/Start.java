@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Adoption;
 import org.keelrow.keeper.quorum.Draft;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Restored;
@@ -158,6 +159,9 @@ public final class Start {
       Map<Endpoint, Position> heads = writer.adoption().heads();
       List<Endpoint> silent =
           writer.keepers().stream().filter(each -> !heads.containsKey(each)).toList();
+      if (silent.isEmpty() && note.hasLostMostOf(new Membership(writer.adoption().wanted()))) {
+        return "keelrow recover to be run again, since the keepers that it declared lost are back";
+      }
       boolean needsAll =
           writer.phase() == Writer.Phase.FENCING
               && !heads.isEmpty()
