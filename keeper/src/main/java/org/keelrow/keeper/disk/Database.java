@@ -1,4 +1,5 @@
 package org.keelrow.keeper.disk;
+import org.keelrow.net.Descriptors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
@@ -85,7 +86,7 @@ final class Database implements AutoCloseable {
   }
 
   private final Path folder;
-  private final Tuning tuning = new Tuning();
+  private final Tuning tuning;
   private final Limits limits;
   private final RocksDB db;
   private final Merges merges;
@@ -98,7 +99,9 @@ final class Database implements AutoCloseable {
   private final Map<Integer, IntSet> accountsBySpace = new ConcurrentHashMap<>();
   private final AtomicLong filesWritten = new AtomicLong();
 
-  Database(Path folder, Limits limits) throws IOException {
+  Database(Path folder, Limits limits) throws IOException { this(folder, limits, Descriptors.forTables()); }
+
+Database(Path folder, Limits limits, int openTables) throws IOException { this.tuning = new Tuning(openTables);
     this.folder = folder;
     this.limits = limits;
     try (var unfinished = Files.newDirectoryStream(folder, "*" + NEW_FILE)) {
@@ -116,7 +119,7 @@ final class Database implements AutoCloseable {
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
     ColumnFamilyHandle counts = handles.get(Family.COUNT + 1);
-    merges = new Merges(db, families, counts, tuning, limits);
+    merges = new Merges(db, families, counts, tuning, limits); merges.makeFit();
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();

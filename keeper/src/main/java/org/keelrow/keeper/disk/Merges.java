@@ -25,8 +25,8 @@ final class Merges implements AutoCloseable {
   /** A look-up asks the filter of each file. */
   static final int MOST_FILES = 64;
 
-  /** With too many files, the smallest run of this many becomes one. */
-  private static final int RUN = 16;
+  /** With too many files, the smallest run of at most this many becomes one. */
+private static final int LONGEST_RUN = 16;
 
   private static final long LEAST_BYTES_A_SECOND = 32 << 20;
 
@@ -38,6 +38,9 @@ final class Merges implements AutoCloseable {
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
   private final Tuning tuning;
+
+/** A scan holds all of them open. A third of the room is left for those that wait for a merge. */
+private final int mostFiles;
 
   /** Fewer old values than this in a family are not worth a merge. */
   private final long leastGarbage;
@@ -69,7 +72,7 @@ final class Merges implements AutoCloseable {
       Limits limits) {
     this.db = db;
     this.families = families;
-    this.tuning = tuning;
+    this.tuning = tuning; this.mostFiles = Math.clamp(tuning.openTables * 2L / 3 / Family.COUNT, 2, MOST_FILES);
     this.leastGarbage = limits.stageBytes() / 2;
     this.garbageCounts = garbageCounts;
     for (int family = 0; family < Family.COUNT; family++) {
@@ -81,7 +84,17 @@ final class Merges implements AutoCloseable {
     }
   }
 
-  /** It is not synced, since a count that is a little out only moves a merge. */
+  /** Files from an earlier release or a higher limit may be more than it can hold open. */
+void makeFit() {
+for (int family = 0; family < Family.COUNT; family++) {
+for (List<SstFileMetaData> files; (files = files(family)).size() > Math.max(mostFiles, tuning.openTables / Family.COUNT); ) {
+Need need = new Need(family, files, 0, 1);
+Rocks.run(() -> merge(need));
+}
+}
+}
+
+/** It is not synced, since a count that is a little out only moves a merge. */
   synchronized void noteGarbage(int family, long bytes) {
     byte[] count =
         ByteBuffer.allocate(Long.BYTES).putLong(garbage.addAndGet(family, bytes)).array();
@@ -155,7 +168,7 @@ final class Merges implements AutoCloseable {
     long old = garbage.get(family);
     long live = bytes(files) - old;
     long borne = Math.max(leastGarbage, Family.isBusy(family) ? live : live / 2);
-    return new Need(family, files, (double) old / borne, (double) files.size() / MOST_FILES);
+    return new Need(family, files, (double) old / borne, (double) files.size() / mostFiles);
   }
 
   /** In the order of their ages. */
@@ -163,9 +176,8 @@ final class Merges implements AutoCloseable {
     return db.getColumnFamilyMetaData(families.get(family)).levels().getFirst().files();
   }
 
-  private static List<SstFileMetaData> smallestRun(List<SstFileMetaData> files) {
-    return IntStream.rangeClosed(0, files.size() - RUN)
-        .mapToObj(first -> files.subList(first, first + RUN))
+  private List<SstFileMetaData> smallestRun(List<SstFileMetaData> files) { int run = Math.clamp(files.size() - mostFiles * 3L / 4, 2, LONGEST_RUN); return IntStream.rangeClosed(0, files.size() - run)
+        .mapToObj(first -> files.subList(first, first + run))
         .min(Comparator.comparingLong(Merges::bytes))
         .orElseThrow();
   }

@@ -34,7 +34,9 @@ final class Tuning implements AutoCloseable {
 
   private final RateLimiter mergePace = own(new RateLimiter(32 * MIB, 8_000));
 
-  final DBOptions database =
+  final int openTables;
+
+final DBOptions database =
       own(new DBOptions())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
@@ -78,7 +80,13 @@ final class Tuning implements AutoCloseable {
   final WriteOptions synced = own(new WriteOptions()).setSync(true);
   final ReadOptions uncached = own(new ReadOptions()).setFillCache(false);
 
-  void paceMerges(long bytesASecond) {
+  /** With room for all tables it opens them at once, so that a start finds any damage. */
+Tuning(int openTables) {
+this.openTables = openTables;
+if (openTables < 2 * Family.COUNT * Merges.MOST_FILES) { database.setMaxOpenFiles(openTables).setTableCacheNumshardbits(0); }
+}
+
+void paceMerges(long bytesASecond) {
     mergePace.setBytesPerSecond(bytesASecond);
   }
 

@@ -64,7 +64,7 @@ class OldLayoutsTest {
 
   /** It had channels and contracts in the same four families, by the last byte of the key. */
   private void writeLayout2() throws RocksDBException {
-    try (Tuning tuning = new Tuning()) {
+    try (Tuning tuning = new Tuning(Integer.MAX_VALUE)) {
       List<ColumnFamilyDescriptor> families = new ArrayList<>();
       for (String name : List.of("busy-0", "busy-1", "busy-2", "busy-3", "default")) {
         families.add(new ColumnFamilyDescriptor(name.getBytes(UTF_8), tuning.records));

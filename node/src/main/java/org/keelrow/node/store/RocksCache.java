@@ -1,4 +1,5 @@
 package org.keelrow.node.store;
+import org.keelrow.net.Descriptors;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,8 +59,10 @@ public final class RocksCache implements Cache, AutoCloseable {
   /** An empty file among records that took the place of damaged ones, until a node runs on them. */
   private static final String UNUSED = "unused";
 
-  static {
-    RocksDB.loadLibrary();
+  /** They hold 64 GB. With room for so many it keeps all open, so that a start finds any damage. */
+private static final int AMPLE_TABLES = 1024;
+
+static { RocksDB.loadLibrary();
   }
 
   private final Path folder;
@@ -100,7 +103,8 @@ public final class RocksCache implements Cache, AutoCloseable {
             // A hot record is in the write-behind buffer, and its neighbours are not hot.
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
-    this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
+    if (Descriptors.forTables() < AMPLE_TABLES) { options.setMaxOpenFiles(Descriptors.forTables()).setTableCacheNumshardbits(2); }
+this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
     this.lastSave = LastSaveFile.in(damage.data());
     RocksDB opened = openUndamaged();
     this.db = opened;
