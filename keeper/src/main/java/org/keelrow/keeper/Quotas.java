@@ -1,4 +1,5 @@
 package org.keelrow.keeper;
+import org.keelrow.keeper.quorum.Message.Room;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -42,7 +43,7 @@ final class Quotas implements AutoCloseable {
   private final File data;
   private final Map<Fingerprint, Excess> excesses = new HashMap<>(); // On the loop.
   private final Set<Fingerprint> untold = new HashSet<>(); // On the loop.
-  private final Map<Fingerprint, Long> untoldRoom = new HashMap<>(); // On the loop.
+  private final Map<Fingerprint, Room> untoldRoom = new HashMap<>(); // On the loop.
   private final Map<Fingerprint, Long> arriving = new HashMap<>(); // Guarded by this.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("quotas").factory());
@@ -65,12 +66,15 @@ final class Quotas implements AutoCloseable {
   }
 
   /** Null if a node may hold so many bytes. */
-  static @Nullable Excess judge(long held, @Nullable Integer quotaMb, long free) {
+  static @Nullable Excess judge(long held, @Nullable Integer quotaMb, long free) { return judge(held, 0, quotaMb, free); }
+
+/** The same for its saves. It cannot shrink its history, so that leaves it one quota for records, in which to settle and leave. */
+static @Nullable Excess judge(long records, long history, @Nullable Integer quotaMb, long free) { long held = records + history;
     long quota = quotaMb == null ? Long.MAX_VALUE : quotaMb * MB;
     if (held <= quota && held <= TIMES_FREE * free) {
       return null;
     }
-    boolean refused = held / QUOTAS_TO_REFUSE > quota || held > TIMES_FREE_TO_REFUSE * free;
+    boolean refused = (records + Math.min(history, quota)) / QUOTAS_TO_REFUSE > quota || held > TIMES_FREE_TO_REFUSE * free;
     String limit =
         held > quota ? "its quota_mb is " + quotaMb : "only " + free / MB + " MB are free";
     String outcome = refused ? "nothing more is saved" : "it should open nothing";
@@ -80,7 +84,7 @@ final class Quotas implements AutoCloseable {
 
   /** The most that a node with this quota can have stored before it is refused. */
   static long mostBytes(int quotaMb) {
-    return QUOTAS_TO_REFUSE * MB * quotaMb;
+    return (QUOTAS_TO_REFUSE + 1) * MB * quotaMb;
   }
 
   /** How much more a node may store before it is over its limit. */
@@ -90,7 +94,7 @@ final class Quotas implements AutoCloseable {
   }
 
   /** On the loop: the node's room, at most once a second. */
-  @Nullable Long takeRoom(Fingerprint node) {
+  @Nullable Room takeRoom(Fingerprint node) {
     return untoldRoom.remove(node);
   }
 
@@ -152,18 +156,18 @@ final class Quotas implements AutoCloseable {
     Roster now = roster.get();
     long free = freeBytes();
     for (Fingerprint node : now.byLog().keySet()) {
-      long held = bytes(node);
+      long records = vault.bytes(node); long history = historyBytes.applyAsLong(node); long held = records + history;
       Integer quotaMb = now.quotaMb(node);
-      Excess ofBytes = judge(held, quotaMb, free);
+      Excess ofBytes = judge(records, history, quotaMb, free);
       Excess excess =
           ofBytes == null && vault.excessOfAccounts(node) instanceof String reason
               ? new Excess(false, reason)
               : ofBytes;
-      loop.execute(() -> apply(node, excess, room(held, quotaMb, free)));
+      loop.execute(() -> apply(node, excess, new Room(room(held, quotaMb, free), held)));
     }
   }
 
-  private void apply(Fingerprint node, @Nullable Excess excess, long room) {
+  private void apply(Fingerprint node, @Nullable Excess excess, Room room) {
     Excess before = excess == null ? excesses.remove(node) : excesses.put(node, excess);
     if (excess == null && before != null) {
       LOG.info("Node {} is within its limit again", roster.get().name(node));

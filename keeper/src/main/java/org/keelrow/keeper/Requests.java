@@ -147,9 +147,9 @@ final class Requests implements FrameHandler {
   }
 
   private void sendState(Connection to, Fingerprint log) {
-    Long room = quotas.takeRoom(log);
+    Message.Room room = quotas.takeRoom(log);
     if (room != null) {
-      to.send(new Packet(log, new Message.Room(room)).encode());
+      to.send(new Packet(log, room).encode());
     }
     if (peers.log(log) instanceof ServedLog served
         && served.acceptor.takeNotice() instanceof Message.StandbySeen seen) {

@@ -1,4 +1,5 @@
 package org.keelrow.node;
+import org.keelrow.protocol.command.Command;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -18,7 +19,9 @@ final class Callers {
   /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
   static final int MOST = 200_000;
 
-  private final Tally tally;
+  private static final int RESERVE = 10_000;
+
+private final Tally tally;
   private final AtomicInteger admitted = new AtomicInteger();
   private final Int2IntOpenHashMap byAccount = new Int2IntOpenHashMap();
   private final Long2ObjectMap<Consumer<Reply>> byTicket = new Long2ObjectOpenHashMap<>();
@@ -28,9 +31,11 @@ final class Callers {
     this.tally = tally;
   }
 
-  /** Counts a new command, or else refuses it and returns false. */
-  boolean admit(Consumer<Reply> caller) {
-    if (admitted.incrementAndGet() > MOST) {
+  /** Updates may wait for an end that is off, so they leave room for the commands that end that. */
+static int mostFor(Command command) { return command.asGiven() instanceof Command.Update ? MOST : MOST + RESERVE; }
+
+/** Counts a new command, or else refuses it and returns false. */
+  boolean admit(int most, Consumer<Reply> caller) { if (admitted.incrementAndGet() > most) {
       refuse(caller);
       return false;
     }
@@ -38,8 +43,7 @@ final class Callers {
   }
 
   /** Starts an admitted command with a new ticket, or refuses it if its party has too many. */
-  void begin(int account, Consumer<Reply> caller, LongConsumer start) {
-    if (byAccount.get(account) >= MOST / 2) {
+  void begin(int account, int most, Consumer<Reply> caller, LongConsumer start) { if (byAccount.get(account) >= most / 2) {
       refuse(caller);
     } else {
       byAccount.addTo(account, 1);

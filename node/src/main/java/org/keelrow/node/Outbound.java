@@ -67,7 +67,10 @@ final class Outbound {
     }
 
     @Override
-    public void send() {
+public long bytes() { return frames.stream().mapToLong(frame -> frame.bytes.size()).sum(); }
+
+@Override
+public void send() {
       for (Frame frame : frames) {
         boolean taken = frame.peer.send(frame.bytes.toBytes());
         (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);

@@ -152,7 +152,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null ? Long.MAX_VALUE : open.room();
   }
 
-  boolean isOverQuota() {
+  boolean isNearQuota() { KeeperLog open = log; return open != null && open.isNearQuota(); }
+
+boolean isOverQuota() {
     KeeperLog open = log;
     return open != null && open.isOverQuota();
   }

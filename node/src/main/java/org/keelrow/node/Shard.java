@@ -56,7 +56,7 @@ final class Shard {
   /** Whether it has left work undone because the node was full. */
   private volatile boolean heldBack;
 
-  private volatile boolean savedSinceTick;
+  private volatile boolean savedSinceTick; private volatile boolean engineIsFull;
 
   /** Whether its last turn left any work. */
   private volatile boolean hasBacklog;
@@ -74,14 +74,12 @@ final class Shard {
 
   void submit(
       int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
-    if (callers.admit(callback)) {
+    int most = Callers.mostFor(command); if (callers.admit(most, callback)) {
       (bulk ? bulkFromClients : fromClients)
           .add(
               () ->
                   callers.begin(
-                      account,
-                      callback,
-                      ticket -> {
+                      account, most, callback, ticket -> {
                         if (bulk && command instanceof Command.Update update) {
                           engine.onBulkUpdate(account, ticket, requestId, update);
                         } else {
@@ -129,7 +127,9 @@ final class Shard {
     post(() -> engine.onCurrent(asOfNanos));
   }
 
-  int commandsWaiting() {
+  boolean isFull() { return engineIsFull; }
+
+int commandsWaiting() {
     return callers.waiting();
   }
 
@@ -193,7 +193,7 @@ final class Shard {
     cutShort |= run(fromClients);
     cutShort |= run(bulkFromClients);
     boolean full = outlets.saver.isFull();
-    heldBack = full;
+    heldBack = full; engineIsFull = engine.isFull();
     Engine.Next next = Engine.Next.NEVER;
     if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.

@@ -1,4 +1,7 @@
 package org.keelrow.node;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.command.Command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,10 +39,19 @@ class CallersTest {
     assertThat(replies).containsExactly(done);
   }
 
-  private void send(int account, int commands) {
+  @Test
+void updatesLeaveRoomForSettlingAlone() {
+send(1, Callers.MOST / 2); send(2, Callers.MOST / 2);
+send(1, 1, new Command.Freeze(Hash.ZERO));
+assertThat(replies).isEmpty();
+}
+
+private void send(int account, int commands) { send(account, commands, new Command.Update(Hash.ZERO, Blob.EMPTY)); }
+
+private void send(int account, int commands, Command command) { int most = Callers.mostFor(command);
     for (int i = 0; i < commands; i++) {
-      if (callers.admit(replies::add)) {
-        callers.begin(account, replies::add, tickets::add);
+      if (callers.admit(most, replies::add)) {
+        callers.begin(account, most, replies::add, tickets::add);
       }
     }
   }

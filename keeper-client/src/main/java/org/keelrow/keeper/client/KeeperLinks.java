@@ -83,7 +83,9 @@ final class KeeperLinks {
     return links.values().stream().filter(link -> link.overQuotaUntil - now > 0).count() > 1;
   }
 
-  /** The best that two keepers say. */
+  boolean isNearQuota() { return links.values().stream().filter(link -> link.isNearQuota).count() > 1; }
+
+/** The best that two keepers say. */
   StandbyState standby() {
     long now = System.nanoTime();
     return links.values().stream()
@@ -117,7 +119,7 @@ final class KeeperLinks {
     final Endpoint keeper;
     final Link link;
     @Nullable Connection connection;
-    boolean answered;
+    boolean answered; boolean isNearQuota;
     long overQuotaUntil = System.nanoTime();
     long room = Long.MAX_VALUE;
     StandbyState standby = StandbyState.ABSENT;
@@ -148,7 +150,7 @@ final class KeeperLinks {
         switch (message) {
           case State state when isInUse() && from.equals(connection) ->
               onState.accept(keeper, state);
-          case Room left -> room = left.bytes();
+          case Room left -> { room = left.bytes(); isNearQuota = left.bytes() < left.held() / 3; }
           case StandbySeen seen -> {
             standby = seen.ready() ? StandbyState.READY : StandbyState.BEHIND;
             standbyUntil = System.nanoTime() + NOTICE_NANOS / 2;

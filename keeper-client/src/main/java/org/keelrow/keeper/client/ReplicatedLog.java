@@ -198,7 +198,10 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public long room() {
+public synchronized boolean isNearQuota() { return links.isNearQuota(); }
+
+@Override
+public long room() {
     return glance().room();
   }
 

@@ -147,7 +147,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
           put(out.u8(8), copy.position()).count(copy.part()).flag(copy.last()).bytes(copy.writes());
       case NextPart _ -> out.u8(9);
       case OverQuota notice -> out.u8(10).text(notice.reason());
-      case Room room -> out.u8(11).count(room.bytes());
+      case Room room -> out.u8(11).count(room.bytes()).count(room.held());
       case Watch watch -> out.u8(20).i64(watch.at()).flag(watch.ready());
       case Report report -> {
         put(out.u8(21).i64(report.askedAt()).choice(report.status()), report.promise());
@@ -197,7 +197,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));
       case 9 -> new NextPart();
       case 10 -> new OverQuota(in.text(MAX_REASON));
-      case 11 -> new Room(in.count());
+      case 11 -> new Room(in.count(), in.count());
       case 20 -> new Watch(in.i64(), in.flag());
       case 21 ->
           new Report(

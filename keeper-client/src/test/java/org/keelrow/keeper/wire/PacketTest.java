@@ -41,7 +41,7 @@ class PacketTest {
           new Message.State(1, -5, Status.CURRENT, PROVEN, AT, Message.State.NO_MATCH, true),
           new Message.Probe(-9),
           new Message.OverQuota("full"),
-          new Message.Room(7),
+          new Message.Room(7, 8),
           new Message.Watch(-4, true),
           new Message.Report(-4, Status.CURRENT, PROVEN, AT, 31, true, false),
           new Message.Resign(9),

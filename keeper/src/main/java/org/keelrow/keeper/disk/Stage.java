@@ -1,4 +1,5 @@
 package org.keelrow.keeper.disk;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 
@@ -78,7 +79,9 @@ final class Stage {
   /** By size in grains, the first vacant place. Each holds the address of the next. */
   private final int[] vacant = new int[SIZES];
 
-  private int records;
+  private final Int2LongOpenHashMap latestBySpace = new Int2LongOpenHashMap();
+
+private long latest; private int records;
   private int chunkUsed;
   private long taken;
   private volatile long bytes;
@@ -92,11 +95,14 @@ final class Stage {
     return bytes;
   }
 
-  void add(int space, byte[] run) {
+  /** About the bytes of the latest values in a space. */
+long bytes(int space) { return latestBySpace.get(space); }
+
+void add(int space, byte[] run) { long before = latest;
     for (Writes each = new Writes(run); each.next(); ) {
       put(space, run, each.keyAt(), each.keyLength(), each.valueLength());
     }
-    bytes = taken + (long) SLOT_BYTES * records;
+    latestBySpace.addTo(space, latest - before); bytes = taken + (long) SLOT_BYTES * records;
   }
 
   /** The last write of a key, if there is one here. */
@@ -147,7 +153,7 @@ final class Stage {
     chunks.clear();
     Arrays.fill(slots, 0);
     Arrays.fill(vacant, NONE);
-    records = 0;
+    latestBySpace.clear(); records = 0;
     chunkUsed = CHUNK_BYTES;
     taken = 0;
     bytes = 0;
@@ -179,8 +185,7 @@ final class Stage {
   }
 
   private void vacate(int address, int keyLength) {
-    int grains = grains(keyLength, (int) INT.get(chunk(address), offset(address) + VALUE_LENGTH));
-    if (grains < SIZES) {
+    int grains = grains(keyLength, (int) INT.get(chunk(address), offset(address) + VALUE_LENGTH)); latest -= (long) grains * GRAIN; if (grains < SIZES) {
       INT.set(chunk(address), offset(address), vacant[grains]);
       vacant[grains] = address;
     }
@@ -237,7 +242,7 @@ final class Stage {
     }
   }
 
-  private int allocate(int grains) {
+  private int allocate(int grains) { latest += (long) grains * GRAIN;
     if (grains < SIZES && vacant[grains] != NONE) {
       int address = vacant[grains];
       vacant[grains] = (int) INT.get(chunk(address), offset(address));

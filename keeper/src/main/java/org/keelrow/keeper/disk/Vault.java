@@ -372,7 +372,7 @@ public final class Vault implements AutoCloseable {
   /** About how much disk a node's records take. Any thread may call it. */
   public long bytes(Fingerprint node) {
     Shelf shelf = shelves.get(node);
-    return shelf == null ? 0 : database.bytes(shelf.space());
+    return shelf == null ? 0 : database.bytes(shelf.space()) + writeBehind.bytes(shelf.space());
   }
 
   @Override

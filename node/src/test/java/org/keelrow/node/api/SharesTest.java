@@ -1,4 +1,5 @@
 package org.keelrow.node.api;
+import java.util.concurrent.Executors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,7 +152,25 @@ class SharesTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void aTokenHasOnlySoManyStreams() throws Exception {
+void marksThatWaitLeaveRoomForOtherCommands() {
+host.script = command -> command.asGiven() instanceof Command.Update ? null : Reply.Done.with(1);
+var calls = client(token("alice", Role.ADMIN).getSecret()).calls();
+Request mark = mark("").setWaitMs(1).build();
+try (var desks = Executors.newVirtualThreadPerTaskExecutor()) {
+for (int desk = 0; desk < 32; desk++) {
+desks.execute(() -> { while (calls.execute(mark).getCode() == ErrorCode.NO_ERROR) {
+// It waits for none of them.
+} });
+}
+}
+assertThat(calls.execute(mark).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+Request.Builder transfer = Request.newBuilder().setRequestId("t");
+transfer.getTransferBuilder().setTo("bob").setAmount(5);
+assertThat(calls.execute(transfer.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
+}
+
+@Test
+void aTokenHasOnlySoManyStreams() throws Exception {
     KeelrowClient greedy = client(token("alice", Role.TRADING).getSecret());
     List<Collector> streams = IntStream.range(0, 10).mapToObj(_ -> new Collector()).toList();
     List<CommandStream> open = streams.stream().map(greedy::stream).toList();

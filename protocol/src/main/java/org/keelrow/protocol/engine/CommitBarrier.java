@@ -18,9 +18,12 @@ import org.keelrow.protocol.store.Write;
 final class CommitBarrier {
   private static final long BATCH_BYTES = 1 << 20;
 
+/** About the heap of a flush or of one of its effects, beside its encoded mail. */
+private static final long BYTES_AN_EFFECT = 256;
+
   private record Held(Hosted hosted, Effects effects) {}
 
-  private record Batch<V>(long ticket, V content, long writtenNanos) {}
+  private record Batch<V>(long ticket, V content, long writtenNanos, long heldBytes) {}
 
   private final Ports ports;
   private final BiConsumer<Hosted, Effects> whenSaved;
@@ -30,7 +33,7 @@ final class CommitBarrier {
   private final Queue<Batch<Ports.Parcel>> parcels = new ArrayDeque<>();
 
   private volatile long saved;
-  private long lastTicket;
+  private long lastTicket; private long heldBytes;
 
   // The batch that is being filled.
   private List<Held> held = new ArrayList<>();
@@ -112,7 +115,10 @@ final class CommitBarrier {
     return !batches.isEmpty() && nanos - batches.element().writtenNanos > 0;
   }
 
-  boolean hasSaved() {
+  /** About how much heap waits for saves, beside the writes. */
+long heldBytes() { return heldBytes; }
+
+boolean hasSaved() {
     return !batches.isEmpty() && batches.element().ticket <= saved;
   }
 
@@ -120,7 +126,7 @@ final class CommitBarrier {
   void releaseSaved() {
     while (hasSaved()) {
       onSaved(saved); // The save may have been heard of before its batch was in the queue.
-      for (Held one : batches.remove().content) {
+      heldBytes -= batches.element().heldBytes; for (Held one : batches.remove().content) {
         one.hosted.unsavedFlushes--;
         release(one.hosted, one.effects);
         if (!one.effects.writes().isEmpty()) {
@@ -155,10 +161,10 @@ final class CommitBarrier {
       bytes = 0;
     }
     long now = ports.nanos();
-    batches.add(new Batch<>(lastTicket, held, now));
+    long weight = heldMail.bytes() + held.stream().mapToLong(one -> weightOf(one.effects)).sum(); heldBytes += weight; batches.add(new Batch<>(lastTicket, held, now, weight));
     held = new ArrayList<>();
     synchronized (this) {
-      parcels.add(new Batch<>(lastTicket, heldMail, now));
+      parcels.add(new Batch<>(lastTicket, heldMail, now, weight));
     }
     heldMail = ports.parcel();
   }
@@ -172,7 +178,9 @@ final class CommitBarrier {
     }
   }
 
-  private static long sizeOf(List<Write> writes) {
+  private static long weightOf(Effects effects) { return BYTES_AN_EFFECT * (1 + effects.sends().size() + effects.submissions().size() + effects.replies().size()); }
+
+private static long sizeOf(List<Write> writes) {
     long size = 0;
     for (Write write : writes) {
       size += write.key().length + (write.value() == null ? 0 : write.value().length);

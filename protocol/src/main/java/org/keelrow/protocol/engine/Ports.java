@@ -45,6 +45,9 @@ public interface Ports {
   interface Parcel {
     void add(int from, List<Effects.Send> sends);
 
-    void send();
+    /** How much it has encoded. */
+default long bytes() { return 0; }
+
+void send();
   }
 }

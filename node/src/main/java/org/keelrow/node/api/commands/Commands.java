@@ -191,7 +191,7 @@ public final class Commands {
       audit.count(caller, account, request);
       return new Accepted(caller, request, account, command, id, null, early, new Waits.Wait());
     }
-    audit.requireRoom(caller);
+    audit.requireRoom(caller, request);
     long key = Audit.keyOf(account, request);
     AuditEntry.Builder entry =
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
@@ -242,7 +242,7 @@ public final class Commands {
       callback.accept(new Reply.Failed(Refusal.NOT_READY, "the node is starting or stopping"));
       return;
     }
-    if (share.commands.isUsedUp()) {
+    if (share.commands.isUsedUp() || (MarkAges.mayBeMark(accepted.request()) && share.commands.isNearlyUsed())) {
       callback.accept(
           new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));
       return;
