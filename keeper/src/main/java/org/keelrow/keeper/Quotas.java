@@ -1,5 +1,4 @@
 package org.keelrow.keeper;
-import org.keelrow.keeper.quorum.Message.Room;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Message.Room;
 import org.keelrow.net.Fingerprint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,15 +66,23 @@ final class Quotas implements AutoCloseable {
   }
 
   /** Null if a node may hold so many bytes. */
-  static @Nullable Excess judge(long held, @Nullable Integer quotaMb, long free) { return judge(held, 0, quotaMb, free); }
+  static @Nullable Excess judge(long held, @Nullable Integer quotaMb, long free) {
+    return judge(held, 0, quotaMb, free);
+  }
 
-/** The same for its saves. It cannot shrink its history, so that leaves it one quota for records, in which to settle and leave. */
-static @Nullable Excess judge(long records, long history, @Nullable Integer quotaMb, long free) { long held = records + history;
+  /**
+   * The same for its saves. It cannot shrink its history, so that leaves it one quota for records,
+   * in which to settle and leave.
+   */
+  static @Nullable Excess judge(long records, long history, @Nullable Integer quotaMb, long free) {
+    long held = records + history;
     long quota = quotaMb == null ? Long.MAX_VALUE : quotaMb * MB;
     if (held <= quota && held <= TIMES_FREE * free) {
       return null;
     }
-    boolean refused = (records + Math.min(history, quota)) / QUOTAS_TO_REFUSE > quota || held > TIMES_FREE_TO_REFUSE * free;
+    boolean refused =
+        (records + Math.min(history, quota)) / QUOTAS_TO_REFUSE > quota
+            || held > TIMES_FREE_TO_REFUSE * free;
     String limit =
         held > quota ? "its quota_mb is " + quotaMb : "only " + free / MB + " MB are free";
     String outcome = refused ? "nothing more is saved" : "it should open nothing";
@@ -156,7 +164,9 @@ static @Nullable Excess judge(long records, long history, @Nullable Integer quot
     Roster now = roster.get();
     long free = freeBytes();
     for (Fingerprint node : now.byLog().keySet()) {
-      long records = vault.bytes(node); long history = historyBytes.applyAsLong(node); long held = records + history;
+      long records = vault.bytes(node);
+      long history = historyBytes.applyAsLong(node);
+      long held = records + history;
       Integer quotaMb = now.quotaMb(node);
       Excess ofBytes = judge(records, history, quotaMb, free);
       Excess excess =

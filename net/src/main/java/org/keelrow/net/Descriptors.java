@@ -22,8 +22,8 @@ public enum Descriptors {
   private static final int MOST_FOR_FILES = 2048;
   private static final int LEAST_LIMIT = 512;
 
-/** For jars, logs and the like. */
-private static final int OTHER_FILES = 192;
+  /** For jars, logs and the like. */
+  private static final int OTHER_FILES = 192;
 
   private static final long LIMIT =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
@@ -38,12 +38,17 @@ private static final int OTHER_FILES = 192;
 
   /** So many connections, or as many as the share has room for. */
   public int fit(long wanted) {
-    return (int) Math.min(wanted, (LIMIT - forFiles()) / PARTS * parts); }
+    return (int) Math.min(wanted, (LIMIT - forFiles()) / PARTS * parts);
+  }
 
-/** How many tables a database may keep open. */
-public static int forTables() { return forFiles() - OTHER_FILES; }
+  /** How many tables a database may keep open. */
+  public static int forTables() {
+    return forFiles() - OTHER_FILES;
+  }
 
-private static int forFiles() { return (int) Math.min(LIMIT / 2, MOST_FOR_FILES); }
+  private static int forFiles() {
+    return (int) Math.min(LIMIT / 2, MOST_FOR_FILES);
+  }
 
   static void requireEnough() {
     if (LIMIT < LEAST_LIMIT) {

@@ -1,5 +1,4 @@
 package org.keelrow.node;
-import org.keelrow.protocol.command.Command;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -7,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.rules.Refusal;
@@ -21,7 +21,7 @@ final class Callers {
 
   private static final int RESERVE = 10_000;
 
-private final Tally tally;
+  private final Tally tally;
   private final AtomicInteger admitted = new AtomicInteger();
   private final Int2IntOpenHashMap byAccount = new Int2IntOpenHashMap();
   private final Long2ObjectMap<Consumer<Reply>> byTicket = new Long2ObjectOpenHashMap<>();
@@ -32,10 +32,13 @@ private final Tally tally;
   }
 
   /** Updates may wait for an end that is off, so they leave room for the commands that end that. */
-static int mostFor(Command command) { return command.asGiven() instanceof Command.Update ? MOST : MOST + RESERVE; }
+  static int mostFor(Command command) {
+    return command.asGiven() instanceof Command.Update ? MOST : MOST + RESERVE;
+  }
 
-/** Counts a new command, or else refuses it and returns false. */
-  boolean admit(int most, Consumer<Reply> caller) { if (admitted.incrementAndGet() > most) {
+  /** Counts a new command, or else refuses it and returns false. */
+  boolean admit(int most, Consumer<Reply> caller) {
+    if (admitted.incrementAndGet() > most) {
       refuse(caller);
       return false;
     }
@@ -43,7 +46,8 @@ static int mostFor(Command command) { return command.asGiven() instanceof Comman
   }
 
   /** Starts an admitted command with a new ticket, or refuses it if its party has too many. */
-  void begin(int account, int most, Consumer<Reply> caller, LongConsumer start) { if (byAccount.get(account) >= most / 2) {
+  void begin(int account, int most, Consumer<Reply> caller, LongConsumer start) {
+    if (byAccount.get(account) >= most / 2) {
       refuse(caller);
     } else {
       byAccount.addTo(account, 1);

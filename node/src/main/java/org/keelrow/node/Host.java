@@ -70,8 +70,8 @@ public interface Host {
 
   Health health();
 
-/** Whether its keepers say that it has stored too much. */
-boolean isOverQuota();
+  /** Whether its keepers say that it has stored too much. */
+  boolean isOverQuota();
 
   /** The node's other copy, as its config names that now. */
   default ProcessConfig.@Nullable OtherCopy otherCopy() {

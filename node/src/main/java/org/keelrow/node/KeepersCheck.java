@@ -32,8 +32,13 @@ record KeepersCheck(Saver saver, Supplier<List<Endpoint>> wanted) {
   }
 
   private @Nullable Problem quota() {
-    if (saver.isOverQuota()) { return Problem.fault(
-            "quota", "is over its quota of disk or parties at its keepers, and opens nothing"); } return saver.isNearQuota() ? Problem.warning("quota", "has used three quarters of its room at its keepers") : null;
+    if (saver.isOverQuota()) {
+      return Problem.fault(
+          "quota", "is over its quota of disk or parties at its keepers, and opens nothing");
+    }
+    return saver.isNearQuota()
+        ? Problem.warning("quota", "has used three quarters of its room at its keepers")
+        : null;
   }
 
   private @Nullable Problem away() {

@@ -437,7 +437,8 @@ public final class Node implements Host, AutoCloseable {
     Shard shard;
     try {
       shard = shardOf(account);
-      Refusal.OVERLOADED.unless(!saver.isFull() && !shard.isFull(), "the node waits for its keepers or its disk");
+      Refusal.OVERLOADED.unless(
+          !saver.isFull() && !shard.isFull(), "the node waits for its keepers or its disk");
       Refusal.OVERLOADED.unless(
           !(command.asGiven() instanceof Command.Open && saver.isOverQuota()),
           "the node is over its quota at its keepers");
@@ -465,10 +466,12 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
-public boolean isOverQuota() { return saver.isOverQuota(); }
+  public boolean isOverQuota() {
+    return saver.isOverQuota();
+  }
 
-@Override
-public AuditTrail trail() {
+  @Override
+  public AuditTrail trail() {
     return trail;
   }
 

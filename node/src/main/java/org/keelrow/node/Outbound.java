@@ -67,10 +67,12 @@ final class Outbound {
     }
 
     @Override
-public long bytes() { return frames.stream().mapToLong(frame -> frame.bytes.size()).sum(); }
+    public long bytes() {
+      return frames.stream().mapToLong(frame -> frame.bytes.size()).sum();
+    }
 
-@Override
-public void send() {
+    @Override
+    public void send() {
       for (Frame frame : frames) {
         boolean taken = frame.peer.send(frame.bytes.toBytes());
         (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);

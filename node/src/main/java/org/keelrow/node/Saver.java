@@ -152,9 +152,12 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null ? Long.MAX_VALUE : open.room();
   }
 
-  boolean isNearQuota() { KeeperLog open = log; return open != null && open.isNearQuota(); }
+  boolean isNearQuota() {
+    KeeperLog open = log;
+    return open != null && open.isNearQuota();
+  }
 
-boolean isOverQuota() {
+  boolean isOverQuota() {
     KeeperLog open = log;
     return open != null && open.isOverQuota();
   }

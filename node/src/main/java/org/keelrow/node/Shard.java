@@ -56,7 +56,8 @@ final class Shard {
   /** Whether it has left work undone because the node was full. */
   private volatile boolean heldBack;
 
-  private volatile boolean savedSinceTick; private volatile boolean engineIsFull;
+  private volatile boolean savedSinceTick;
+  private volatile boolean engineIsFull;
 
   /** Whether its last turn left any work. */
   private volatile boolean hasBacklog;
@@ -74,12 +75,16 @@ final class Shard {
 
   void submit(
       int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
-    int most = Callers.mostFor(command); if (callers.admit(most, callback)) {
+    int most = Callers.mostFor(command);
+    if (callers.admit(most, callback)) {
       (bulk ? bulkFromClients : fromClients)
           .add(
               () ->
                   callers.begin(
-                      account, most, callback, ticket -> {
+                      account,
+                      most,
+                      callback,
+                      ticket -> {
                         if (bulk && command instanceof Command.Update update) {
                           engine.onBulkUpdate(account, ticket, requestId, update);
                         } else {
@@ -127,9 +132,11 @@ final class Shard {
     post(() -> engine.onCurrent(asOfNanos));
   }
 
-  boolean isFull() { return engineIsFull; }
+  boolean isFull() {
+    return engineIsFull;
+  }
 
-int commandsWaiting() {
+  int commandsWaiting() {
     return callers.waiting();
   }
 
@@ -193,7 +200,8 @@ int commandsWaiting() {
     cutShort |= run(fromClients);
     cutShort |= run(bulkFromClients);
     boolean full = outlets.saver.isFull();
-    heldBack = full; engineIsFull = engine.isFull();
+    heldBack = full;
+    engineIsFull = engine.isFull();
     Engine.Next next = Engine.Next.NEVER;
     if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.

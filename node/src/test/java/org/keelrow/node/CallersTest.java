@@ -1,14 +1,14 @@
 package org.keelrow.node;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.command.Command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -40,15 +40,19 @@ class CallersTest {
   }
 
   @Test
-void updatesLeaveRoomForSettlingAlone() {
-send(1, Callers.MOST / 2); send(2, Callers.MOST / 2);
-send(1, 1, new Command.Freeze(Hash.ZERO));
-assertThat(replies).isEmpty();
-}
+  void updatesLeaveRoomForSettlingAlone() {
+    send(1, Callers.MOST / 2);
+    send(2, Callers.MOST / 2);
+    send(1, 1, new Command.Freeze(Hash.ZERO));
+    assertThat(replies).isEmpty();
+  }
 
-private void send(int account, int commands) { send(account, commands, new Command.Update(Hash.ZERO, Blob.EMPTY)); }
+  private void send(int account, int commands) {
+    send(account, commands, new Command.Update(Hash.ZERO, Blob.EMPTY));
+  }
 
-private void send(int account, int commands, Command command) { int most = Callers.mostFor(command);
+  private void send(int account, int commands, Command command) {
+    int most = Callers.mostFor(command);
     for (int i = 0; i < commands; i++) {
       if (callers.admit(most, replies::add)) {
         callers.begin(account, most, replies::add, tickets::add);

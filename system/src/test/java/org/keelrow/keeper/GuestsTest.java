@@ -23,6 +23,7 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.quorum.Status;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.StateDigest;
@@ -150,6 +151,9 @@ class GuestsTest {
     keepers.get(0).serve(List.of(), keepers.served());
     assertThat(kindOf(LogProblems::holdups)).isEqualTo(Problem.Kind.WAITING);
 
+    Keepers.await(
+        "it has checked its records",
+        () -> keepers.at(0, Replica::condition) == Replica.Condition.SOUND);
     KeeperServer keeper = keepers.get(0);
     for (int tick = 0; tick < 300; tick++) {
       keeper.loop().execute(() -> keeper.peers().tick(_ -> true));

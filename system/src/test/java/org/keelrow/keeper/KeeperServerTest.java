@@ -1,6 +1,4 @@
 package org.keelrow.keeper;
-import org.keelrow.keeper.history.SegmentFiles;
-import org.keelrow.keeper.history.RemoteHolders;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.history.RemoteHolders;
+import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
@@ -344,22 +344,28 @@ class KeeperServerTest {
   }
 
   @Test
-void aNodeIsWarnedEarlyAndStillSavesWhenItsHistoryHasOutgrownItsQuota() throws Exception {
-try (TestNode node = keepers.startNode(new MapCache()); Transport transport = new Transport(keepers.node, null, 1); var holders = new RemoteHolders(transport, new LogKey(keepers.node), keepers.endpoints())) {
-byte[] segment = new byte[5_000_000];
-assertThat(holders.and(new SegmentFiles(folder.resolve("own"))).spread(1, segment, node.log.keepers())).isTrue();
-keepers.setQuotaMb(6);
-Keepers.await("the node is warned", node.log::isNearQuota);
-assertThat(node.log.isOverQuota()).isFalse();
+  void aNodeIsWarnedEarlyAndStillSavesWhenItsHistoryHasOutgrownItsQuota() throws Exception {
+    try (TestNode node = keepers.startNode(new MapCache());
+        Transport transport = new Transport(keepers.node, null, 1);
+        var holders = new RemoteHolders(transport, new LogKey(keepers.node), keepers.endpoints())) {
+      byte[] segment = new byte[5_000_000];
+      assertThat(
+              holders
+                  .and(new SegmentFiles(folder.resolve("own")))
+                  .spread(1, segment, node.log.keepers()))
+          .isTrue();
+      keepers.setQuotaMb(6);
+      Keepers.await("the node is warned", node.log::isNearQuota);
+      assertThat(node.log.isOverQuota()).isFalse();
 
-keepers.setQuotaMb(2);
-Keepers.await("the node is told", node.log::isOverQuota);
-node.save(5);
-}
-}
+      keepers.setQuotaMb(2);
+      Keepers.await("the node is told", node.log::isOverQuota);
+      node.save(5);
+    }
+  }
 
-@Test
-void anIdleNodeIsToldHowMuchRoomItHasLeft() throws Exception {
+  @Test
+  void anIdleNodeIsToldHowMuchRoomItHasLeft() throws Exception {
     try (TestNode node = keepers.startNode(new MapCache())) {
       keepers.setQuotaMb(3);
       Keepers.await("the node is told", () -> node.log.room() <= 3_000_000);

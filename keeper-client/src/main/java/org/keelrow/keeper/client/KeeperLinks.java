@@ -83,9 +83,11 @@ final class KeeperLinks {
     return links.values().stream().filter(link -> link.overQuotaUntil - now > 0).count() > 1;
   }
 
-  boolean isNearQuota() { return links.values().stream().filter(link -> link.isNearQuota).count() > 1; }
+  boolean isNearQuota() {
+    return links.values().stream().filter(link -> link.isNearQuota).count() > 1;
+  }
 
-/** The best that two keepers say. */
+  /** The best that two keepers say. */
   StandbyState standby() {
     long now = System.nanoTime();
     return links.values().stream()
@@ -119,7 +121,8 @@ final class KeeperLinks {
     final Endpoint keeper;
     final Link link;
     @Nullable Connection connection;
-    boolean answered; boolean isNearQuota;
+    boolean answered;
+    boolean isNearQuota;
     long overQuotaUntil = System.nanoTime();
     long room = Long.MAX_VALUE;
     StandbyState standby = StandbyState.ABSENT;
@@ -150,7 +153,10 @@ final class KeeperLinks {
         switch (message) {
           case State state when isInUse() && from.equals(connection) ->
               onState.accept(keeper, state);
-          case Room left -> { room = left.bytes(); isNearQuota = left.bytes() < left.held() / 3; }
+          case Room left -> {
+            room = left.bytes();
+            isNearQuota = left.bytes() < left.held() / 3;
+          }
           case StandbySeen seen -> {
             standby = seen.ready() ? StandbyState.READY : StandbyState.BEHIND;
             standbyUntil = System.nanoTime() + NOTICE_NANOS / 2;

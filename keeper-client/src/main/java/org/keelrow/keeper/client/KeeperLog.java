@@ -114,8 +114,8 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
   boolean isOverQuota();
 
-/** Whether two keepers say that it has used three quarters of its room. */
-boolean isNearQuota();
+  /** Whether two keepers say that it has used three quarters of its room. */
+  boolean isNearQuota();
 
   /** How many more bytes it can store before two keepers say so. Unlimited until they have told. */
   long room();

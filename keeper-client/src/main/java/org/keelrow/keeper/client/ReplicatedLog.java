@@ -198,10 +198,12 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-public synchronized boolean isNearQuota() { return links.isNearQuota(); }
+  public synchronized boolean isNearQuota() {
+    return links.isNearQuota();
+  }
 
-@Override
-public long room() {
+  @Override
+  public long room() {
     return glance().room();
   }
 

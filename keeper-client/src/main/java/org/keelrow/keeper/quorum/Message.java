@@ -131,8 +131,11 @@ public sealed interface Message {
   /** Keeper to node: once a second while the node has stored too much. */
   record OverQuota(String reason) implements Message {}
 
-  /** Keeper to node, once a second: how much more it can store before it has stored too much, and how much it has. */
-record Room(long bytes, long held) implements Message {}
+  /**
+   * Keeper to node, once a second: how much more it can store before it has stored too much, and
+   * how much it has.
+   */
+  record Room(long bytes, long held) implements Message {}
 
   /**
    * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that

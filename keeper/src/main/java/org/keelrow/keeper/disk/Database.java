@@ -1,5 +1,4 @@
 package org.keelrow.keeper.disk;
-import org.keelrow.net.Descriptors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
@@ -28,6 +27,7 @@ import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.net.Descriptors;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -99,9 +99,12 @@ final class Database implements AutoCloseable {
   private final Map<Integer, IntSet> accountsBySpace = new ConcurrentHashMap<>();
   private final AtomicLong filesWritten = new AtomicLong();
 
-  Database(Path folder, Limits limits) throws IOException { this(folder, limits, Descriptors.forTables()); }
+  Database(Path folder, Limits limits) throws IOException {
+    this(folder, limits, Descriptors.forTables());
+  }
 
-Database(Path folder, Limits limits, int openTables) throws IOException { this.tuning = new Tuning(openTables);
+  Database(Path folder, Limits limits, int openTables) throws IOException {
+    this.tuning = new Tuning(openTables);
     this.folder = folder;
     this.limits = limits;
     try (var unfinished = Files.newDirectoryStream(folder, "*" + NEW_FILE)) {
@@ -119,7 +122,8 @@ Database(Path folder, Limits limits, int openTables) throws IOException { this.t
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
     ColumnFamilyHandle counts = handles.get(Family.COUNT + 1);
-    merges = new Merges(db, families, counts, tuning, limits); merges.makeFit();
+    merges = new Merges(db, families, counts, tuning, limits);
+    merges.makeFit();
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();

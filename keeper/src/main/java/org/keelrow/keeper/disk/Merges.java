@@ -26,7 +26,7 @@ final class Merges implements AutoCloseable {
   static final int MOST_FILES = 64;
 
   /** With too many files, the smallest run of at most this many becomes one. */
-private static final int LONGEST_RUN = 16;
+  private static final int LONGEST_RUN = 16;
 
   private static final long LEAST_BYTES_A_SECOND = 32 << 20;
 
@@ -39,8 +39,8 @@ private static final int LONGEST_RUN = 16;
   private final List<ColumnFamilyHandle> families;
   private final Tuning tuning;
 
-/** A scan holds all of them open. A third of the room is left for those that wait for a merge. */
-private final int mostFiles;
+  /** A scan holds all of them open. A third of the room is left for those that wait for a merge. */
+  private final int mostFiles;
 
   /** Fewer old values than this in a family are not worth a merge. */
   private final long leastGarbage;
@@ -72,7 +72,8 @@ private final int mostFiles;
       Limits limits) {
     this.db = db;
     this.families = families;
-    this.tuning = tuning; this.mostFiles = Math.clamp(tuning.openTables * 2L / 3 / Family.COUNT, 2, MOST_FILES);
+    this.tuning = tuning;
+    this.mostFiles = Math.clamp(tuning.openTables * 2L / 3 / Family.COUNT, 2, MOST_FILES);
     this.leastGarbage = limits.stageBytes() / 2;
     this.garbageCounts = garbageCounts;
     for (int family = 0; family < Family.COUNT; family++) {
@@ -85,16 +86,18 @@ private final int mostFiles;
   }
 
   /** Files from an earlier release or a higher limit may be more than it can hold open. */
-void makeFit() {
-for (int family = 0; family < Family.COUNT; family++) {
-for (List<SstFileMetaData> files; (files = files(family)).size() > Math.max(mostFiles, tuning.openTables / Family.COUNT); ) {
-Need need = new Need(family, files, 0, 1);
-Rocks.run(() -> merge(need));
-}
-}
-}
+  void makeFit() {
+    for (int family = 0; family < Family.COUNT; family++) {
+      for (List<SstFileMetaData> files;
+          (files = files(family)).size()
+              > Math.max(mostFiles, tuning.openTables / Family.COUNT); ) {
+        Need need = new Need(family, files, 0, 1);
+        Rocks.run(() -> merge(need));
+      }
+    }
+  }
 
-/** It is not synced, since a count that is a little out only moves a merge. */
+  /** It is not synced, since a count that is a little out only moves a merge. */
   synchronized void noteGarbage(int family, long bytes) {
     byte[] count =
         ByteBuffer.allocate(Long.BYTES).putLong(garbage.addAndGet(family, bytes)).array();
@@ -176,7 +179,9 @@ Rocks.run(() -> merge(need));
     return db.getColumnFamilyMetaData(families.get(family)).levels().getFirst().files();
   }
 
-  private List<SstFileMetaData> smallestRun(List<SstFileMetaData> files) { int run = Math.clamp(files.size() - mostFiles * 3L / 4, 2, LONGEST_RUN); return IntStream.rangeClosed(0, files.size() - run)
+  private List<SstFileMetaData> smallestRun(List<SstFileMetaData> files) {
+    int run = Math.clamp(files.size() - mostFiles * 3L / 4, 2, LONGEST_RUN);
+    return IntStream.rangeClosed(0, files.size() - run)
         .mapToObj(first -> files.subList(first, first + run))
         .min(Comparator.comparingLong(Merges::bytes))
         .orElseThrow();

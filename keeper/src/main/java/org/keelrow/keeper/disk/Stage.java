@@ -1,8 +1,8 @@
 package org.keelrow.keeper.disk;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -81,7 +81,8 @@ final class Stage {
 
   private final Int2LongOpenHashMap latestBySpace = new Int2LongOpenHashMap();
 
-private long latest; private int records;
+  private long latest;
+  private int records;
   private int chunkUsed;
   private long taken;
   private volatile long bytes;
@@ -96,13 +97,17 @@ private long latest; private int records;
   }
 
   /** About the bytes of the latest values in a space. */
-long bytes(int space) { return latestBySpace.get(space); }
+  long bytes(int space) {
+    return latestBySpace.get(space);
+  }
 
-void add(int space, byte[] run) { long before = latest;
+  void add(int space, byte[] run) {
+    long before = latest;
     for (Writes each = new Writes(run); each.next(); ) {
       put(space, run, each.keyAt(), each.keyLength(), each.valueLength());
     }
-    latestBySpace.addTo(space, latest - before); bytes = taken + (long) SLOT_BYTES * records;
+    latestBySpace.addTo(space, latest - before);
+    bytes = taken + (long) SLOT_BYTES * records;
   }
 
   /** The last write of a key, if there is one here. */
@@ -153,7 +158,8 @@ void add(int space, byte[] run) { long before = latest;
     chunks.clear();
     Arrays.fill(slots, 0);
     Arrays.fill(vacant, NONE);
-    latestBySpace.clear(); records = 0;
+    latestBySpace.clear();
+    records = 0;
     chunkUsed = CHUNK_BYTES;
     taken = 0;
     bytes = 0;
@@ -185,7 +191,9 @@ void add(int space, byte[] run) { long before = latest;
   }
 
   private void vacate(int address, int keyLength) {
-    int grains = grains(keyLength, (int) INT.get(chunk(address), offset(address) + VALUE_LENGTH)); latest -= (long) grains * GRAIN; if (grains < SIZES) {
+    int grains = grains(keyLength, (int) INT.get(chunk(address), offset(address) + VALUE_LENGTH));
+    latest -= (long) grains * GRAIN;
+    if (grains < SIZES) {
       INT.set(chunk(address), offset(address), vacant[grains]);
       vacant[grains] = address;
     }
@@ -242,7 +250,8 @@ void add(int space, byte[] run) { long before = latest;
     }
   }
 
-  private int allocate(int grains) { latest += (long) grains * GRAIN;
+  private int allocate(int grains) {
+    latest += (long) grains * GRAIN;
     if (grains < SIZES && vacant[grains] != NONE) {
       int address = vacant[grains];
       vacant[grains] = (int) INT.get(chunk(address), offset(address));

@@ -36,7 +36,7 @@ final class Tuning implements AutoCloseable {
 
   final int openTables;
 
-final DBOptions database =
+  final DBOptions database =
       own(new DBOptions())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
@@ -81,12 +81,14 @@ final DBOptions database =
   final ReadOptions uncached = own(new ReadOptions()).setFillCache(false);
 
   /** With room for all tables it opens them at once, so that a start finds any damage. */
-Tuning(int openTables) {
-this.openTables = openTables;
-if (openTables < 2 * Family.COUNT * Merges.MOST_FILES) { database.setMaxOpenFiles(openTables).setTableCacheNumshardbits(0); }
-}
+  Tuning(int openTables) {
+    this.openTables = openTables;
+    if (openTables < 2 * Family.COUNT * Merges.MOST_FILES) {
+      database.setMaxOpenFiles(openTables).setTableCacheNumshardbits(0);
+    }
+  }
 
-void paceMerges(long bytesASecond) {
+  void paceMerges(long bytesASecond) {
     mergePace.setBytesPerSecond(bytesASecond);
   }
 

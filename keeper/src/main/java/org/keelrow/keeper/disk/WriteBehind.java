@@ -57,9 +57,11 @@ final class WriteBehind implements AutoCloseable {
   }
 
   /** What a space will add to the database with the next checkpoint. Any thread may call it. */
-synchronized long bytes(int space) { return filling.bytes(space); }
+  synchronized long bytes(int space) {
+    return filling.bytes(space);
+  }
 
-/** The last committed value of a key. Any thread may call it. */
+  /** The last committed value of a key. Any thread may call it. */
   byte @Nullable [] get(int space, byte[] key) {
     Write staged = find(space, key);
     return staged != null ? staged.value() : database.get(space, key);

@@ -77,16 +77,18 @@ class VaultTest {
   }
 
   @Test
-void recordsCountTowardsTheQuotaBeforeTheyLeaveTheHeap() throws IOException {
-try (Vault vault = new Vault(folder, new Limits(1 << 20, 64, 64 << 20))) {
-for (int seq = 1; seq <= 3; seq++) { append(vault, 1, seq, "x".repeat(100_000)); }
-vault.awaitStored();
-assertThat(vault.bytes(NODE)).isBetween(100_000L, 110_000L);
-}
-}
+  void recordsCountTowardsTheQuotaBeforeTheyLeaveTheHeap() throws IOException {
+    try (Vault vault = new Vault(folder, new Limits(1 << 20, 64, 64 << 20))) {
+      for (int seq = 1; seq <= 3; seq++) {
+        append(vault, 1, seq, "x".repeat(100_000));
+      }
+      vault.awaitStored();
+      assertThat(vault.bytes(NODE)).isBetween(100_000L, 110_000L);
+    }
+  }
 
-@Test
-void aTornWriteLosesOnlyItself() throws IOException {
+  @Test
+  void aTornWriteLosesOnlyItself() throws IOException {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 0, "first");
       append(vault, 1, 1, "second");

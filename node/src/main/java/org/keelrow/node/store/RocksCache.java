@@ -1,5 +1,4 @@
 package org.keelrow.node.store;
-import org.keelrow.net.Descriptors;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +19,7 @@ import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.Descriptors;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.StoreClosed;
 import org.keelrow.protocol.store.Write;
@@ -60,9 +60,10 @@ public final class RocksCache implements Cache, AutoCloseable {
   private static final String UNUSED = "unused";
 
   /** They hold 64 GB. With room for so many it keeps all open, so that a start finds any damage. */
-private static final int AMPLE_TABLES = 1024;
+  private static final int AMPLE_TABLES = 1024;
 
-static { RocksDB.loadLibrary();
+  static {
+    RocksDB.loadLibrary();
   }
 
   private final Path folder;
@@ -103,8 +104,10 @@ static { RocksDB.loadLibrary();
             // A hot record is in the write-behind buffer, and its neighbours are not hot.
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
-    if (Descriptors.forTables() < AMPLE_TABLES) { options.setMaxOpenFiles(Descriptors.forTables()).setTableCacheNumshardbits(2); }
-this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
+    if (Descriptors.forTables() < AMPLE_TABLES) {
+      options.setMaxOpenFiles(Descriptors.forTables()).setTableCacheNumshardbits(2);
+    }
+    this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
     this.lastSave = LastSaveFile.in(damage.data());
     RocksDB opened = openUndamaged();
     this.db = opened;

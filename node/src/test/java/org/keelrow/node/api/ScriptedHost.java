@@ -67,7 +67,8 @@ public final class ScriptedHost implements Host {
   public volatile Set<Integer> hosted = Set.of(ALICE, BOB);
   public volatile Set<Integer> silent = Set.of();
   public volatile Map<Integer, Stall> stalls = Map.of();
-  public volatile boolean viewsClosed; public volatile boolean overQuota;
+  public volatile boolean viewsClosed;
+  public volatile boolean overQuota;
   public volatile State state = State.SERVING;
   public volatile boolean latest = true;
   public volatile ProcessConfig.@Nullable OtherCopy otherCopy;
@@ -300,10 +301,12 @@ public final class ScriptedHost implements Host {
   }
 
   @Override
-public boolean isOverQuota() { return overQuota; }
+  public boolean isOverQuota() {
+    return overQuota;
+  }
 
-@Override
-public Health health() {
+  @Override
+  public Health health() {
     return new Health(state, height, lag, lag.isZero(), new Keepers(4, 4, true));
   }
 

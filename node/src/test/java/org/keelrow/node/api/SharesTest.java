@@ -1,5 +1,4 @@
 package org.keelrow.node.api;
-import java.util.concurrent.Executors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -152,25 +152,29 @@ class SharesTest extends ScriptedApiTestBase {
   }
 
   @Test
-void marksThatWaitLeaveRoomForOtherCommands() {
-host.script = command -> command.asGiven() instanceof Command.Update ? null : Reply.Done.with(1);
-var calls = client(token("alice", Role.ADMIN).getSecret()).calls();
-Request mark = mark("").setWaitMs(1).build();
-try (var desks = Executors.newVirtualThreadPerTaskExecutor()) {
-for (int desk = 0; desk < 32; desk++) {
-desks.execute(() -> { while (calls.execute(mark).getCode() == ErrorCode.NO_ERROR) {
-// It waits for none of them.
-} });
-}
-}
-assertThat(calls.execute(mark).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-Request.Builder transfer = Request.newBuilder().setRequestId("t");
-transfer.getTransferBuilder().setTo("bob").setAmount(5);
-assertThat(calls.execute(transfer.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
-}
+  void marksThatWaitLeaveRoomForOtherCommands() {
+    host.script =
+        command -> command.asGiven() instanceof Command.Update ? null : Reply.Done.with(1);
+    var calls = client(token("alice", Role.ADMIN).getSecret()).calls();
+    Request mark = mark("").setWaitMs(1).build();
+    try (var desks = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int desk = 0; desk < 32; desk++) {
+        desks.execute(
+            () -> {
+              while (calls.execute(mark).getCode() == ErrorCode.NO_ERROR) {
+                // It waits for none of them.
+              }
+            });
+      }
+    }
+    assertThat(calls.execute(mark).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    Request.Builder transfer = Request.newBuilder().setRequestId("t");
+    transfer.getTransferBuilder().setTo("bob").setAmount(5);
+    assertThat(calls.execute(transfer.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
 
-@Test
-void aTokenHasOnlySoManyStreams() throws Exception {
+  @Test
+  void aTokenHasOnlySoManyStreams() throws Exception {
     KeelrowClient greedy = client(token("alice", Role.TRADING).getSecret());
     List<Collector> streams = IntStream.range(0, 10).mapToObj(_ -> new Collector()).toList();
     List<CommandStream> open = streams.stream().map(greedy::stream).toList();

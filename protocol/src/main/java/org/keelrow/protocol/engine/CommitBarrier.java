@@ -18,8 +18,8 @@ import org.keelrow.protocol.store.Write;
 final class CommitBarrier {
   private static final long BATCH_BYTES = 1 << 20;
 
-/** About the heap of a flush or of one of its effects, beside its encoded mail. */
-private static final long BYTES_AN_EFFECT = 256;
+  /** About the heap of a flush or of one of its effects, beside its encoded mail. */
+  private static final long BYTES_AN_EFFECT = 256;
 
   private record Held(Hosted hosted, Effects effects) {}
 
@@ -33,7 +33,8 @@ private static final long BYTES_AN_EFFECT = 256;
   private final Queue<Batch<Ports.Parcel>> parcels = new ArrayDeque<>();
 
   private volatile long saved;
-  private long lastTicket; private long heldBytes;
+  private long lastTicket;
+  private long heldBytes;
 
   // The batch that is being filled.
   private List<Held> held = new ArrayList<>();
@@ -116,9 +117,11 @@ private static final long BYTES_AN_EFFECT = 256;
   }
 
   /** About how much heap waits for saves, beside the writes. */
-long heldBytes() { return heldBytes; }
+  long heldBytes() {
+    return heldBytes;
+  }
 
-boolean hasSaved() {
+  boolean hasSaved() {
     return !batches.isEmpty() && batches.element().ticket <= saved;
   }
 
@@ -126,7 +129,8 @@ boolean hasSaved() {
   void releaseSaved() {
     while (hasSaved()) {
       onSaved(saved); // The save may have been heard of before its batch was in the queue.
-      heldBytes -= batches.element().heldBytes; for (Held one : batches.remove().content) {
+      heldBytes -= batches.element().heldBytes;
+      for (Held one : batches.remove().content) {
         one.hosted.unsavedFlushes--;
         release(one.hosted, one.effects);
         if (!one.effects.writes().isEmpty()) {
@@ -161,7 +165,9 @@ boolean hasSaved() {
       bytes = 0;
     }
     long now = ports.nanos();
-    long weight = heldMail.bytes() + held.stream().mapToLong(one -> weightOf(one.effects)).sum(); heldBytes += weight; batches.add(new Batch<>(lastTicket, held, now, weight));
+    long weight = heldMail.bytes() + held.stream().mapToLong(one -> weightOf(one.effects)).sum();
+    heldBytes += weight;
+    batches.add(new Batch<>(lastTicket, held, now, weight));
     held = new ArrayList<>();
     synchronized (this) {
       parcels.add(new Batch<>(lastTicket, heldMail, now, weight));
@@ -178,9 +184,12 @@ boolean hasSaved() {
     }
   }
 
-  private static long weightOf(Effects effects) { return BYTES_AN_EFFECT * (1 + effects.sends().size() + effects.submissions().size() + effects.replies().size()); }
+  private static long weightOf(Effects effects) {
+    return BYTES_AN_EFFECT
+        * (1 + effects.sends().size() + effects.submissions().size() + effects.replies().size());
+  }
 
-private static long sizeOf(List<Write> writes) {
+  private static long sizeOf(List<Write> writes) {
     long size = 0;
     for (Write write : writes) {
       size += write.key().length + (write.value() == null ? 0 : write.value().length);

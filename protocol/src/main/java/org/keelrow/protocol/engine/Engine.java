@@ -44,11 +44,11 @@ public final class Engine {
   private static final long SLOWEST_SAVE_MS = 500;
 
   /** Once a save has taken this long, and so much waits for it, parties add no more. */
-private static final long OUTAGE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long OUTAGE_NANOS = Duration.ofSeconds(5).toNanos();
 
-private static final long MOST_HELD_BYTES = 8 << 20;
+  private static final long MOST_HELD_BYTES = 8 << 20;
 
-private final Params params;
+  private final Params params;
   private final Credits credits;
   private final Ports ports;
   private final long staleAfterNanos;
@@ -222,9 +222,12 @@ private final Params params;
   }
 
   /** Whether too much waits for the keepers. Parties that have nothing unsaved still work. */
-public boolean isFull() { return barrier.heldBytes() > MOST_HELD_BYTES && barrier.hasUnsavedFrom(ports.nanos() - OUTAGE_NANOS); }
+  public boolean isFull() {
+    return barrier.heldBytes() > MOST_HELD_BYTES
+        && barrier.hasUnsavedFrom(ports.nanos() - OUTAGE_NANOS);
+  }
 
-/** The weight of the mail that parties have been given and have not read. */
+  /** The weight of the mail that parties have been given and have not read. */
   public long unread() {
     return unread;
   }
@@ -240,9 +243,9 @@ public boolean isFull() { return barrier.heldBytes() > MOST_HELD_BYTES && barrie
   }
 
   private void flush(Hosted hosted, boolean withBacklog) {
-if (hosted.unsavedFlushes > 0 && isFull()) {
-return; // Its save or the next block queues it again.
-}
+    if (hosted.unsavedFlushes > 0 && isFull()) {
+      return; // Its save or the next block queues it again.
+    }
     Party party = hosted.party;
     boolean fresh = isFresh();
     renewals -= party.renewals();

@@ -46,8 +46,10 @@ public interface Ports {
     void add(int from, List<Effects.Send> sends);
 
     /** How much it has encoded. */
-default long bytes() { return 0; }
+    default long bytes() {
+      return 0;
+    }
 
-void send();
+    void send();
   }
 }

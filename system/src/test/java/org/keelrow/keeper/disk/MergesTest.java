@@ -53,20 +53,26 @@ class MergesTest {
   }
 
   @Test
-void withFewDescriptorsTheTablesAreMergedAtTheStartAndStayFew() throws Exception {
-int aFamily = 7;
-try (Database database = new Database(folder, LIMITS, 2000)) {
-for (int file = 1; file <= 42; file++) { add(database, file * (RECORDS - 1), value(file)); }
-}
-try (Database database = new Database(folder, LIMITS, aFamily * Family.COUNT)) {
-assertThat(tables()).isLessThanOrEqualTo(aFamily);
-for (int file = 43; file <= 60; file++) { add(database, file * (RECORDS - 1), value(file)); }
-Keepers.await("a merge", () -> tables() < aFamily);
-for (int file = 1; file <= 60; file++) { assertThat(database.get(SPACE, key(file * (RECORDS - 1L)))).isEqualTo(value(file)); }
-}
-}
+  void withFewDescriptorsTheTablesAreMergedAtTheStartAndStayFew() throws Exception {
+    int aFamily = 7;
+    try (Database database = new Database(folder, LIMITS, 2000)) {
+      for (int file = 1; file <= 42; file++) {
+        add(database, file * (RECORDS - 1), value(file));
+      }
+    }
+    try (Database database = new Database(folder, LIMITS, aFamily * Family.COUNT)) {
+      assertThat(tables()).isLessThanOrEqualTo(aFamily);
+      for (int file = 43; file <= 60; file++) {
+        add(database, file * (RECORDS - 1), value(file));
+      }
+      Keepers.await("a merge", () -> tables() < aFamily);
+      for (int file = 1; file <= 60; file++) {
+        assertThat(database.get(SPACE, key(file * (RECORDS - 1L)))).isEqualTo(value(file));
+      }
+    }
+  }
 
-@RepeatedTest(5)
+  @RepeatedTest(5)
   void filesThatWereBeingReadAsTheirMergeEndedAreDeletedToo() throws Exception {
     AtomicBoolean reading = new AtomicBoolean(true);
     try (Database database = new Database(folder, LIMITS);

@@ -43,7 +43,9 @@ public final class Audit implements AutoCloseable {
   private static final Duration SYNC_GAP = Duration.ofMillis(500);
   private static final int SYNCS_PER_COUNT = 120;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
-  private static final long MOST_BYTES_A_DAY = 64 << 20; private static final long BYTES_A_DAY_OVER_QUOTA = 1 << 20; private static final int LARGE_BYTES = 8 << 10;
+  private static final long MOST_BYTES_A_DAY = 64 << 20;
+  private static final long BYTES_A_DAY_OVER_QUOTA = 1 << 20;
+  private static final int LARGE_BYTES = 8 << 10;
   private static final int REMEMBERED = 10_000;
   private static final String UNSAVED = "audit_unsaved";
 
@@ -130,15 +132,21 @@ public final class Audit implements AutoCloseable {
   }
 
   /** The same for a command. Over its quota, a node keeps what room is left for settling. */
-public void requireRoom(Caller caller, Request request) {
-requireRoom(caller);
-boolean canWait = request.getSerializedSize() > LARGE_BYTES || request.hasOpen() || request.hasPostFixings() || request.hasCheckFixings();
-if (canWait && bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA && host.isOverQuota()) {
-throw new ApiError(ErrorCode.OVERLOADED, "the node is over its quota at its keepers");
-}
-}
+  public void requireRoom(Caller caller, Request request) {
+    requireRoom(caller);
+    boolean canWait =
+        request.getSerializedSize() > LARGE_BYTES
+            || request.hasOpen()
+            || request.hasPostFixings()
+            || request.hasCheckFixings();
+    if (canWait
+        && bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA
+        && host.isOverQuota()) {
+      throw new ApiError(ErrorCode.OVERLOADED, "the node is over its quota at its keepers");
+    }
+  }
 
-public AuditEntry.Builder entryFor(Caller caller, int account, Request request) {
+  public AuditEntry.Builder entryFor(Caller caller, int account, Request request) {
     return by(caller, AuditEntry.newBuilder())
         .setParty(names.nameOf(account))
         .setAction(actionOf(request))

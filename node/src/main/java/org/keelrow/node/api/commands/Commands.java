@@ -242,7 +242,8 @@ public final class Commands {
       callback.accept(new Reply.Failed(Refusal.NOT_READY, "the node is starting or stopping"));
       return;
     }
-    if (share.commands.isUsedUp() || (MarkAges.mayBeMark(accepted.request()) && share.commands.isNearlyUsed())) {
+    if (share.commands.isUsedUp()
+        || (MarkAges.mayBeMark(accepted.request()) && share.commands.isNearlyUsed())) {
       callback.accept(
           new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));
       return;

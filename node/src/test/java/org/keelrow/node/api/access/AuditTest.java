@@ -63,19 +63,31 @@ class AuditTest extends ScriptedApiTestBase {
   }
 
   @Test
-void overItsQuotaANodeKeepsItsTrailForCommandsThatMoveMoney() {
-host.overQuota = true;
-Request.Builder large = Request.newBuilder().setParty("alice");
-for (int i = 0; i < 5000; i++) { large.getPostFixingsBuilder().addValuesBuilder().setIndex("index-" + i).setDate("2020-01-06").setValue(0); }
-for (int sent = 0; operator.calls().execute(large.setRequestId("r" + sent).build()).getCode() != ErrorCode.OVERLOADED; sent++) { assertThat(sent).isLessThan(20); }
+  void overItsQuotaANodeKeepsItsTrailForCommandsThatMoveMoney() {
+    host.overQuota = true;
+    Request.Builder large = Request.newBuilder().setParty("alice");
+    for (int i = 0; i < 5000; i++) {
+      large
+          .getPostFixingsBuilder()
+          .addValuesBuilder()
+          .setIndex("index-" + i)
+          .setDate("2020-01-06")
+          .setValue(0);
+    }
+    for (int sent = 0;
+        operator.calls().execute(large.setRequestId("r" + sent).build()).getCode()
+            != ErrorCode.OVERLOADED;
+        sent++) {
+      assertThat(sent).isLessThan(20);
+    }
 
-Request.Builder transfer = Request.newBuilder().setParty("alice").setRequestId("t");
-transfer.getTransferBuilder().setTo("bob").setAmount(5);
-assertThat(operator.calls().execute(transfer.build()).getOutcome()).isEqualTo(Outcome.DONE);
-}
+    Request.Builder transfer = Request.newBuilder().setParty("alice").setRequestId("t");
+    transfer.getTransferBuilder().setTo("bob").setAmount(5);
+    assertThat(operator.calls().execute(transfer.build()).getOutcome()).isEqualTo(Outcome.DONE);
+  }
 
-@Test
-void aTokenExpiresAlsoOnItsOpenStreamsUntilItIsExtended() throws Exception {
+  @Test
+  void aTokenExpiresAlsoOnItsOpenStreamsUntilItIsExtended() throws Exception {
     AccessToken token = token("alice", Role.TRADING);
     assertThat(token.getExpiresAt()).isNotEmpty();
     KeelrowClient trader = client(token.getSecret());

@@ -19,8 +19,8 @@ import org.keelrow.protocol.rules.Refusal;
 final class ContractCommands {
   private static final int MOST_QUEUED = 10_000;
 
-/** An end may be off for weeks, and each mark that waits for it keeps a place at its host. */
-private static final int MOST_QUEUED_WHILE_AWAY = 2;
+  /** An end may be off for weeks, and each mark that waits for it keeps a place at its host. */
+  private static final int MOST_QUEUED_WHILE_AWAY = 2;
 
   private ContractCommands() {}
 
@@ -91,7 +91,13 @@ private static final int MOST_QUEUED_WHILE_AWAY = 2;
       contract.recent.noteAgedMark(c.height());
     }
     if (manner != ContractRules.Manner.NEGOTIATED) {
-      boolean isAway = mark && contract.inFlight.onMark(contract.standing().number(), c.height()) > c.margins.window(); Refusal.OVERLOADED.unless(contract.inFlight.queue.size() < (isAway ? MOST_QUEUED_WHILE_AWAY : MOST_QUEUED), "too many updates wait for the other end");
+      boolean isAway =
+          mark
+              && contract.inFlight.onMark(contract.standing().number(), c.height())
+                  > c.margins.window();
+      Refusal.OVERLOADED.unless(
+          contract.inFlight.queue.size() < (isAway ? MOST_QUEUED_WHILE_AWAY : MOST_QUEUED),
+          "too many updates wait for the other end");
       deals.make(
           contract,
           step,

@@ -75,18 +75,23 @@ final class ContractInFlight {
   /** Its rules, once they have been asked anything. */
   @Nullable ContractRules rules;
 
-  /** The version that stood when a mark was last asked for, and since when marks have waited on it. */
-private long markedOn;
+  /**
+   * The version that stood when a mark was last asked for, and since when marks have waited on it.
+   */
+  private long markedOn;
 
-private long markedSince;
+  private long markedSince;
 
-/** Notes a new mark, and gives the blocks for which earlier ones have made no progress. */
-long onMark(long version, long height) {
-if (queue.isEmpty() || version != markedOn) { markedOn = version; markedSince = height; }
-return height - markedSince;
-}
+  /** Notes a new mark, and gives the blocks for which earlier ones have made no progress. */
+  long onMark(long version, long height) {
+    if (queue.isEmpty() || version != markedOn) {
+      markedOn = version;
+      markedSince = height;
+    }
+    return height - markedSince;
+  }
 
-boolean isEmpty() {
+  boolean isEmpty() {
     return queue.isEmpty()
         && unconfirmed.isEmpty()
         && parked == null
