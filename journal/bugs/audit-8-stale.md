@@ -26,16 +26,11 @@ proposal also has its channel written when it counts. Otherwise a restart took i
 crossed proposal writes its new leases and its channel once more, and adds a few bytes to those leases. A lease whose proxy is turned down 128 times
 within its one window does not arm, and is refunded like any other.
 
-**Still open.** Releases up to 0.5.0 noted only the number of a channel's last overtaken proposal. If one of the party's own versions up to that number
-stands, each later proxy that it added is counted as locked until the channel is empty, and is then booked as returned. For a lease that such a release
-armed, no record says which proposals had it. A newer lease could be told apart by a mark in every lease's record, and that was not tried.
-`StaleCloseSummaryTest.aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion` shows it, and is expected to fail.
+**Where the node cannot know.** Releases up to 0.5.0 noted only the number of a channel's last overtaken proposal. If one of the party's own versions up
+to that number stands, no record says whether it had a later proxy. That is counted as locked until the channel is empty, and then booked as returned.
+Since 0.8.0 the node says that both are guesses. The summary gives the sum as `in_doubt`, and the booking's text says that the stake may have been lost.
+The contract's own `payout` has no such mark. `StaleCloseSummaryTest.aStakeIsGivenAsInDoubtIfAnEarlierReleaseSignedTheStaleVersion` and
+`EmptyChannelTest.aRecordOfTheLastReleaseWaitsUntilTheChannelIsEmpty` check the two.
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
 To go on offering past the bound, and doubt the rest, would let the same cheat who closes the channel bring the wrong sum back.
-
-## The known issue
-
-A channel closes unanswered at a stale version that your node proposed under 0.5.0 or earlier. Until the channel is empty, the summary can count a later stake as both returned and locked. If that proposal was refused or crossed, the books can give a lost stake as returned. No money moves wrongly.
-
-**What to do.** Keep the node or a keeper running, so that claims are answered.

@@ -1,17 +1,19 @@
-# teller-2: After 90 days, the exact repeat of a done payment is `FAILED`, as "used for a different request"
+# teller-2: after 90 days, the repeat of a done payment failed as "used for a different request"
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+**Found by** a model that tested release 0.7.0 on real processes.
 
-**Severity:** wrong answer (minor). **Takes:** plain use: a contract that lives over 90 days, and a late repeat.
+**How it showed.** A payment on a running balance was repeated after 45 lease lengths. It failed with `REQUEST_REUSED`, though it stood and its id had no
+other use.
 
-**Promise:** R3: a repeat gives the first outcome, and after 90 days "is a new request". This is neither. R1: `FAILED` means that it has not happened, and only after `TOO_OLD` may an earlier try have (R5). R4: `REQUEST_REUSED` is for a different request.
+**Cause.** Its record had expired, but its id was still among the contract's last eight steps. Those had digests only for marks, so it passed for an
+old release's mark.
 
-**Steps.** Pay on a running balance. Wait over 45 lease lengths (the script plans a short clock). Send the same request under the same id.
+**Fix.** The contract keeps the digest of each such step, in the place that marks already had. The repeat then gets its first outcome, and only a
+different request is refused. For a step of 0.7.0 or earlier there is no digest, and the answer is `TOO_OLD`.
 
-**Got.** `FAILED`, `REQUEST_REUSED`, "this request id was used for a different request", though the payment stands and the id was never used for anything else. In a longer run, new payments, an unwind and a settlement under such expired ids were refused likewise, while transfers, deposits, withdrawals and policies were taken as new, as promised.
+**Tests.** `LateOutcomesTest.aStepThatItsContractRemembersKeepsItsOutcomeAfterItsRecordHasExpired` and
+`ifAnEarlierReleaseMadeThatStepThePartySaysThatItCannotTell` failed before the fix.
 
-**Cause** (by reading). The request's record expires, but its id stays among the contract's eight `RecentSteps`, with `SOME_MARK` for a digest. `ContractRepeats.guardMark` takes any recent step with no record for a mark, and files it by `fileWithoutDigest`. That new record fits no command but a mark, so `Requests.find` refuses the request.
+**Cost.** A contract's record has eight bytes more for each such step.
 
-**A fix must** give the first outcome or treat it as new. Only dropping the guard is worse: `isRepeat` would then find the id in `recent`, and say `DONE` for a different payment that it never made.
-
-**Runs.** It showed once with this script and once with /tmp/teller/expiry.py, and the control held.
+**What was not taken.** The request cannot simply be new, since the other end may remember the id too.

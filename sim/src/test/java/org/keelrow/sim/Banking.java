@@ -121,7 +121,7 @@ final class Banking {
   private void onPayment(Payment payment, long height) {
     long amount = payment.amount();
     switch (payment.kind()) {
-      case TRANSFER -> {}
+      case TRANSFER, SIGNATURE_REFUSED -> {}
       case ISSUED -> {
         requireSigned(payment, payment.to(), payment.reference());
         shown = shown.plus(new Banked(amount, 0, 0));

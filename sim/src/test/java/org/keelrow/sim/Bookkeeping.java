@@ -39,7 +39,7 @@ final class Bookkeeping {
     checkLedgerPayments(host, events);
   }
 
-  /** Each payment that the ledger showed is one event, in its own block. */
+  /** Each payment that the ledger showed is one event, in its own block. A refusal is none. */
   private static void checkLedgerPayments(Host host, List<Event> events) {
     for (Posting posting : host.postingsAfter(events.getFirst().height())) {
       for (Payment payment : posting.payments()) {
@@ -49,7 +49,7 @@ final class Bookkeeping {
                 .map(Event::height)
                 .toList();
         Check.BOOKS_AGREE.that(
-            heights.equals(List.of(posting.height())),
+            heights.equals(payment.kind() == Payment.Kind.SIGNATURE_REFUSED ? List.of() : List.of(posting.height())),
             "%s booked %s of block %d in %s",
             host,
             payment,

@@ -90,6 +90,9 @@ class EmptyChannelTest {
     assertThat(contract().phase()).isEqualTo(ContractView.Phase.LIVE);
     run(2 * LONGEST_WINDOW, closed(0, 0));
     assertPaid(STAKE);
+    List<String> texts = new ArrayList<>();
+    views.events(0, event -> texts.add(event.text()));
+    assertThat(texts).contains(Event.IN_DOUBT).doesNotContain(Event.STALE);
   }
 
   private void assertPaid(long cents) {

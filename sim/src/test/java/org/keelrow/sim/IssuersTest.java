@@ -1,5 +1,9 @@
 package org.keelrow.sim;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.sim.Scene.ALICE;
@@ -103,6 +107,30 @@ class IssuersTest {
             tuple(Event.Kind.REDEEMED, 0L),
             tuple(Event.Kind.REDEMPTION_RETURNED, 30L));
     assertThat(world.chain.balance(ALICE).banked()).isEqualTo(new Banked(0, 0, 10));
+    scene.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSignatureThatLosesARaceFailsAtOnceWithTheLedgersCode(boolean restarts) {
+    IssuerOrder first = IssuerOrder.issue(bank, ALICE, 100, "IN-1");
+    banking.cheat(first);
+    sign(BOB, first);
+    long sent = world.height();
+    Clients.Request late =
+        scene.clients.ask(ALICE, Command.ToIssuer.endorse(IssuerOrder.issue(bank, ALICE, 101, "IN-1")));
+    if (restarts) {
+      world.clock.after(Clock.BLOCK / 2, world.host(ALICE)::kill);
+      world.run(2);
+      world.host(ALICE).start();
+    }
+    world.runUntil(3 * WINDOW, late::hasEnded);
+
+    assertThat(late.outcome)
+        .isInstanceOfSatisfying(Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.WRONG_STATE));
+    assertThat(world.height() - sent).isLessThan(WINDOW);
+    scene.done(scene.clients.ask(ALICE, new Command.Transfer(BOB, 5)));
+    assertThat(payments(ALICE)).map(Event::change).containsExactly(100L, -6L);
     scene.audit();
   }
 

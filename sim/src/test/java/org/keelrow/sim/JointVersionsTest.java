@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -45,6 +46,40 @@ class JointVersionsTest {
     scene.done(mark);
     assertThat(held(BOB).state()).isEqualTo(held(ALICE).state());
     scene.audit();
+  }
+
+  @Test
+  void aDoneMarkStaysDoneAfterARestartWhileTheOtherEndIsOff() {
+    Clients.Request mark = scene.done(mark(ALICE, PRICE + 1));
+    assertThat(held(ALICE).joint()).isTrue();
+    world.run(1);
+    world.host(BOB).kill();
+    scene.restart(ALICE);
+
+    assertThat(repeat(mark)).singleElement().isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void anEarlierMarksRepeatDoesNotWaitBehindOneThatIsUnaccepted() {
+    Clients.Request earlier = scene.done(mark(ALICE, PRICE + 2));
+    world.run(1);
+    markThatOnlyAliceHolds();
+
+    assertThat(repeat(earlier)).singleElement().isInstanceOf(Reply.Done.class);
+  }
+
+  private List<Reply> repeat(Clients.Request request) {
+    List<Reply> replies = new ArrayList<>();
+    world.run(1);
+    world.host(ALICE).onReply =
+        (ticket, reply) -> {
+          if (ticket == -2) {
+            replies.add(reply);
+          }
+        };
+    world.host(ALICE).command(-2, request.id, request.command);
+    world.run(2);
+    return replies;
   }
 
   @Test

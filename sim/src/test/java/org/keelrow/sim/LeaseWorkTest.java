@@ -77,7 +77,7 @@ class LeaseWorkTest {
     parties.get(1).party().onKeepers(true);
     mark(contract, "mark");
 
-    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 4, "writes", 4, "saves", 4));
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 4, "writes", 5, "saves", 5));
     assertThat(network.confirmedAfter()).isEqualTo(3);
   }
 

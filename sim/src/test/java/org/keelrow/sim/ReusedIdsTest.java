@@ -275,7 +275,7 @@ class ReusedIdsTest {
   void aMarkThatAnEarlierReleaseFiledDoesNotStandForOneOnAContractWithFewSteps() {
     Hash first = contract;
     Hash second = scene.openForward(3 * LEASE);
-    long number = filedByAnEarlierRelease("old");
+    filedByAnEarlierRelease("old");
     contract = second;
     run("one", mark(PRICE + 1));
     long next = scene.view(ALICE, contract).version().number();
@@ -284,20 +284,18 @@ class ReusedIdsTest {
     scene.restart(ALICE);
     assertDone(run("old", mark(PRICE + 7)), made);
     contract = first;
-    assertDone(run("old", mark(PRICE + 1)), number);
+    assertRefused(run("old", mark(PRICE + 1)), Refusal.TOO_OLD);
   }
 
   @Test
-  @ExpectedToFail("file-4: the record that 0.5.0 filed does not say which contract it was for")
   void norForOneOnAContractWithMany() {
     Hash second = scene.openForward(3 * LEASE);
     filedByAnEarlierRelease("old");
     contract = second;
     fillTheContractsRecord();
     long before = scene.view(ALICE, contract).version().number();
-    if (run("old", mark(PRICE + 7)) instanceof Reply.Done done) {
-      assertThat(done.number()).isGreaterThan(before);
-    }
+    assertRefused(run("old", mark(PRICE + 7)), Refusal.TOO_OLD);
+    assertThat(scene.view(ALICE, contract).version().number()).isEqualTo(before);
   }
 
   /** Makes a mark, and leaves of it only a record with no digest. Returns its version's number. */

@@ -182,8 +182,7 @@ class StaleCloseSummaryTest {
   }
 
   @Test
-  @ExpectedToFail("audit-8-stale: 0.5.0 did not note which of its proposals had a proxy")
-  void aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion() {
+  void aStakeIsGivenAsInDoubtIfAnEarlierReleaseSignedTheStaleVersion() {
     int hub = PATH.getFirst();
     scene.open(2 * LEASE);
     scene.world.run(1);
@@ -201,7 +200,8 @@ class StaleCloseSummaryTest {
     disk.apply(List.of(new Write(key, old)));
     closeUnanswered(ALICE, hub, stale);
 
-    assertThat(wealth(scene.summary(ALICE)) - before).isLessThan(STAKE / 2);
+    Summary after = scene.summary(ALICE);
+    assertThat(Math.abs(wealth(after) - after.inDoubt() - before)).isLessThan(STAKE / 20);
   }
 
   @Test

@@ -48,7 +48,10 @@ class IssuerCommandsTest extends OnAMachineTestBase {
     kill(site, "ledger-1");
     kill(site, "ledger-2");
     awaitOutput("issuer list --as alice", 0, "OUT-1");
+    String giveBack = "issuer return bob alice 3 --request-id back --as alice";
+    keelrow(giveBack).failed(3);
     keelrow("issuer redeem bob alice 3 200 OUT-1 --as alice").done();
+    assertThat(keelrow(giveBack).failed(1)).contains("paid out", "OUT-1");
     keelrow("issuer return bob alice 4 --reason closed --as alice").done();
 
     assertThat(keelrow("issuer find out-1 --as alice").done()).contains("$200.00");
@@ -57,7 +60,7 @@ class IssuerCommandsTest extends OnAMachineTestBase {
         .containsOnlyOnce("ledger,bob,LEDGER_BALANCE,,-30.01,")
         .containsOnlyOnce("redemption 3 of $200.00: OUT-1,,home,")
         .containsOnlyOnce("ledger,bob,REDEMPTION_RETURNED,,40.00,")
-        .contains("ledger,,CLOSING_BALANCE,,,,10269.94,");
+        .contains("ledger,,CLOSING_BALANCE,,,,10269.93,");
     assertThat(keelrow("statement --as bob").done())
         .containsOnlyOnce("ledger,alice,LEDGER_BALANCE,,30.00,")
         .containsOnlyOnce("transfer 2,,\"'=INV,7\",");

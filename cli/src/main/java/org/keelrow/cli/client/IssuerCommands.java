@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
 public final class IssuerCommands {
   private static final String BANK_REFERENCE =
       "The bank's reference for the payment. It acts only once";
+  private static final String LAPSED =
+      "It was signed, but not carried out. The signature has lapsed, or another order has replaced it.";
   private static final String NUMBER = "The redemption's number, from 'keelrow issuer list'";
 
   @Command(description = "List the issuers, open redemptions, and orders that need signatures")
@@ -153,7 +155,8 @@ public final class IssuerCommands {
     asked
         .setIssuer(nameOf(session, asked.getIssuer()))
         .setMember(nameOf(session, asked.getMember()));
-    IssuerReport report = report(session, asked.getBankReference());
+    boolean returns = asked.getAction() == SignOrder.Action.RETURN;
+    IssuerReport report = returns ? reportOnItsRedemption(session, asked) : report(session, asked.getBankReference());
     if (session.json()) {
       session.screen().json(report);
     }
@@ -165,29 +168,30 @@ public final class IssuerCommands {
                 .formatted(waiting.getSignedByCount(), waiting.getThreshold()));
       }
     }
-    boolean returns = asked.getAction() == SignOrder.Action.RETURN;
-    boolean over =
-        returns
-            ? report.getRedemptionsList().stream()
-                .noneMatch(
-                    open ->
-                        open.getMember().getName().equals(asked.getMember())
-                            && open.getNumber() == asked.getRedemption())
-            : report.getDoneList().stream().anyMatch(done -> agree(done.getOrder(), asked));
-    if (!over) {
+    if (report.getDoneList().stream().noneMatch(done -> agree(done.getOrder(), asked))) {
       session.screen().effects().answered();
-      throw Failure.refused(
-          "It was signed, but not carried out. The signature has lapsed, or another order has replaced it.");
+      throw returns ? notReturned(report, asked) : Failure.refused(LAPSED);
     }
     session.screen().effects().allDone();
     if (!session.json()) {
-      session
-          .screen()
-          .say(
-              returns
-                  ? "The redemption is no longer open."
-                  : "Carried out: " + words(asked.build()) + ".");
+      session.screen().say(returns ? "The money has gone back." : "Carried out: " + words(asked.build()) + ".");
     }
+  }
+
+  private static Failure notReturned(IssuerReport report, SignOrder.Builder asked) {
+    if (report.getDoneCount() > 0) {
+      return Failure.refused(
+          "It was not returned, but paid out as %s.".formatted(report.getDone(0).getOrder().getBankReference()));
+    }
+    boolean open =
+        report.getRedemptionsList().stream()
+            .anyMatch(one -> one.getMember().getName().equals(asked.getMember()) && one.getNumber() == asked.getRedemption());
+    return open
+        ? Failure.refused(LAPSED)
+        : new Failure(
+            Failure.Exit.PARTLY,
+            "It was signed, but the ledger cannot tell whether the money went back or was paid out."
+                + " It records that from edition 4 on. The issuer's statement shows which.");
   }
 
   private static boolean agree(SignOrder shown, SignOrder.Builder asked) {
@@ -218,6 +222,11 @@ public final class IssuerCommands {
                 .setParty(session.party())
                 .setBankReference(bankReference)
                 .build());
+  }
+
+  private static IssuerReport reportOnItsRedemption(Session session, SignOrder.Builder order) {
+    var query = IssuerQuery.newBuilder().setMember(order.getMember()).setRedemption(order.getRedemption());
+    return session.calls().getIssuers(query.setParty(session.party()).build());
   }
 
   private static String words(SignOrder order) {

@@ -114,6 +114,11 @@ public final class MoneyCommands {
     if (ledger.getRedeeming() > 0) {
       screen.say("Another " + Dollars.of(ledger.getRedeeming()) + " waits to be redeemed.");
     }
+    if (summary.getInDoubt() > 0) {
+      screen.say(
+          "Warning: " + Dollars.of(summary.getInDoubt())
+              + " may be counted twice. The node cannot tell whether a stale close paid it back.");
+    }
     if (summary.getLowOnFees()) {
       screen.say(
           "Warning: the ledger account is low. It must keep "

@@ -337,7 +337,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         query.getParty(),
         false,
         id -> {
-          String reference = IssuerMapping.bankReference(query.getBankReference());
+          String reference = IssuerMapping.sought(query, names);
           return IssuerMapping.show(host.ledger().issuerBook(id, reference).join(), names);
         });
   }

@@ -155,6 +155,7 @@ public final class ScriptedHost implements Host {
             0,
             0,
             0,
+            0,
             null,
             stalls,
             new HubFigures(List.of(), Map.of(new HubFigures.Cause(Refusal.DECLINED, "a test"), 1L)))

@@ -64,6 +64,11 @@ public record IssuerOrder(
     return Domain.BANK_REFERENCE.address(out -> out.count(issuer).text(plain(bankReference)));
   }
 
+  /** Stands for a bank reference, to find the order that ended a redemption. No bank's is like it. */
+  public static String endOf(int member, long redemption) {
+    return "§" + member + "/" + redemption;
+  }
+
   /** What signers must agree on. They need not word a reason alike. */
   public IssuerOrder essence() {
     return new IssuerOrder(

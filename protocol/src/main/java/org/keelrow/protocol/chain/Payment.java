@@ -25,7 +25,9 @@ public record Payment(
     ISSUED,
     REDEMPTION_ASKED,
     REDEEMED,
-    REDEMPTION_RETURNED
+    REDEMPTION_RETURNED,
+    /** A signature that came too late. The reference is its refusal's code, and the note the words. */
+    SIGNATURE_REFUSED
   }
 
   static Payment readBody(In in) {
@@ -54,7 +56,7 @@ public record Payment(
       case TRANSFER -> account == to ? amount : -amount;
       case ISSUED -> account == to ? amount : 0;
       case REDEMPTION_ASKED -> account == from ? -amount : 0;
-      case REDEEMED -> 0;
+      case REDEEMED, SIGNATURE_REFUSED -> 0;
       case REDEMPTION_RETURNED -> account == from ? amount : 0;
     };
   }

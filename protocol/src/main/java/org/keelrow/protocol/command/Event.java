@@ -44,6 +44,9 @@ public record Event(
   /** The text of a {@code PROXY_PAID} whose stake came back in its channel's free balance. */
   public static final String STALE = "not in the stale version that stood";
 
+  /** The same, where an old release's records do not tell. */
+  public static final String IN_DOUBT = "in doubt: it came back in the free balance, or was lost";
+
   /** The text of a {@code PROXY_PAID} or {@code CHANNEL_CLOSED} that writes money off. */
   public static final String UNPAID = "the closed channel had too little left";
 

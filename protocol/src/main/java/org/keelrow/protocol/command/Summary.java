@@ -28,6 +28,7 @@ import org.keelrow.protocol.chain.Status;
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
  * @param potBonds its bonds on those of them that it handed off
+ * @param inDoubt what is counted as locked, though a stale close may have paid it back
  * @param withdrawnOffer the last that it withdrew, even if it has since published another
  * @param stalls by hub
  */
@@ -57,7 +58,7 @@ public record Summary(
     long owed,
     long inPots,
     int unjudgedPots,
-    long potBonds,
+    long potBonds, long inDoubt,
     Profile.@Nullable Offer withdrawnOffer,
     Map<Integer, Stall> stalls,
     HubFigures lending)

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import org.keelrow.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,10 +27,20 @@ final class Issuers {
   /** So that the sum of all that has ever been issued cannot overflow. */
   private static final long MOST_EVER_ISSUED = 1L << 56;
 
-  /** A bank reference that has acted. It is kept for ever, in the cold store. */
-  record Used(IssuerBook.CarriedOut by) implements Table.Value {
+  /** A bank reference that has acted, or a redemption's end. It is kept for ever, in the cold store. */
+  record Used(IssuerBook.CarriedOut by, boolean isAnEnd) implements Table.Value {
+    /** No order starts with this byte. */
+    private static final int END = 100;
+
     static Used read(In in) {
-      return new Used(IssuerBook.CarriedOut.read(in));
+      boolean isAnEnd = in.skips(END);
+      return new Used(IssuerBook.CarriedOut.read(in), isAnEnd);
+    }
+
+    Hash address() {
+      IssuerOrder order = by.order();
+      return IssuerOrder.addressOf(
+          order.issuer(), isAnEnd ? IssuerOrder.endOf(order.member(), order.redemption()) : order.text());
     }
 
     @Override
@@ -49,6 +60,9 @@ final class Issuers {
 
     @Override
     public void write(Out out) {
+      if (isAnEnd) {
+        out.u8(END);
+      }
       out.put(by);
     }
   }
@@ -73,7 +87,7 @@ final class Issuers {
 
   /**
    * Signers act at the same time, so one whose order has just been carried out is not left to wait
-   * for its item to expire. That item does nothing.
+   * for its item to expire. That item does nothing. Nor does one that has lost to another order, but the block says so.
    */
   Plan endorse(int signer, IssuerOrder order, long height) {
     try {
@@ -81,6 +95,8 @@ final class Issuers {
     } catch (Refused refused) {
       if (refused.code() == Refusal.ALREADY_DONE) {
         return Plan.of(() -> {});
+      } else if (showsEnds() && hasLost(order, refused.code())) {
+        return Plan.of(() -> showRefusal(signer, refused));
       }
       throw refused;
     }
@@ -94,6 +110,26 @@ final class Issuers {
             add(new IssuerBook.Endorsement(signer, order, height + params.issuerPatience()));
           }
         });
+  }
+
+  /** Whether its bank reference is used, or its redemption has ended. */
+  private boolean hasLost(IssuerOrder order, Refusal code) {
+    return code == Refusal.WRONG_STATE
+        ? references.find(IssuerOrder.addressOf(order.issuer(), order.text())) != null
+        : code == Refusal.NOT_FOUND
+            && references.find(IssuerOrder.addressOf(order.issuer(), IssuerOrder.endOf(order.member(), order.redemption()))) != null;
+  }
+
+  private void showRefusal(int signer, Refused why) {
+    long number = accounts.get(signer).transfers() + 1;
+    accounts.bank(
+        signer,
+        new Banked(0, 0, 0),
+        new Payment(Payment.Kind.SIGNATURE_REFUSED, signer, signer, number, 0, why.code().name(), why.detail()));
+  }
+
+  private boolean showsEnds() {
+    return accounts.directory().edition().number() >= 4;
   }
 
   /** Refuses an order that this account's signature can do nothing for. */
@@ -180,12 +216,21 @@ final class Issuers {
       case RETURN -> redemptions.giveBack(redemptions.namedBy(order).orElseThrow(), order.text());
     }
     if (order.action() != IssuerOrder.Action.RETURN) {
-      add(new Used(new IssuerBook.CarriedOut(order, height)));
+      add(new Used(new IssuerBook.CarriedOut(order, height), false));
+    }
+    if (order.action() != IssuerOrder.Action.ISSUE) {
+      noteEnd(order, height);
+    }
+  }
+
+  private void noteEnd(IssuerOrder order, long height) {
+    if (showsEnds()) {
+      add(new Used(new IssuerBook.CarriedOut(order, height), true));
     }
   }
 
   void endBlock(long height) {
-    if (redemptions.returnOverdue(height)) {
+    if (redemptions.returnOverdue(height, order -> noteEnd(order, height))) {
       dropAll(one -> one.order().redemption() > 0 && redemptions.namedBy(one.order()).isEmpty());
     }
     waiting.forEach(
@@ -249,7 +294,7 @@ final class Issuers {
   }
 
   void add(Used used) {
-    references.put(IssuerOrder.addressOf(used.by.order().issuer(), used.by.order().text()), used);
+    references.put(used.address(), used);
   }
 
   private void dropAll(Predicate<IssuerBook.Endorsement> gone) {

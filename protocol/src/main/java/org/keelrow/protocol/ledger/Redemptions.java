@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.function.Consumer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,11 +72,14 @@ final class Redemptions {
     end(open, 0, open.asked().endedAs(Payment.Kind.REDEMPTION_RETURNED, reason));
   }
 
-  /** Says whether there were any. */
-  boolean returnOverdue(long height) {
+  /** Tells of each as the order that would have done the same, and says whether there were any. */
+  boolean returnOverdue(long height, Consumer<IssuerOrder> returned) {
     int before = byAge.size();
     while (!byAge.isEmpty() && byAge.getFirst().returnsAt() <= height) {
-      giveBack(byAge.getFirst(), "the issuer did not answer in time");
+      Payment asked = byAge.getFirst().asked();
+      String reason = "the issuer did not answer in time";
+      giveBack(byAge.getFirst(), reason);
+      returned.accept(IssuerOrder.giveBack(asked.to(), asked.from(), asked.number(), reason));
     }
     return byAge.size() < before;
   }

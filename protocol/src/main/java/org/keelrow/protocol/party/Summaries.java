@@ -113,7 +113,7 @@ final class Summaries {
         owed,
         leases.inPots(),
         leases.unjudgedPots(),
-        leases.potBonds(),
+        leases.potBonds(), leases.inDoubt(),
         c.self.withdrawnOffer(),
         machines.contracts.stalls(),
         machines.leases.hubFigures(machines.channels.all()));

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import org.keelrow.protocol.chain.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.protocol.ledger.Market.A;
@@ -44,7 +45,6 @@ class IssuersTest {
     assertThat(send(B, IssuerOrder.issue(BANK, 99, 9, "IN 2"))).isEqualTo(Refusal.NOT_FOUND);
     assertThat(send(B, IssuerOrder.issue(BANK, A, In.MAX_CENTS, "IN 2")))
         .isEqualTo(Refusal.INVALID);
-    assertThat(send(B, IssuerOrder.redeem(BANK, A, 1, 50, "in1"))).isEqualTo(Refusal.WRONG_STATE);
     assertThat(send(B, IssuerOrder.redeem(BANK, A, 1, 49, "OUT"))).isEqualTo(Refusal.INVALID);
     assertThat(send(B, IssuerOrder.redeem(BANK, A, 2, 50, "OUT"))).isEqualTo(Refusal.NOT_FOUND);
     assertThat(Market.chunks(m.ledger.image())).containsExactlyElementsOf(before);
@@ -111,7 +111,9 @@ class IssuersTest {
     assertThat(
             ledger.submit(
                 m.tx(B, 9999, new Item.Endorse(0, IssuerOrder.issue(BANK, B, 1, "in-7")))))
-        .isEqualTo(Refusal.WRONG_STATE);
+        .isNull();
+    assertRefusal(ledger.nextBlock(), Refusal.WRONG_STATE);
+    assertThat(ledger.totals().banked().issued()).isEqualTo(1000);
     assertThat(ledger.statusSnapshot(null).toBlock().statuses())
         .hasSameSizeAs(m.ledger.statusSnapshot(null).toBlock().statuses());
   }
@@ -127,6 +129,29 @@ class IssuersTest {
     Item[] transfers =
         IntStream.range(0, 99).mapToObj(n -> new Item.Transfer(n, B, 1)).toArray(Item[]::new);
     assertThat(m.run(A, transfers).statuses()).filteredOn(Payment.class::isInstance).hasSize(16);
+  }
+
+  @Test
+  void aRedemptionsEndIsKeptAndASignatureThatCameTooLateIsToldSo() {
+    m.run(A, new Item.Redeem(0, BANK, 50, ""), new Item.Redeem(1, BANK, 50, ""));
+    IssuerOrder paid = IssuerOrder.redeem(BANK, A, 1, 50, "OUT");
+    sign(paid, H1, H2);
+    assertRefusal(m.run(B, new Item.Endorse(0, IssuerOrder.redeem(BANK, A, 2, 50, "out"))), Refusal.WRONG_STATE);
+    m.until(m.ledger.height() + m.genesis.params().issuerPatience());
+    assertRefusal(m.run(B, new Item.Endorse(1, IssuerOrder.redeem(BANK, A, 2, 50, "LATE"))), Refusal.NOT_FOUND);
+
+    assertThat(m.gain(A)).isEqualTo(-50);
+    Ledger copy = Ledger.read(m.genesis, m.scheme, Bet.BOOK, Market.chunks(m.ledger.image()).iterator());
+    assertThat(List.of(1, 2, 3))
+        .flatMap(number -> copy.issuerBook(B, IssuerOrder.endOf(A, number)).carriedOut())
+        .map(end -> end.order().essence())
+        .containsExactly(paid, IssuerOrder.giveBack(BANK, A, 2, ""));
+  }
+
+  private static void assertRefusal(Block block, Refusal code) {
+    assertThat(block.statuses().stream().filter(Payment.class::isInstance).map(Payment.class::cast))
+        .singleElement()
+        .matches(told -> told.kind() == Payment.Kind.SIGNATURE_REFUSED && told.reference().equals(code.name()));
   }
 
   private boolean name(Issuer issuer) {

@@ -58,7 +58,7 @@ public final class EventMapping {
       case TRANSFER, REDEMPTION_ASKED -> shown;
       case ISSUED -> shown.clearReference().setBankReference(payment.reference());
       case REDEEMED -> shown.setBankReference(payment.note());
-      case REDEMPTION_RETURNED -> shown.setReason(payment.note());
+      case REDEMPTION_RETURNED, SIGNATURE_REFUSED -> shown.setReason(payment.note());
     };
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.node.api.common;
 
+import org.keelrow.api.v1.IssuerQuery;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,7 +53,17 @@ public final class IssuerMapping {
             returns ? reason : reference));
   }
 
-  public static String bankReference(String given) {
+  /** The reference under which the ledger has the order that a query looks for. */
+  public static String sought(IssuerQuery query, Names names) {
+    if (query.getMember().isEmpty() && query.getRedemption() == 0) {
+      return bankReference(query.getBankReference());
+    }
+    Inputs.require(query.getBankReference().isEmpty(), "give bank_reference or a redemption, not both");
+    Inputs.range("redemption", query.getRedemption(), 1, Long.MAX_VALUE);
+    return IssuerOrder.endOf(names.account("member", query.getMember()), query.getRedemption());
+  }
+
+  private static String bankReference(String given) {
     return Inputs.text("bank_reference", given, Payment.MAX_TEXT);
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.account;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Payment;
@@ -17,6 +18,7 @@ public final class Account {
 
   private final AccountContext c;
   private final BalanceRows rows;
+  private final List<Payment> refusals = new ArrayList<>();
 
   public Account(MachineContext shared, AccountPort port) {
     c = new AccountContext(shared, port);
@@ -30,12 +32,19 @@ public final class Account {
 
   /** Likewise for a payment in the block at that height. */
   public void onPayment(long height, Payment payment) {
-    rows.onPayment(height, payment);
+    if (payment.kind() == Payment.Kind.SIGNATURE_REFUSED) {
+      refusals.add(payment);
+    } else {
+      rows.onPayment(height, payment);
+    }
   }
 
   /** Books the balance. The channels must have taken all of their statuses. */
   public void takeStatus() {
     rows.book();
+    // Only now, or the next request could take a sequence number that the ledger has used.
+    refusals.forEach(refusal -> LedgerRequests.onRefused(c, refusal));
+    refusals.clear();
   }
 
   public void onOpenChannel(long id, Command.OpenChannel open) {

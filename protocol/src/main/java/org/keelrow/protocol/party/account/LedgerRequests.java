@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.account;
 
+import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -193,6 +194,16 @@ final class LedgerRequests {
     return outcome(c, item) >= 0;
   }
 
+  /** Fails the request whose signature a block has taken as too late. */
+  static void onRefused(AccountContext c, Payment refusal) {
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      if (request.items().getFirst() instanceof Item.Endorse signed && signed.sequence() + 1 == refusal.number()) {
+        c.requests.resolve(request.id(), new Reply.Failed(Refusal.valueOf(refusal.reference()), refusal.note()));
+        c.self.remove(request);
+      }
+    }
+  }
+
   static void atBlock(AccountContext c) {
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
       List<Item> left = left(c, request.items());
@@ -334,7 +345,7 @@ final class LedgerRequests {
               .findAny()
               .orElse(-1);
       case Item.Deposit deposit ->
-          deposited(c, deposit) >= deposit.total() ? deposit.channel() : -1;
+          deposited(c, deposit) >= deposit.total() ? c.height() : -1;
       case Item.Sequenced next -> c.self.balance().transfers() > next.sequence() ? c.height() : -1;
       case Item.Register registration ->
           Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);

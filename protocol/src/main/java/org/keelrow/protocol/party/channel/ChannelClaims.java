@@ -57,7 +57,7 @@ final class ChannelClaims {
         }
       }
       c.reopening.note(c, channel);
-      c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
+      c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(c.height()));
       answer(c, channel);
     } else if (wasOpen
         && status.lone().askedBy(channel.peer()) > 0

@@ -82,7 +82,7 @@ final class ChannelFunds {
       collectTheRest(c, channel, own);
     } else if (isOver(c, channel, own) && !isGoingAlone(channel, own)) {
       if (hasLanded(channel, own)) {
-        c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(channel.id()));
+        c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(c.height()));
       } else {
         c.requests.resolve(
             channel.withdrawals.request(),
@@ -127,7 +127,7 @@ final class ChannelFunds {
   private static void collectTheRest(ChannelContext c, ChannelState channel, Withdrawal own) {
     Status.Channel status = channel.status();
     if (hasLanded(channel, own) || (status.closed() && status.owed().of(channel.side) == 0)) {
-      c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(channel.id()));
+      c.requests.succeed(channel.withdrawals.request(), Reply.Done.with(c.height()));
       channel.withdrawals.ownEnded();
     } else if (status.holds() > 0 && canGoAlone(c, channel)) {
       ChannelAdvances.askForTheOwner(c, channel, own.total());

@@ -173,7 +173,10 @@ public final class ChannelMachine {
 
   /** Gives the reply, or null if that is still to come. */
   public @Nullable Reply onClose(long id, Command.CloseChannel close) {
-    c.requests.begin(id, close);
+    Reply.Done done = c.requests.begin(id, close);
+    if (done != null) {
+      return done;
+    }
     Refusal.INVALID.unless(
         close.reason().getBytes(UTF_8).length <= Command.CloseChannel.MAX_REASON,
         "the reason is too long");
@@ -187,7 +190,9 @@ public final class ChannelMachine {
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
     if (!channel.status().isUsable()) {
-      return Reply.Done.with(channel.id());
+      done = Reply.Done.with(c.height());
+      c.requests.succeed(id, done);
+      return done;
     }
     c.requests.follow(ChannelClaims.waitId(channel.id()), id);
     return null;

@@ -133,11 +133,11 @@ final class ContractOutcomes {
     Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
       ContractInFlight.Unconfirmed next = all.next();
-      if (!contract.isSaved(next.held()) || JointVersions.isUnaccepted(contract, next.number())) {
+      if (!contract.isSaved(next.held())) {
         return;
       }
       Reply reply = confirmed(contract, next.number(), next.reply());
-      if (reply == null) {
+      if (reply == null || JointVersions.isUnaccepted(contract, next.number())) {
         continue;
       } else if (next.mark()) {
         c.requests.resolveMark(next.id(), contract.address, reply, reply instanceof Reply.Done);

@@ -31,20 +31,38 @@ final class ContractRepeats {
 
   /**
    * If the command's id is that of a different mark with no record, gives that mark one. The
-   * command is then refused like any other that reuses an id.
+   * command is then refused like any other that reuses an id. So it does for another step whose
+   * record has expired, which a repeat then hears of.
    */
   static void guardMark(ContractContext c, ContractState contract, long id, Command.Once command) {
     StepId stepId = new StepId(contract.side, id);
     RecentSteps.Done recent = contract.recent.get(stepId);
     Step waiting = contract.inFlight.queue.getOrDefault(stepId, contract.overtaken(stepId));
     if (recent != null) {
-      if (recent.mark() != Requests.digestOf(command) && c.requests.table.get(id) == null) {
+      if ((recent.height() == 0 || recent.mark() != Requests.digestOf(command))
+          && c.requests.table.get(id) == null) {
         file(c, contract, recent);
       }
+      Refusal.TOO_OLD.unless(
+          !mayHaveExpired(c, contract, recent) || asksForAMark(c, contract, command),
+          "too old to tell whether this is the request that made version " + recent.number());
     } else if (waiting != null
         && Requests.digestOf(commandOf(contract, waiting)) != Requests.digestOf(command)) {
       track(c, contract, waiting);
     }
+  }
+
+  /** Whether nothing tells which command an earlier release's step was, and it need be no mark. */
+  private static boolean mayHaveExpired(ContractContext c, ContractState contract, RecentSteps.Done recent) {
+    return recent.mark() == RequestState.SOME_MARK
+        && c.height() > c.margins.retention()
+        && c.requests.table.get(recent.step().id()) instanceof RequestState filed
+        && filed.command == Requests.someMarkOn(contract.address);
+  }
+
+  private static boolean asksForAMark(ContractContext c, ContractState contract, Command command) {
+    return command instanceof Command.Update update
+        && c.rulesOf(contract).manner(update.operation()) == ContractRules.Manner.MARK;
   }
 
   /**
@@ -64,6 +82,9 @@ final class ContractRepeats {
       // An earlier release filed it with no digest, and for another contract than this.
       return null;
     }
+    // Nor does such a record say which of the contracts with many steps it was for.
+    Refusal.TOO_OLD.unless(
+        known.command != RequestState.SOME_MARK || recent != null || known.done() == null, TOO_OLD);
     RequestState own = c.requests.findMark(step.id(), digest);
     if (own == null) {
       own = c.requests.findMark(step.id(), Requests.someMarkOn(contract.address));
@@ -164,6 +185,9 @@ final class ContractRepeats {
     }
     boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
+    if (step.by() == contract.side && !ownMark && !open && c.requests.table.get(step.id()) instanceof RequestState request) {
+      mark = request.command;
+    }
     contract.recent.add(
         StepId.of(step), done.number(), mark, ownMark ? Math.max(1, c.height()) : 0);
     if (step.by() == contract.side && !ownMark && (!open || contract.recent.hasOverflowed())) {

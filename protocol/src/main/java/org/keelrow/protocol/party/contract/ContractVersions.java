@@ -43,7 +43,7 @@ final class ContractVersions {
 
   static void onAccept(ContractContext c, ContractState contract, ContractMessage.Accept accept) {
     completeOwn(c, contract, accept.version().number(), accept.signature());
-    JointVersions.onAccept(contract, accept.version());
+    JointVersions.onAccept(c, contract, accept.version());
   }
 
   static void onCountersign(

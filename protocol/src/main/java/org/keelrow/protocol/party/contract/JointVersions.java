@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.Objects;
+import org.keelrow.protocol.party.core.Requests;
 import java.util.List;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Signature;
@@ -74,11 +76,23 @@ final class JointVersions {
     contract.inFlight.remindAt = remindAt;
   }
 
-  static void onAccept(ContractState contract, ContractVersion version) {
+  static void onAccept(ContractContext c, ContractState contract, ContractVersion version) {
     if (contract.inFlight.unaccepted == version.number()) {
       contract.inFlight.unaccepted = 0;
       contract.markReady();
     }
+    // No reply waits for this save, or a joint version would gain nothing.
+    if (version.number() == contract.heldRank() && holdsItsOwn(contract) && !wasAccepted(c, contract)) {
+      c.requests.note(lastAccepted(contract), contract.heldRank());
+    }
+  }
+
+  private static boolean wasAccepted(ContractContext c, ContractState contract) {
+    return c.requests.recall(lastAccepted(contract)) instanceof Long number && number == contract.heldRank();
+  }
+
+  private static long lastAccepted(ContractState contract) {
+    return Requests.idOf("last accepted", contract.address);
   }
 
   /** Whether the other end may not have saved this version. A dispute decides without it. */
@@ -89,13 +103,14 @@ final class JointVersions {
         && contract.isLive();
   }
 
-  /** No acceptance is saved, so a mark that is repeated after a restart asks for its own again. */
+  /** A mark that is repeated after a restart asks for its acceptance again, unless that is saved. */
   static void onRepeat(ContractContext c, ContractState contract, long number) {
     if (number == contract.heldRank()
         && holdsItsOwn(contract)
         && contract.isLive()
         && !isUnaccepted(contract, number)
-        && contract.recent.all().getLast().height() <= Math.max(1, c.startedAt())) {
+        && contract.recent.all().getLast().height() <= Math.max(1, c.startedAt())
+        && !wasAccepted(c, contract)) {
       awaitAcceptance(contract, c.height());
     }
   }

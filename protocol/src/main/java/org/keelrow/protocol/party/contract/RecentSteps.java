@@ -17,10 +17,10 @@ final class RecentSteps extends Stored.Part {
   /**
    * A step, and the version that has it.
    *
-   * @param mark the digest of its command if it is this end's mark, which may have no other record;
-   *     otherwise, or if an older release saved it, {@link RequestState#SOME_MARK}. It is stored
-   *     apart.
-   * @param height when such a mark was done; 0 if an older release saved it
+   * @param mark the digest of its command if it is this end's request, which may have no other
+   *     record, and is not the open; otherwise, or if an older release saved it, {@link
+   *     RequestState#SOME_MARK}. It is stored apart.
+   * @param height when this end's mark was done; otherwise, or if an older release saved it, 0
    */
   record Done(StepId step, long number, long mark, long height) {
     Done(StepId step, long number, long mark) {

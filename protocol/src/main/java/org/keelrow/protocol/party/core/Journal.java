@@ -230,6 +230,7 @@ public final class Journal {
           case REDEMPTION_ASKED -> Event.Kind.REDEMPTION_ASKED;
           case REDEEMED -> Event.Kind.REDEEMED;
           case REDEMPTION_RETURNED -> Event.Kind.REDEMPTION_RETURNED;
+          case SIGNATURE_REFUSED -> throw new IllegalArgumentException("a refusal is not booked");
         };
     add(
         new Event(

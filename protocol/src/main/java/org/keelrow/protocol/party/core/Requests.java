@@ -30,9 +30,6 @@ public final class Requests {
   public final TokenUses uses;
   private final Map<Awaited, List<Long>> waiters = new HashMap<>();
 
-  /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
-  private final Map<Hash, Set<Long>> followers = new HashMap<>();
-
   /** Marks filed since old ones were last swept. */
   public int marksSinceSweep;
 
@@ -291,13 +288,42 @@ public final class Requests {
     resolve(id, done);
   }
 
+  /** Saves that a request waits for something, such as a claim, in the first free place. */
   public void follow(Hash awaited, long id) {
-    followers.computeIfAbsent(awaited, _ -> new LinkedHashSet<>()).add(id);
+    int place = 0;
+    while (recall(follower(awaited, place)) instanceof Long other && other != id && isPending(other)) {
+      place++;
+    }
+    note(follower(awaited, place), id);
   }
 
   /** Ends the requests that {@link #follow} this. */
   public void succeedAll(Hash awaited, Reply.Done done) {
-    requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
+    for (int place = 0; recall(follower(awaited, place)) instanceof Long id; place++) {
+      if (isPending(id)) {
+        succeed(id, done);
+      }
+    }
+  }
+
+  private boolean isPending(long id) {
+    return table.get(id) instanceof RequestState request && request.isPending();
+  }
+
+  private static long follower(Hash awaited, int place) {
+    return idOf("follower", out -> out.put(awaited).count(place));
+  }
+
+  /** Saves a fact on which outcomes rest, for as long as a request. It replaces an earlier one. */
+  public void note(long key, long value) {
+    add(key, key).succeed(new Reply.Done(new Hash(value, 0, 0, 0), 0, null));
+  }
+
+  /** What {@link #note} saved. */
+  public @Nullable Long recall(long key) {
+    return table.get(key) instanceof RequestState noted && noted.done() instanceof Reply.Done done
+        ? done.subject().w0()
+        : null;
   }
 
   private RequestState add(long id, long command) {

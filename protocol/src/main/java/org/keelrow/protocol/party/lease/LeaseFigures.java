@@ -15,4 +15,4 @@ public record LeaseFigures(
     NavigableMap<Long, Integer> calendar,
     long inPots,
     int unjudgedPots,
-    long potBonds) {}
+    long potBonds, long inDoubt) {}

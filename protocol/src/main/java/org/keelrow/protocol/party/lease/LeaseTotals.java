@@ -130,7 +130,7 @@ final class LeaseTotals {
         new TreeMap<>(calendar),
         inPots,
         unjudgedPots,
-        reserve.potBonds());
+        reserve.potBonds(), 0);
   }
 
   private long span(long height) {

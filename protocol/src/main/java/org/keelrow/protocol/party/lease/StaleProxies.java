@@ -13,13 +13,14 @@ import org.keelrow.protocol.party.seam.ChannelFacts;
  * has come back from those. The leases' records do not say so until the proxies end.
  */
 final class StaleProxies {
-  private record Back(LeaseView.Stage stage, long principal, long reserve) {}
+  private record Back(LeaseView.Stage stage, long principal, long reserve, long inDoubt) {}
 
   private final Map<Hash, Back> byLease = new HashMap<>();
   private long installing;
   private long lent;
   private long recovering;
   private long reserved;
+  private long inDoubt;
 
   boolean has(Hash lease) {
     return byLease.containsKey(lease);
@@ -34,6 +35,7 @@ final class StaleProxies {
     boolean stale = false;
     long principal = 0;
     long locked = 0;
+    long doubted = 0;
     for (int hop : lease.hops()) {
       ChannelFacts channel = c.channelOf(lease, hop);
       Proxy proxy = lease.proxy(hop);
@@ -41,16 +43,18 @@ final class StaleProxies {
         continue;
       }
       stale = true;
+      Verdict verdict = Grounds.likelyVerdict(lease, c.params);
       if (WriteOffs.hasComeBack(channel, lease, hop)) {
-        Verdict verdict = Grounds.likelyVerdict(lease, c.params);
         principal +=
             (verdict == null ? lease.terms.stakes() : proxy.principal(lease.terms, hop, verdict))
                 .of(lease.sideOn(hop));
         locked += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+      } else if (WriteOffs.mayLack(channel, lease, hop)) {
+        doubted += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
       }
     }
     if (stale) {
-      Back back = new Back(lease.inFlight.counted.stage(), principal, locked - principal);
+      Back back = new Back(lease.inFlight.counted.stage(), principal, locked - principal, doubted);
       byLease.put(lease.address, back);
       add(back, 1);
     }
@@ -69,10 +73,11 @@ final class StaleProxies {
         all.calendar(),
         all.inPots(),
         all.unjudgedPots(),
-        all.potBonds());
+        all.potBonds(), inDoubt);
   }
 
   private void add(Back back, int sign) {
+    inDoubt += sign * back.inDoubt;
     reserved += sign * back.reserve;
     switch (back.stage) {
       case INSTALLING -> installing += sign * back.principal;

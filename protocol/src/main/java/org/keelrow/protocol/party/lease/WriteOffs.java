@@ -32,11 +32,12 @@ final class WriteOffs {
         ProxyMoney.paid(c, lease, hop, verdict, missed);
       }
     } else if (mayLack(channel, lease, hop)) {
-      if (over || !mayHaveStood(channel, lease, hop)) {
+      boolean inDoubt = mayHaveStood(channel, lease, hop);
+      if (over || !inDoubt) {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
         long stake = placed.proxy().isStub() ? 0 : lease.terms.stakes().of(side);
-        ProxyMoney.writeOff(c, lease, hop, stake, side.pick(moved, -moved), Event.STALE);
+        ProxyMoney.writeOff(c, lease, hop, stake, side.pick(moved, -moved), inDoubt ? Event.IN_DOUBT : Event.STALE);
       }
     } else if (pays.total() == 0) {
       ProxyMoney.paid(c, lease, hop, verdict, 0);
@@ -87,7 +88,7 @@ final class WriteOffs {
   }
 
   /** The left party may have added it in an earlier proposal, which was refused or crossed. */
-  private static boolean mayLack(ChannelFacts channel, LeaseState lease, int hop) {
+  static boolean mayLack(ChannelFacts channel, LeaseState lease, int hop) {
     long stood = channel.status().shown();
     long addedIn = requireNonNull(lease.proxies.on(hop)).addedIn();
     return (addedIn == Placed.UNKNOWN || addedIn > stood)

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.List;
+import org.keelrow.protocol.party.core.RequestState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -9,6 +11,15 @@ import org.keelrow.protocol.store.Store;
 /** Writes a contract's record as an earlier release did. */
 public final class OlderContracts {
   private OlderContracts() {}
+
+  /** Releases up to 0.7.0 kept no digest of a recent step that is no mark. */
+  public static byte[] withoutDigests(Store store, int account, Hash address) {
+    ContractState contract = requireNonNull(ContractRecord.load(store, account, address));
+    for (RecentSteps.Done done : List.copyOf(contract.recent.all())) {
+      contract.recent.add(done.step(), done.number(), RequestState.SOME_MARK, 0);
+    }
+    return contract.encode();
+  }
 
   /** Release 0.5.0's record ends before the asks' prices and the search for a smaller lease. */
   public static byte[] beforeResizes(Store store, int account, Hash address) {

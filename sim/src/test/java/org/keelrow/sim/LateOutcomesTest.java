@@ -1,0 +1,118 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.WINDOW;
+import static org.keelrow.sim.Scene.PATH;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.contract.OlderContracts;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.ForwardOperation;
+
+/** Outcomes that come from the ledger, or that are asked for long after. */
+class LateOutcomesTest {
+  private static final int RETENTION = 45 * LEASE;
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final Hash contract = scene.openForward(RETENTION + 10 * LEASE);
+  private final int channel = scene.channel(ALICE, PATH.getFirst()).id();
+  private final Map<Long, Reply> replies = new HashMap<>();
+  private long tickets;
+
+  @Test
+  void aChannelsCommandsGiveAHeightByWhichTheyHadHappened() {
+    for (Command command :
+        List.of(new Command.Deposit(channel, 5), new Command.Withdraw(channel, 5), new Command.CloseChannel(channel, ""))) {
+      long sent = world.height();
+      Reply first = run(command.toString(), command);
+
+      assertThat(((Reply.Done) first).number()).as("%s", command).isBetween(sent + 1, world.height());
+      world.run(2);
+      assertThat(run(command.toString(), command)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void aFreezeAndACloseEndAfterARestartWithNoRepeat() {
+    Command.Once freeze = new Command.Freeze(contract);
+    Map<String, Command.Once> sent =
+        Map.of("freeze", freeze, "freeze too", freeze, "close", new Command.CloseChannel(channel, ""));
+    world.run(1);
+    sent.keySet().stream().sorted().forEach(id -> send(id, requireNonNull(sent.get(id))));
+    world.clock.after(Clock.BLOCK / 2, world.host(ALICE)::kill);
+    world.run(1);
+    assertThat(replies).isEmpty();
+    world.host(ALICE).start();
+    world.run(WINDOW);
+
+    sent.forEach(
+        (id, command) ->
+            assertThat(world.host(ALICE).views().outcome(id, Views.digestOf(command), Hash.ZERO))
+                .as(id)
+                .isInstanceOf(Reply.Done.class));
+  }
+
+  @Test
+  void aStepThatItsContractRemembersKeepsItsOutcomeAfterItsRecordHasExpired() {
+    long number = ((Reply.Done) run("old", unwind(5))).number();
+    outliveTheRecord();
+    long latest = scene.view(ALICE, contract).version().number();
+
+    assertThat(((Reply.Done) run("old", unwind(5))).number()).isEqualTo(number);
+    assertThat(((Reply.Failed) run("old", unwind(4))).code()).isEqualTo(Refusal.REQUEST_REUSED);
+    assertThat(scene.view(ALICE, contract).version().number()).isEqualTo(latest);
+  }
+
+  @Test
+  void ifAnEarlierReleaseMadeThatStepThePartySaysThatItCannotTell() {
+    run("old", unwind(5));
+    world.run(LEASE);
+    world.host(ALICE).kill();
+    Disk disk = world.host(ALICE).keepers.disk;
+    byte[] key = Records.key(ALICE, Records.Kind.CONTRACT, contract);
+    disk.apply(List.of(new Write(key, OlderContracts.withoutDigests(disk, ALICE, contract))));
+    world.host(ALICE).start();
+    outliveTheRecord();
+
+    for (int lots : List.of(5, 4, 5)) {
+      assertThat(((Reply.Failed) run("old", unwind(lots))).code()).isEqualTo(Refusal.TOO_OLD);
+    }
+  }
+
+  private void outliveTheRecord() {
+    world.run(RETENTION + 3 * LEASE);
+    assertThat(world.host(ALICE).views().knows("old")).isFalse();
+  }
+
+  private Command unwind(int lots) {
+    return new Command.Update(contract, new ForwardOperation.Unwind(lots, PRICE).toBlob());
+  }
+
+  private long send(String id, Command command) {
+    long ticket = -2 - tickets++;
+    world.host(ALICE).onReply = replies::put;
+    world.host(ALICE).command(ticket, id, command);
+    return ticket;
+  }
+
+  private Reply run(String id, Command command) {
+    long ticket = send(id, command);
+    assertThat(world.runUntil(WINDOW, () -> replies.containsKey(ticket))).as(id).isTrue();
+    return requireNonNull(replies.get(ticket));
+  }
+}
