@@ -129,7 +129,7 @@ class IssuersTest {
     assertThat(late.outcome)
         .isInstanceOfSatisfying(Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.WRONG_STATE));
     assertThat(world.height() - sent).isLessThan(WINDOW);
-    scene.done(scene.clients.ask(ALICE, new Command.Transfer(BOB, 5)));
+    scene.done(scene.clients.ask(ALICE, new Command.Transfer(bank, 5)));
     assertThat(payments(ALICE)).map(Event::change).containsExactly(100L, -6L);
     scene.audit();
   }

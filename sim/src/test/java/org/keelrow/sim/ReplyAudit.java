@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -54,7 +57,16 @@ final class ReplyAudit {
         done(
             command ->
                 command instanceof Command.Transfer || command instanceof Command.ToIssuer ? 1 : 0);
-    long made = world.chain.balance(account).transfers();
+    // A signature that a block has refused uses up a number too.
+    long refused =
+        requests.stream()
+            .filter(
+                request ->
+                    request.command instanceof Command.ToIssuer(Item.Endorse _, _)
+                        && request.outcome instanceof Reply.Failed(Refusal code, _)
+                        && (code == Refusal.WRONG_STATE || code == Refusal.NOT_FOUND))
+            .count();
+    long made = world.chain.balance(account).transfers() - refused;
     Check.REPLIES_TRUE.that(
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
     for (Status.Channel channel : world.chain.channels()) {

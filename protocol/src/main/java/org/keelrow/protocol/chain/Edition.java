@@ -118,6 +118,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 4;
   }
 
+  /** Whether the ledger records how each redemption ended, and tells a signer that lost a race. */
+  public boolean showsOrdersEnds() {
+    return number >= 4;
+  }
+
   /** Whether both ends can have a frozen contract go on. */
   public boolean hasThaws() {
     return number >= 3;

@@ -129,7 +129,7 @@ final class Issuers {
   }
 
   private boolean showsEnds() {
-    return accounts.directory().edition().number() >= 4;
+    return accounts.directory().edition().showsOrdersEnds();
   }
 
   /** Refuses an order that this account's signature can do nothing for. */

@@ -1,5 +1,6 @@
 package org.keelrow.node.api.commands;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -78,7 +79,7 @@ public final class Commands {
   /**
    * A request that has passed every check.
    *
-   * @param id the contract that an open will make; otherwise empty
+   * @param id the contract that an open will make, or that its first try made; otherwise empty
    * @param entry what its entries in the audit trail share; null if it is only counted there
    * @param early whether it came before the node served, and so before its records could revoke the
    *     token
@@ -88,7 +89,7 @@ public final class Commands {
       Request request,
       int account,
       Command command,
-      String id,
+      AtomicReference<String> id,
       @Nullable AuditEntry entry,
       boolean early,
       Waits.Wait waited) {
@@ -189,7 +190,7 @@ public final class Commands {
             : "";
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-      return new Accepted(caller, request, account, command, id, null, early, new Waits.Wait());
+      return new Accepted(caller, request, account, command, new AtomicReference<>(id), null, early, new Waits.Wait());
     }
     audit.requireRoom(caller, request);
     long key = Audit.keyOf(account, request);
@@ -197,7 +198,7 @@ public final class Commands {
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
     entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
     Accepted accepted =
-        new Accepted(caller, request, account, command, id, entry.build(), early, new Waits.Wait());
+        new Accepted(caller, request, account, command, new AtomicReference<>(id), entry.build(), early, new Waits.Wait());
     audit.asked(entry.setRequest(request));
     return accepted;
   }
@@ -289,7 +290,7 @@ public final class Commands {
     if (accepted.command() instanceof Command.Open open
         && request.getOpen().getTerms().hasForward()
         && ForwardRules.isForward(open.rules())) {
-      EarlierOpens.submit(party, open, callback);
+      EarlierOpens.submit(party, open, meant -> accepted.id().set(meant.terms(accepted.account(), request.getRequestId()).address().toString()), callback);
       return;
     }
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
@@ -373,7 +374,7 @@ public final class Commands {
 
   public Result result(Accepted accepted, Reply reply) {
     Result.Builder result =
-        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id());
+        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id().get());
     return switch (reply) {
       case Reply.Done done -> {
         try {

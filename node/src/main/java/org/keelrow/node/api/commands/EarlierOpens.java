@@ -18,21 +18,33 @@ import org.keelrow.rules.ForwardTerms;
 final class EarlierOpens {
   private EarlierOpens() {}
 
-  /** The second try cannot open anything, since its id is known to be in use. */
+  /**
+   * The second try cannot open anything, since its id is known to be in use.
+   *
+   * @param meant is told which form the replies are about, since each has its own contract's id
+   */
   static void submit(
-      BiConsumer<Command, Consumer<Reply>> party, Command.Open open, Consumer<Reply> callback) {
+      BiConsumer<Command, Consumer<Reply>> party, Command.Open open, Consumer<Command.Open> meant, Consumer<Reply> callback) {
     Command.Open earlier = asFirstSent(open);
     party.accept(
         open,
         reply -> {
-          if (earlier != null
-              && reply instanceof Reply.Failed failed
-              && failed.code() == Refusal.REQUEST_REUSED) {
-            party.accept(earlier, callback);
+          if (earlier != null && isReused(reply)) {
+            meant.accept(earlier);
+            party.accept(
+                earlier,
+                second -> {
+                  meant.accept(isReused(second) ? open : earlier);
+                  callback.accept(second);
+                });
           } else {
             callback.accept(reply);
           }
         });
+  }
+
+  private static boolean isReused(Reply reply) {
+    return reply instanceof Reply.Failed failed && failed.code() == Refusal.REQUEST_REUSED;
   }
 
   /** Null for terms that {@code forward.1} cannot hold, which 0.4.0 never took. */

@@ -30,6 +30,7 @@ class EarlierOpensTest {
           callback.accept(reused);
         },
         new Command.Open(1, terms.rules(), terms.toBlob(), "", Route.ANY),
+        _ -> {},
         heard::add);
     assertThat(sent).hasSize(tries);
     assertThat(heard).containsExactly(reused);

@@ -1,5 +1,11 @@
 package org.keelrow.node.api.commands;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.keelrow.api.v1.End;
+import org.keelrow.node.api.ScriptedHost;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -32,6 +38,25 @@ class UnclearResultsTest extends ScriptedApiTestBase {
         .returns(Result.Outcome.PENDING, Result::getOutcome)
         .returns(ErrorCode.NOT_READY, Result::getCode)
         .returns(false, Result::hasState);
+  }
+
+  @Test
+  void theRepeatOfAnOpenUnderTheFirstRulesNamesTheContractThatItMade() {
+    List<String> made = new CopyOnWriteArrayList<>();
+    host.script =
+        command -> {
+          if (command instanceof Command.Open open && open.rules().equals(ForwardRules.NAME)) {
+            made.add(open.terms(ScriptedHost.ALICE, "r").address().toString());
+            return new Reply.Failed(Refusal.REJECTED, "no");
+          }
+          return new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
+        };
+    Request.Builder repeat = Request.newBuilder().setParty("alice").setRequestId("r");
+    repeat.getOpenBuilder().setPeer("bob").getTermsBuilder().getForwardBuilder()
+        .setBuyer(End.FIRST).setIndex("C5").setPublisher("bob").setMonth("2035-03").setCutOff(900)
+        .setLots(1).setPrice(77).setBuyerCollateral(77).setSellerCollateral(77);
+
+    assertThat(List.of(operator.calls().execute(repeat.build()).getId())).isEqualTo(made);
   }
 
   @Test
