@@ -49,7 +49,10 @@ final class Bookkeeping {
                 .map(Event::height)
                 .toList();
         Check.BOOKS_AGREE.that(
-            heights.equals(payment.kind() == Payment.Kind.SIGNATURE_REFUSED ? List.of() : List.of(posting.height())),
+            heights.equals(
+                payment.kind() == Payment.Kind.SIGNATURE_REFUSED
+                    ? List.of()
+                    : List.of(posting.height())),
             "%s booked %s of block %d in %s",
             host,
             payment,

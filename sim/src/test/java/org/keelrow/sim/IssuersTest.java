@@ -1,9 +1,5 @@
 package org.keelrow.sim;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.sim.Scene.ALICE;
@@ -14,12 +10,16 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Banked;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 
 /** Money that enters the ledger, leaves it, or moves between its accounts. */
 class IssuersTest {
@@ -118,7 +118,8 @@ class IssuersTest {
     sign(BOB, first);
     long sent = world.height();
     Clients.Request late =
-        scene.clients.ask(ALICE, Command.ToIssuer.endorse(IssuerOrder.issue(bank, ALICE, 101, "IN-1")));
+        scene.clients.ask(
+            ALICE, Command.ToIssuer.endorse(IssuerOrder.issue(bank, ALICE, 101, "IN-1")));
     if (restarts) {
       world.clock.after(Clock.BLOCK / 2, world.host(ALICE)::kill);
       world.run(2);
@@ -127,7 +128,8 @@ class IssuersTest {
     world.runUntil(3 * WINDOW, late::hasEnded);
 
     assertThat(late.outcome)
-        .isInstanceOfSatisfying(Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.WRONG_STATE));
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.WRONG_STATE));
     assertThat(world.height() - sent).isLessThan(WINDOW);
     scene.done(scene.clients.ask(ALICE, new Command.Transfer(bank, 5)));
     assertThat(payments(ALICE)).map(Event::change).containsExactly(100L, -6L);

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.command.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;

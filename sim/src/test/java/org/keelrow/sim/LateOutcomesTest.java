@@ -3,11 +3,10 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
-import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.WINDOW;
-import static org.keelrow.sim.Scene.PATH;
 
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +36,16 @@ class LateOutcomesTest {
   @Test
   void aChannelsCommandsGiveAHeightByWhichTheyHadHappened() {
     for (Command command :
-        List.of(new Command.Deposit(channel, 5), new Command.Withdraw(channel, 5), new Command.CloseChannel(channel, ""))) {
+        List.of(
+            new Command.Deposit(channel, 5),
+            new Command.Withdraw(channel, 5),
+            new Command.CloseChannel(channel, ""))) {
       long sent = world.height();
       Reply first = run(command.toString(), command);
 
-      assertThat(((Reply.Done) first).number()).as("%s", command).isBetween(sent + 1, world.height());
+      assertThat(((Reply.Done) first).number())
+          .as("%s", command)
+          .isBetween(sent + 1, world.height());
       world.run(2);
       assertThat(run(command.toString(), command)).isEqualTo(first);
     }
@@ -51,7 +55,8 @@ class LateOutcomesTest {
   void aFreezeAndACloseEndAfterARestartWithNoRepeat() {
     Command.Once freeze = new Command.Freeze(contract);
     Map<String, Command.Once> sent =
-        Map.of("freeze", freeze, "freeze too", freeze, "close", new Command.CloseChannel(channel, ""));
+        Map.of(
+            "freeze", freeze, "freeze too", freeze, "close", new Command.CloseChannel(channel, ""));
     world.run(1);
     sent.keySet().stream().sorted().forEach(id -> send(id, requireNonNull(sent.get(id))));
     world.clock.after(Clock.BLOCK / 2, world.host(ALICE)::kill);

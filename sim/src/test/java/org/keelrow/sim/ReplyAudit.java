@@ -1,8 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,17 +11,20 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Compares what one honest party told its clients with the signed versions and the ledger. A

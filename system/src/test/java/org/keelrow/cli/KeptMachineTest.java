@@ -7,6 +7,8 @@ import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +27,9 @@ import org.keelrow.net.PlainFiles;
 /** Folders of 0.4.0 to 0.6.0, which must first be converted. */
 class KeptMachineTest extends KeptMachineTestBase {
   private static final String NEW_TRADE =
-      "contract open buy --with shipowner --index C5 --month 2026-03 --matures-in 300d --publisher"
-          + " publisher --lots 1 --unit tonne --price 24.55 --collateral 1,000 --as charterer";
+      "contract open buy --with shipowner --index C5 --month "
+          + YearMonth.now(ZoneOffset.UTC).plusMonths(2)
+          + " --publisher publisher --lots 1 --unit tonne --price 24.55 --collateral 1,000 --as charterer";
 
   /** To hear how the open ends that waited when the machine stopped. */
   private static final String PENDING_OPEN =
@@ -248,7 +251,9 @@ class KeptMachineTest extends KeptMachineTestBase {
     String listed = keelrow(waiting).done();
     var ask = Pattern.compile("--ask=-?\\d+").matcher(listed);
     assertThat(ask.find(listed.indexOf(reference))).isTrue();
-    keelrow("contract approve %s %s --as %s".formatted(reference, ask.group(), party)).done();
+    // The month of a kept ask has ended since it was made.
+    keelrow("contract approve %s %s --confirm --as %s".formatted(reference, ask.group(), party))
+        .done();
   }
 
   private Outcome withToken(String file, String line) {

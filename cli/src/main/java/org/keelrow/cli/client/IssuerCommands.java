@@ -156,7 +156,8 @@ public final class IssuerCommands {
         .setIssuer(nameOf(session, asked.getIssuer()))
         .setMember(nameOf(session, asked.getMember()));
     boolean returns = asked.getAction() == SignOrder.Action.RETURN;
-    IssuerReport report = returns ? reportOnItsRedemption(session, asked) : report(session, asked.getBankReference());
+    IssuerReport report =
+        returns ? reportOnItsRedemption(session, asked) : report(session, asked.getBankReference());
     if (session.json()) {
       session.screen().json(report);
     }
@@ -174,18 +175,24 @@ public final class IssuerCommands {
     }
     session.screen().effects().allDone();
     if (!session.json()) {
-      session.screen().say(returns ? "The money has gone back." : "Carried out: " + words(asked.build()) + ".");
+      session
+          .screen()
+          .say(returns ? "The money has gone back." : "Carried out: " + words(asked.build()) + ".");
     }
   }
 
   private static Failure notReturned(IssuerReport report, SignOrder.Builder asked) {
     if (report.getDoneCount() > 0) {
       return Failure.refused(
-          "It was not returned, but paid out as %s.".formatted(report.getDone(0).getOrder().getBankReference()));
+          "It was not returned, but paid out as %s."
+              .formatted(report.getDone(0).getOrder().getBankReference()));
     }
     boolean open =
         report.getRedemptionsList().stream()
-            .anyMatch(one -> one.getMember().getName().equals(asked.getMember()) && one.getNumber() == asked.getRedemption());
+            .anyMatch(
+                one ->
+                    one.getMember().getName().equals(asked.getMember())
+                        && one.getNumber() == asked.getRedemption());
     return open
         ? Failure.refused(LAPSED)
         : new Failure(
@@ -225,7 +232,8 @@ public final class IssuerCommands {
   }
 
   private static IssuerReport reportOnItsRedemption(Session session, SignOrder.Builder order) {
-    var query = IssuerQuery.newBuilder().setMember(order.getMember()).setRedemption(order.getRedemption());
+    var query =
+        IssuerQuery.newBuilder().setMember(order.getMember()).setRedemption(order.getRedemption());
     return session.calls().getIssuers(query.setParty(session.party()).build());
   }
 

@@ -116,7 +116,8 @@ public final class MoneyCommands {
     }
     if (summary.getInDoubt() > 0) {
       screen.say(
-          "Warning: " + Dollars.of(summary.getInDoubt())
+          "Warning: "
+              + Dollars.of(summary.getInDoubt())
               + " may be counted twice. The node cannot tell whether a stale close paid it back.");
     }
     if (summary.getLowOnFees()) {

@@ -67,7 +67,8 @@ final class Statement {
         if (line != null) {
           line.ended = line.stubbed ? line.ended : Moment.of(event);
           line.paidOut = event.getAmount();
-          line.writtenOff = Set.of(Event.STALE, Event.IN_DOUBT, Event.UNPAID).contains(event.getText());
+          line.writtenOff =
+              Set.of(Event.STALE, Event.IN_DOUBT, Event.UNPAID).contains(event.getText());
         }
       }
       case LEASE_RENEWED -> {

@@ -64,7 +64,9 @@ public record IssuerOrder(
     return Domain.BANK_REFERENCE.address(out -> out.count(issuer).text(plain(bankReference)));
   }
 
-  /** Stands for a bank reference, to find the order that ended a redemption. No bank's is like it. */
+  /**
+   * Stands for a bank reference, to find the order that ended a redemption. No bank's is like it.
+   */
   public static String endOf(int member, long redemption) {
     return "§" + member + "/" + redemption;
   }

@@ -26,7 +26,9 @@ public record Payment(
     REDEMPTION_ASKED,
     REDEEMED,
     REDEMPTION_RETURNED,
-    /** A signature that came too late. The reference is its refusal's code, and the note the words. */
+    /**
+     * A signature that came too late. The reference is its refusal's code, and the note the words.
+     */
     SIGNATURE_REFUSED
   }
 

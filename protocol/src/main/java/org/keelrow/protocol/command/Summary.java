@@ -58,7 +58,8 @@ public record Summary(
     long owed,
     long inPots,
     int unjudgedPots,
-    long potBonds, long inDoubt,
+    long potBonds,
+    long inDoubt,
     Profile.@Nullable Offer withdrawnOffer,
     Map<Integer, Stall> stalls,
     HubFigures lending)

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import org.keelrow.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -27,7 +27,9 @@ final class Issuers {
   /** So that the sum of all that has ever been issued cannot overflow. */
   private static final long MOST_EVER_ISSUED = 1L << 56;
 
-  /** A bank reference that has acted, or a redemption's end. It is kept for ever, in the cold store. */
+  /**
+   * A bank reference that has acted, or a redemption's end. It is kept for ever, in the cold store.
+   */
   record Used(IssuerBook.CarriedOut by, boolean isAnEnd) implements Table.Value {
     /** No order starts with this byte. */
     private static final int END = 100;
@@ -40,7 +42,8 @@ final class Issuers {
     Hash address() {
       IssuerOrder order = by.order();
       return IssuerOrder.addressOf(
-          order.issuer(), isAnEnd ? IssuerOrder.endOf(order.member(), order.redemption()) : order.text());
+          order.issuer(),
+          isAnEnd ? IssuerOrder.endOf(order.member(), order.redemption()) : order.text());
     }
 
     @Override
@@ -87,7 +90,8 @@ final class Issuers {
 
   /**
    * Signers act at the same time, so one whose order has just been carried out is not left to wait
-   * for its item to expire. That item does nothing. Nor does one that has lost to another order, but the block says so.
+   * for its item to expire. That item does nothing. Nor does one that has lost to another order,
+   * but the block says so.
    */
   Plan endorse(int signer, IssuerOrder order, long height) {
     try {
@@ -117,7 +121,10 @@ final class Issuers {
     return code == Refusal.WRONG_STATE
         ? references.find(IssuerOrder.addressOf(order.issuer(), order.text())) != null
         : code == Refusal.NOT_FOUND
-            && references.find(IssuerOrder.addressOf(order.issuer(), IssuerOrder.endOf(order.member(), order.redemption()))) != null;
+            && references.find(
+                    IssuerOrder.addressOf(
+                        order.issuer(), IssuerOrder.endOf(order.member(), order.redemption())))
+                != null;
   }
 
   private void showRefusal(int signer, Refused why) {
@@ -125,7 +132,14 @@ final class Issuers {
     accounts.bank(
         signer,
         new Banked(0, 0, 0),
-        new Payment(Payment.Kind.SIGNATURE_REFUSED, signer, signer, number, 0, why.code().name(), why.detail()));
+        new Payment(
+            Payment.Kind.SIGNATURE_REFUSED,
+            signer,
+            signer,
+            number,
+            0,
+            why.code().name(),
+            why.detail()));
   }
 
   private boolean showsEnds() {

@@ -1,12 +1,12 @@
 package org.keelrow.protocol.ledger;
 
-import java.util.function.Consumer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Banked;
 import org.keelrow.protocol.chain.IssuerBook;

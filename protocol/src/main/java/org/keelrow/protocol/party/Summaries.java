@@ -113,7 +113,8 @@ final class Summaries {
         owed,
         leases.inPots(),
         leases.unjudgedPots(),
-        leases.potBonds(), leases.inDoubt(),
+        leases.potBonds(),
+        leases.inDoubt(),
         c.self.withdrawnOffer(),
         machines.contracts.stalls(),
         machines.leases.hubFigures(machines.channels.all()));

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import org.keelrow.protocol.chain.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.protocol.ledger.Market.A;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Issuer;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
@@ -136,12 +136,17 @@ class IssuersTest {
     m.run(A, new Item.Redeem(0, BANK, 50, ""), new Item.Redeem(1, BANK, 50, ""));
     IssuerOrder paid = IssuerOrder.redeem(BANK, A, 1, 50, "OUT");
     sign(paid, H1, H2);
-    assertRefusal(m.run(B, new Item.Endorse(0, IssuerOrder.redeem(BANK, A, 2, 50, "out"))), Refusal.WRONG_STATE);
+    assertRefusal(
+        m.run(B, new Item.Endorse(0, IssuerOrder.redeem(BANK, A, 2, 50, "out"))),
+        Refusal.WRONG_STATE);
     m.until(m.ledger.height() + m.genesis.params().issuerPatience());
-    assertRefusal(m.run(B, new Item.Endorse(1, IssuerOrder.redeem(BANK, A, 2, 50, "LATE"))), Refusal.NOT_FOUND);
+    assertRefusal(
+        m.run(B, new Item.Endorse(1, IssuerOrder.redeem(BANK, A, 2, 50, "LATE"))),
+        Refusal.NOT_FOUND);
 
     assertThat(m.gain(A)).isEqualTo(-50);
-    Ledger copy = Ledger.read(m.genesis, m.scheme, Bet.BOOK, Market.chunks(m.ledger.image()).iterator());
+    Ledger copy =
+        Ledger.read(m.genesis, m.scheme, Bet.BOOK, Market.chunks(m.ledger.image()).iterator());
     assertThat(List.of(1, 2, 3))
         .flatMap(number -> copy.issuerBook(B, IssuerOrder.endOf(A, number)).carriedOut())
         .map(end -> end.order().essence())
@@ -151,7 +156,10 @@ class IssuersTest {
   private static void assertRefusal(Block block, Refusal code) {
     assertThat(block.statuses().stream().filter(Payment.class::isInstance).map(Payment.class::cast))
         .singleElement()
-        .matches(told -> told.kind() == Payment.Kind.SIGNATURE_REFUSED && told.reference().equals(code.name()));
+        .matches(
+            told ->
+                told.kind() == Payment.Kind.SIGNATURE_REFUSED
+                    && told.reference().equals(code.name()));
   }
 
   private boolean name(Issuer issuer) {

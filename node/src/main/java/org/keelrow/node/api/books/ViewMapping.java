@@ -207,7 +207,8 @@ public record ViewMapping(Host host, Names names) {
             .setOwed(summary.owed())
             .setInPots(summary.inPots())
             .setUnjudgedPots(summary.unjudgedPots())
-            .setPotBonds(summary.potBonds()).setInDoubt(summary.inDoubt())
+            .setPotBonds(summary.potBonds())
+            .setInDoubt(summary.inDoubt())
             .setLastEvent(summary.lastEvent())
             .setPolicy(PolicyMapping.show(summary.policy(), names));
     shown

@@ -1,6 +1,5 @@
 package org.keelrow.node.api.commands;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -190,7 +190,15 @@ public final class Commands {
             : "";
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-      return new Accepted(caller, request, account, command, new AtomicReference<>(id), null, early, new Waits.Wait());
+      return new Accepted(
+          caller,
+          request,
+          account,
+          command,
+          new AtomicReference<>(id),
+          null,
+          early,
+          new Waits.Wait());
     }
     audit.requireRoom(caller, request);
     long key = Audit.keyOf(account, request);
@@ -198,7 +206,15 @@ public final class Commands {
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
     entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
     Accepted accepted =
-        new Accepted(caller, request, account, command, new AtomicReference<>(id), entry.build(), early, new Waits.Wait());
+        new Accepted(
+            caller,
+            request,
+            account,
+            command,
+            new AtomicReference<>(id),
+            entry.build(),
+            early,
+            new Waits.Wait());
     audit.asked(entry.setRequest(request));
     return accepted;
   }
@@ -290,7 +306,15 @@ public final class Commands {
     if (accepted.command() instanceof Command.Open open
         && request.getOpen().getTerms().hasForward()
         && ForwardRules.isForward(open.rules())) {
-      EarlierOpens.submit(party, open, meant -> accepted.id().set(meant.terms(accepted.account(), request.getRequestId()).address().toString()), callback);
+      EarlierOpens.submit(
+          party,
+          open,
+          meant ->
+              accepted
+                  .id()
+                  .set(
+                      meant.terms(accepted.account(), request.getRequestId()).address().toString()),
+          callback);
       return;
     }
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {

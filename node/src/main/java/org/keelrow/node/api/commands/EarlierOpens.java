@@ -24,7 +24,10 @@ final class EarlierOpens {
    * @param meant is told which form the replies are about, since each has its own contract's id
    */
   static void submit(
-      BiConsumer<Command, Consumer<Reply>> party, Command.Open open, Consumer<Command.Open> meant, Consumer<Reply> callback) {
+      BiConsumer<Command, Consumer<Reply>> party,
+      Command.Open open,
+      Consumer<Command.Open> meant,
+      Consumer<Reply> callback) {
     Command.Open earlier = asFirstSent(open);
     party.accept(
         open,

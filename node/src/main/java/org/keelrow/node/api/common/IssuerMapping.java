@@ -1,9 +1,9 @@
 package org.keelrow.node.api.common;
 
-import org.keelrow.api.v1.IssuerQuery;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import org.keelrow.api.v1.IssuerQuery;
 import org.keelrow.api.v1.IssuerReport;
 import org.keelrow.api.v1.RedeemFunds;
 import org.keelrow.api.v1.SignOrder;
@@ -58,7 +58,8 @@ public final class IssuerMapping {
     if (query.getMember().isEmpty() && query.getRedemption() == 0) {
       return bankReference(query.getBankReference());
     }
-    Inputs.require(query.getBankReference().isEmpty(), "give bank_reference or a redemption, not both");
+    Inputs.require(
+        query.getBankReference().isEmpty(), "give bank_reference or a redemption, not both");
     Inputs.range("redemption", query.getRedemption(), 1, Long.MAX_VALUE);
     return IssuerOrder.endOf(names.account("member", query.getMember()), query.getRedemption());
   }

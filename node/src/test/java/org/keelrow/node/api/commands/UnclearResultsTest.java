@@ -1,25 +1,25 @@
 package org.keelrow.node.api.commands;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.keelrow.api.v1.End;
-import org.keelrow.node.api.ScriptedHost;
-import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.rules.ForwardRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.node.api.ScriptedApiTestBase;
+import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardRules;
 
 /** What the node does not know is never shown as if it were a value. */
 class UnclearResultsTest extends ScriptedApiTestBase {
@@ -52,9 +52,20 @@ class UnclearResultsTest extends ScriptedApiTestBase {
           return new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
         };
     Request.Builder repeat = Request.newBuilder().setParty("alice").setRequestId("r");
-    repeat.getOpenBuilder().setPeer("bob").getTermsBuilder().getForwardBuilder()
-        .setBuyer(End.FIRST).setIndex("C5").setPublisher("bob").setMonth("2035-03").setCutOff(900)
-        .setLots(1).setPrice(77).setBuyerCollateral(77).setSellerCollateral(77);
+    repeat
+        .getOpenBuilder()
+        .setPeer("bob")
+        .getTermsBuilder()
+        .getForwardBuilder()
+        .setBuyer(End.FIRST)
+        .setIndex("C5")
+        .setPublisher("bob")
+        .setMonth("2035-03")
+        .setCutOff(900)
+        .setLots(1)
+        .setPrice(77)
+        .setBuyerCollateral(77)
+        .setSellerCollateral(77);
 
     assertThat(List.of(operator.calls().execute(repeat.build()).getId())).isEqualTo(made);
   }

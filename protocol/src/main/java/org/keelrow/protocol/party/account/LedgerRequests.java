@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.account;
 
-import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -197,8 +197,10 @@ final class LedgerRequests {
   /** Fails the request whose signature a block has taken as too late. */
   static void onRefused(AccountContext c, Payment refusal) {
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
-      if (request.items().getFirst() instanceof Item.Endorse signed && signed.sequence() + 1 == refusal.number()) {
-        c.requests.resolve(request.id(), new Reply.Failed(Refusal.valueOf(refusal.reference()), refusal.note()));
+      if (request.items().getFirst() instanceof Item.Endorse signed
+          && signed.sequence() + 1 == refusal.number()) {
+        c.requests.resolve(
+            request.id(), new Reply.Failed(Refusal.valueOf(refusal.reference()), refusal.note()));
         c.self.remove(request);
       }
     }
@@ -344,8 +346,7 @@ final class LedgerRequests {
               .mapToLong(ChannelFacts::id)
               .findAny()
               .orElse(-1);
-      case Item.Deposit deposit ->
-          deposited(c, deposit) >= deposit.total() ? c.height() : -1;
+      case Item.Deposit deposit -> deposited(c, deposit) >= deposit.total() ? c.height() : -1;
       case Item.Sequenced next -> c.self.balance().transfers() > next.sequence() ? c.height() : -1;
       case Item.Register registration ->
           Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);

@@ -53,7 +53,8 @@ final class ContractRepeats {
   }
 
   /** Whether nothing tells which command an earlier release's step was, and it need be no mark. */
-  private static boolean mayHaveExpired(ContractContext c, ContractState contract, RecentSteps.Done recent) {
+  private static boolean mayHaveExpired(
+      ContractContext c, ContractState contract, RecentSteps.Done recent) {
     return recent.mark() == RequestState.SOME_MARK
         && c.height() > c.margins.retention()
         && c.requests.table.get(recent.step().id()) instanceof RequestState filed
@@ -185,7 +186,10 @@ final class ContractRepeats {
     }
     boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
-    if (step.by() == contract.side && !ownMark && !open && c.requests.table.get(step.id()) instanceof RequestState request) {
+    if (step.by() == contract.side
+        && !ownMark
+        && !open
+        && c.requests.table.get(step.id()) instanceof RequestState request) {
       mark = request.command;
     }
     contract.recent.add(

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.Objects;
-import org.keelrow.protocol.party.core.Requests;
 import java.util.List;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Signature;
@@ -10,6 +8,7 @@ import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.rules.Refused;
 
@@ -82,13 +81,16 @@ final class JointVersions {
       contract.markReady();
     }
     // No reply waits for this save, or a joint version would gain nothing.
-    if (version.number() == contract.heldRank() && holdsItsOwn(contract) && !wasAccepted(c, contract)) {
+    if (version.number() == contract.heldRank()
+        && holdsItsOwn(contract)
+        && !wasAccepted(c, contract)) {
       c.requests.note(lastAccepted(contract), contract.heldRank());
     }
   }
 
   private static boolean wasAccepted(ContractContext c, ContractState contract) {
-    return c.requests.recall(lastAccepted(contract)) instanceof Long number && number == contract.heldRank();
+    return c.requests.recall(lastAccepted(contract)) instanceof Long number
+        && number == contract.heldRank();
   }
 
   private static long lastAccepted(ContractState contract) {
@@ -103,7 +105,9 @@ final class JointVersions {
         && contract.isLive();
   }
 
-  /** A mark that is repeated after a restart asks for its acceptance again, unless that is saved. */
+  /**
+   * A mark that is repeated after a restart asks for its acceptance again, unless that is saved.
+   */
   static void onRepeat(ContractContext c, ContractState contract, long number) {
     if (number == contract.heldRank()
         && holdsItsOwn(contract)

@@ -1,13 +1,9 @@
 package org.keelrow.protocol.party.core;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Writable;
@@ -291,7 +287,9 @@ public final class Requests {
   /** Saves that a request waits for something, such as a claim, in the first free place. */
   public void follow(Hash awaited, long id) {
     int place = 0;
-    while (recall(follower(awaited, place)) instanceof Long other && other != id && isPending(other)) {
+    while (recall(follower(awaited, place)) instanceof Long other
+        && other != id
+        && isPending(other)) {
       place++;
     }
     note(follower(awaited, place), id);

@@ -15,4 +15,5 @@ public record LeaseFigures(
     NavigableMap<Long, Integer> calendar,
     long inPots,
     int unjudgedPots,
-    long potBonds, long inDoubt) {}
+    long potBonds,
+    long inDoubt) {}

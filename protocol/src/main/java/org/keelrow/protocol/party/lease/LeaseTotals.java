@@ -130,7 +130,8 @@ final class LeaseTotals {
         new TreeMap<>(calendar),
         inPots,
         unjudgedPots,
-        reserve.potBonds(), 0);
+        reserve.potBonds(),
+        0);
   }
 
   private long span(long height) {

@@ -73,7 +73,8 @@ final class StaleProxies {
         all.calendar(),
         all.inPots(),
         all.unjudgedPots(),
-        all.potBonds(), inDoubt);
+        all.potBonds(),
+        inDoubt);
   }
 
   private void add(Back back, int sign) {

@@ -37,7 +37,8 @@ final class WriteOffs {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
         long stake = placed.proxy().isStub() ? 0 : lease.terms.stakes().of(side);
-        ProxyMoney.writeOff(c, lease, hop, stake, side.pick(moved, -moved), inDoubt ? Event.IN_DOUBT : Event.STALE);
+        ProxyMoney.writeOff(
+            c, lease, hop, stake, side.pick(moved, -moved), inDoubt ? Event.IN_DOUBT : Event.STALE);
       }
     } else if (pays.total() == 0) {
       ProxyMoney.paid(c, lease, hop, verdict, 0);

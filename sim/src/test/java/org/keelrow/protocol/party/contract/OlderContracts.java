@@ -1,11 +1,11 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.List;
-import org.keelrow.protocol.party.core.RequestState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.List;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.store.Store;
 
 /** Writes a contract's record as an earlier release did. */
