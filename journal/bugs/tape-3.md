@@ -17,3 +17,6 @@ of the ledger's tests had expected such an item to be turned away, and now look 
 
 **What was not taken.** The node could have asked a replica again and given up on its word. But an item that had just landed would then leave the party
 to reuse its sequence number, and to take the next transfer as done.
+
+**The script** took the first signer to get a result for the winner. Both now hear in the same block, so it proves nothing when the loser hears first.
+A ported copy takes the signer with `DONE` for the winner, and is otherwise the same.

@@ -398,7 +398,9 @@ public final class Commands {
 
   public Result result(Accepted accepted, Reply reply) {
     Result.Builder result =
-        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id().get());
+        Result.newBuilder()
+            .setTag(accepted.request().getTag())
+            .setId(requireNonNull(accepted.id().get()));
     return switch (reply) {
       case Reply.Done done -> {
         try {
