@@ -4,7 +4,7 @@ A model that tested real processes found it. `RevokeToken` failed, the token was
 
 **Cause.** The file of tokens was written first, and its failure kept the revocation from the keepers, who were well.
 
-**Fix.** The log is the record, and the file only follows it. A change holds in memory at once, a revocation goes to the keepers before the disk, and
+**Fix.** The log is the record, and the file only follows it. A change holds in memory at once, a revocation goes to the keepers and the disk side by side, and
 the file is written again until that works. Only a node with no party, and so no records, fails a change for its file. That also lets a standby on a
 full disk take the tokens that it lacks ([ledgerbook-3](ledgerbook-3.md)). It cost nothing.
 

@@ -71,6 +71,13 @@ class StandbyTest extends OnAMachineTestBase {
     assertThat(keelrow("restart " + DESKS_STANDBY).done()).contains("standby");
     await("the client to come back", () -> servingCopy(client).equals(DESK));
     open("T3");
+
+    awaitStandby(DESKS_STANDBY);
+    keelrow("switchover " + DESK).done();
+    await("the client to follow", () -> servingCopy(client).equals(DESKS_STANDBY));
+    Files.delete(home(DESKS_STANDBY).operatorTokenFile());
+    await("a new token", () -> Files.exists(home(DESKS_STANDBY).operatorTokenFile()));
+    awaitOutput("token list --as charterer", 0, "charterer");
   }
 
   @Test

@@ -225,7 +225,7 @@ public final class Session {
 
   private HttpChannel channelTo(URI address, @Nullable Home home) {
     return new HttpChannel(
-        address, token(), address.getScheme().equals("https") ? sockets(home) : null);
+        address, token(home), address.getScheme().equals("https") ? sockets(home) : null);
   }
 
   /** Of the node's one copy, or of both. */
@@ -250,15 +250,16 @@ public final class Session {
     return URI.create(url);
   }
 
-  String token() {
-    String token = findToken();
+  /** Each copy's folder has an operator's token that works while that copy serves. */
+ private String token(@Nullable Home home) {
+    String token = findToken(home);
     if (!token.matches("\\p{Graph}+")) {
       throw Failure.usage("The token must be one word, as 'keelrow token create' prints it.");
     }
     return token;
   }
 
-  private String findToken() {
+  private String findToken(@Nullable Home home) {
     String given = System.getenv().getOrDefault("KEELROW_TOKEN", "");
     if (tokenFile != null) {
       return PrivateFiles.read(tokenFile).strip();
@@ -267,7 +268,7 @@ public final class Session {
     } else if (!url.isEmpty()) {
       throw Failure.usage("With --node, give a token by --token-file or KEELROW_TOKEN.");
     }
-    return homes().getFirst().operatorToken();
+    return (home != null ? home : homes().getFirst()).operatorToken();
   }
 
   private @Nullable SSLSocketFactory sockets(@Nullable Home home) {

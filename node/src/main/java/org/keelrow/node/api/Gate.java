@@ -64,7 +64,7 @@ final class Gate implements DecoratingHttpServiceFunction {
 
   /** These tell what the ledger holds now, which an old view cannot. */
   private static final Set<String> FROM_A_FRESH_VIEW =
-      Set.of(CALLS + "ListParties", CALLS + "ListFixings", CALLS + "GetDoubts", CALLS + "GetQuote");
+      Set.of(CALLS + "ListFixings", CALLS + "GetDoubts", CALLS + "GetQuote");
 
   private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
   private final Access access;

@@ -57,6 +57,12 @@ class LatestCopyTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void butTheNodesOwnPartiesAreListedFromIt() throws Exception {
+    host.lag = Duration.ofMinutes(1);
+    assertThat(http("/keelrow.v1.Keelrow/ListParties", host.operatorToken(), "{\"hosted_only\":true}").body()).contains("alice");
+  }
+
+  @Test
   void aStandbyDoesNotSayThatATokenHasExpired() throws Exception {
     var brief = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).setLifetimeMs(1);
     String secret = operator.calls().createToken(brief.build()).getSecret();

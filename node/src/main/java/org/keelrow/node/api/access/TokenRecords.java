@@ -1,5 +1,6 @@
 package org.keelrow.node.api.access;
 
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -157,7 +158,13 @@ public final class TokenRecords implements AutoCloseable {
 
   /** Blocks. The token stops at once, but stays listed until its revocation is saved. */
   AccessToken revoke(String id) {
+    if (!caughtUp) {
+ // A standby cannot know that the caller's own token still holds.
+ requireAllKnown();
+ }
     AccessToken token = tokens.stop(id);
+ // Neither the disk nor the keepers may hold up the other.
+ Thread writing = Thread.startVirtualThread(tokens::writeIfBehind);
     try {
       synchronized (changing) {
         requireCaughtUp();
@@ -166,7 +173,7 @@ public final class TokenRecords implements AutoCloseable {
         return token;
       }
     } finally {
-      tokens.writeIfBehind();
+      Uninterruptibles.joinUninterruptibly(writing);
     }
   }
 
@@ -242,7 +249,7 @@ public final class TokenRecords implements AutoCloseable {
       }
       synchronized (changing) {
         if (tokens.lacksOperatorFile() && !closed) {
-          tokens.replaceOperator();
+ try { tokens.replaceOperator(); } catch (UncheckedIOException unwritten) { revokeOperators(); throw unwritten; }
         }
         succeedRevokedOperator();
         String present = tokens.operatorId();

@@ -298,7 +298,7 @@ public final class Tokens {
     writeIfBehind();
   }
 
-  void writeIfBehind() {
+  synchronized void writeIfBehind() {
     try {
       if (unwritten) {
         write();

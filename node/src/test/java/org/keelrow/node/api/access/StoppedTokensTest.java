@@ -144,6 +144,38 @@ class StoppedTokensTest {
   }
 
   @Test
+  @Timeout(60)
+  void theFileHasARevocationWhileItWaitsForTheKeepers(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    ScriptedHost scripted = new ScriptedHost(folder);
+    Host slow = (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class},
+        (_, method, args) -> {
+          while (method.getName().equals("submit") && new Tokens(file).byId().values().stream().noneMatch(Caller::isStopped)) {
+            Thread.sleep(10);
+          }
+          return method.invoke(scripted, args);
+        });
+    Tokens tokens = new Tokens(file);
+    String id = tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
+    try (TokenRecords records = new TokenRecords(slow, tokens)) {
+      assertThat(records.revoke(id).getId()).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void aStandbyStopsNoToken(@TempDir Path folder) {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.state = Host.State.RESTORING;
+    host.otherCopy = STANDBY;
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    String id = tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("does not serve");
+    }
+    assertThat(tokens.byId().values()).noneMatch(Caller::isStopped);
+  }
+
+  @Test
   void aRevocationThatNoKeeperHasOutlastsARestart(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
     Tokens tokens = new Tokens(file);
