@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import io.netty.util.concurrent.EventExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -265,10 +266,18 @@ public final class Transport implements AutoCloseable {
     return link;
   }
 
-  /** Closes every listener and connection, and stops the threads. */
+  /** Writes what was just sent, closes every listener and connection, and stops the threads. */
   @Override
   public void close() {
     NetworkProblems.OF_PROCESS.remove(reachability);
+    if (!loops.isShuttingDown()) {
+      // A thread that is told to stop closes its channels before it runs the tasks that it has.
+      for (EventExecutor loop : loops) {
+        var caughtUp = loop.<Boolean>newPromise();
+        execute(loop, () -> caughtUp.trySuccess(true));
+        caughtUp.awaitUninterruptibly(1000);
+      }
+    }
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(5000);
   }
 
@@ -318,7 +327,7 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  static void execute(EventLoop loop, Runnable task) {
+  static void execute(EventExecutor loop, Runnable task) {
     try {
       loop.execute(task);
     } catch (RejectedExecutionException shutDown) {

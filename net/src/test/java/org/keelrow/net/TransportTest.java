@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +72,25 @@ class TransportTest {
 
   private Endpoint listen() {
     return server.listen(ANY_PORT, _ -> true, atServer).endpoint();
+  }
+
+  @Test
+  void aFrameSentJustBeforeTheCloseIsWrittenThoughItsThreadIsBusy() throws Exception {
+    var busy = new Recorder() {
+      @Override
+      public void onFrame(Connection connection, byte[] frame) {
+        super.onFrame(connection, frame);
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 100, MILLISECONDS).join();
+      }
+    };
+    client.connectOnDemand(listen(), busy).send(new byte[] {1});
+    assertThat(next(atServer.frames)).containsExactly(1);
+    next(atServer.opened).send(new byte[] {2});
+    assertThat(next(busy.frames)).containsExactly(2);
+
+    next(busy.opened).send(new byte[] {3});
+    client.close();
+    assertThat(next(atServer.frames)).containsExactly(3);
   }
 
   @Test
