@@ -1,6 +1,5 @@
 package org.keelrow.net;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -76,13 +76,14 @@ class TransportTest {
 
   @Test
   void aFrameSentJustBeforeTheCloseIsWrittenThoughItsThreadIsBusy() throws Exception {
-    var busy = new Recorder() {
-      @Override
-      public void onFrame(Connection connection, byte[] frame) {
-        super.onFrame(connection, frame);
-        new CompletableFuture<Boolean>().completeOnTimeout(true, 100, MILLISECONDS).join();
-      }
-    };
+    var busy =
+        new Recorder() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            super.onFrame(connection, frame);
+            new CompletableFuture<Boolean>().completeOnTimeout(true, 100, MILLISECONDS).join();
+          }
+        };
     client.connectOnDemand(listen(), busy).send(new byte[] {1});
     assertThat(next(atServer.frames)).containsExactly(1);
     next(atServer.opened).send(new byte[] {2});

@@ -251,7 +251,7 @@ public final class Session {
   }
 
   /** Each copy's folder has an operator's token that works while that copy serves. */
- private String token(@Nullable Home home) {
+  private String token(@Nullable Home home) {
     String token = findToken(home);
     if (!token.matches("\\p{Graph}+")) {
       throw Failure.usage("The token must be one word, as 'keelrow token create' prints it.");

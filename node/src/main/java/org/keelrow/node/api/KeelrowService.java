@@ -373,7 +373,14 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void listParties(DirectoryQuery query, StreamObserver<DirectoryPage> out) {
-    readPublic(out, caller -> { if (!query.getHostedOnly()) { access.requireFresh(); } return ledger.parties(query, access.covered(caller)); });
+    readPublic(
+        out,
+        caller -> {
+          if (!query.getHostedOnly()) {
+            access.requireFresh();
+          }
+          return ledger.parties(query, access.covered(caller));
+        });
   }
 
   @Override

@@ -59,7 +59,10 @@ class LatestCopyTest extends ScriptedApiTestBase {
   @Test
   void butTheNodesOwnPartiesAreListedFromIt() throws Exception {
     host.lag = Duration.ofMinutes(1);
-    assertThat(http("/keelrow.v1.Keelrow/ListParties", host.operatorToken(), "{\"hosted_only\":true}").body()).contains("alice");
+    assertThat(
+            http("/keelrow.v1.Keelrow/ListParties", host.operatorToken(), "{\"hosted_only\":true}")
+                .body())
+        .contains("alice");
   }
 
   @Test

@@ -1,10 +1,10 @@
 package org.keelrow.node.api.access;
 
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -159,12 +159,12 @@ public final class TokenRecords implements AutoCloseable {
   /** Blocks. The token stops at once, but stays listed until its revocation is saved. */
   AccessToken revoke(String id) {
     if (!caughtUp) {
- // A standby cannot know that the caller's own token still holds.
- requireAllKnown();
- }
+      // A standby cannot know that the caller's own token still holds.
+      requireAllKnown();
+    }
     AccessToken token = tokens.stop(id);
- // Neither the disk nor the keepers may hold up the other.
- Thread writing = Thread.startVirtualThread(tokens::writeIfBehind);
+    // Neither the disk nor the keepers may hold up the other.
+    Thread writing = Thread.startVirtualThread(tokens::writeIfBehind);
     try {
       synchronized (changing) {
         requireCaughtUp();
@@ -249,7 +249,12 @@ public final class TokenRecords implements AutoCloseable {
       }
       synchronized (changing) {
         if (tokens.lacksOperatorFile() && !closed) {
- try { tokens.replaceOperator(); } catch (UncheckedIOException unwritten) { revokeOperators(); throw unwritten; }
+          try {
+            tokens.replaceOperator();
+          } catch (UncheckedIOException unwritten) {
+            revokeOperators();
+            throw unwritten;
+          }
         }
         succeedRevokedOperator();
         String present = tokens.operatorId();

@@ -148,15 +148,21 @@ class StoppedTokensTest {
   void theFileHasARevocationWhileItWaitsForTheKeepers(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
     ScriptedHost scripted = new ScriptedHost(folder);
-    Host slow = (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class},
-        (_, method, args) -> {
-          while (method.getName().equals("submit") && new Tokens(file).byId().values().stream().noneMatch(Caller::isStopped)) {
-            Thread.sleep(10);
-          }
-          return method.invoke(scripted, args);
-        });
+    Host slow =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) -> {
+                  while (method.getName().equals("submit")
+                      && new Tokens(file).byId().values().stream().noneMatch(Caller::isStopped)) {
+                    Thread.sleep(10);
+                  }
+                  return method.invoke(scripted, args);
+                });
     Tokens tokens = new Tokens(file);
-    String id = tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
+    String id =
+        tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
     try (TokenRecords records = new TokenRecords(slow, tokens)) {
       assertThat(records.revoke(id).getId()).isEqualTo(id);
     }
@@ -168,7 +174,8 @@ class StoppedTokensTest {
     host.state = Host.State.RESTORING;
     host.otherCopy = STANDBY;
     Tokens tokens = new Tokens(folder.resolve("tokens"));
-    String id = tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
+    String id =
+        tokens.create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build()).getId();
     try (TokenRecords records = new TokenRecords(host, tokens)) {
       assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("does not serve");
     }

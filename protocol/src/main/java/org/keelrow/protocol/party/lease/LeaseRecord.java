@@ -122,7 +122,8 @@ final class LeaseRecord {
                 greatestDeadline,
                 declinedBy,
                 declinedFor,
-                renewAt),
+                renewAt,
+                outrunFrom),
             new Ending(exit, closingSince, handOffUntil, sawPot, requests),
             new Proxies(position, left, right, removals, offers, leftOffer),
             mandates,
@@ -134,7 +135,6 @@ final class LeaseRecord {
     if (SpareLeases.mayNeedANotice(lease)) {
       lease.restoreNotices();
     }
-    lease.round.restoreOutrunFrom(outrunFrom);
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;

@@ -34,7 +34,9 @@ final class Round extends Stored.Part {
       long greatestDeadline,
       OptionalInt declinedBy,
       Refusal declinedFor,
-      OptionalLong renewAt) {
+      OptionalLong renewAt,
+      long outrunFrom) {
+    this.outrunFrom = outrunFrom;
     this.draft = draft;
     this.offered = offered;
     this.signedTerm = signedTerm;
@@ -56,7 +58,8 @@ final class Round extends Stored.Part {
         0,
         OptionalInt.empty(),
         Refusal.DECLINED,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        0);
   }
 
   /** The unsigned version under way. */
@@ -128,12 +131,6 @@ final class Round extends Stored.Part {
    */
   long outrunFrom() {
     return outrunFrom;
-  }
-
-  /** For a record that has just been read. */
-  void restoreOutrunFrom(long height) {
-    outrunFrom = height;
-    saveWithTheNextChange();
   }
 
   /** The position of whoever declined the last draft. */

@@ -31,7 +31,8 @@ public final class LeaseCodec {
             was.greatestDeadline(),
             was.declinedBy(),
             was.declinedFor(),
-            was.renewAt());
+            was.renewAt(),
+            was.outrunFrom());
     return encode(lease, round, lease.proxies, lease.reference());
   }
 
