@@ -19,6 +19,9 @@
 | A flipped hex digit of a signing key passes `backup`. | By reading |
 | `standby` does not copy the node's proxy. | By reading |
 | The command line of 0.7.0 cannot send a collateral of 0 to a node of 0.8.0. | Seen once |
+| A backup that was made before a node had a party may revive a replaced operator's token. | By reading |
+| A standby on the host of a node with a remote API advertises loopback, so a browser sends its token to its own machine. | By reading |
+| The promise check does not allow `STALE` after a hand-off or a new index value, so it may report a false breach. | By reading |
 | A link with another name defeats `restore`. | Did not show, since `backup` refuses the path |
 | A number past 2^62 in a keeper's packet, and a segment's number of 19 digits. | Shown in tests, and fixed |
 | Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
@@ -28,4 +31,5 @@
 - A keeper on a line of 2 Mbit/s during an exit, and kills in the middle of `replica replace`.
 - A seeded test of the operator's procedures in random order.
 - One function for a channel's target and one gate for locked money, with their bounds asserted in the simulator.
+- The simulator's `LedgerChecks` lets any notice's window end early. It should allow that only once the awaited version is shown.
 - A cheat or a mass exit during a partition between sites.

@@ -13,6 +13,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [caller-5](caller-5.md): caller-5: two ditto marks joined two rows.
 - [caller-6](caller-6.md): caller-6: one Windows-1252 byte garbled every accent of a UTF-8 file.
 - [caller-7](caller-7.md): A forward that was opened during its node's start matured early.
+- [caller-8](caller-8.md): caller-8: a freeze or a close that was pending at a restart never got its outcome.
 - [caller-9](caller-9.md): An amount that was left out was taken as $0.
 - [caller-10](caller-10.md): caller-10: a size's unit was dropped.
 - [caller-11](caller-11.md): caller-11: a counterparty's reference stopped `bulk approve`.
@@ -22,6 +23,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [caveat-3](caveat-3.md): The second end could run up the first end's interest by re-routing.
 - [caveat-4](caveat-4.md): A token's unwinds cost interest that its limit did not count.
 - [caveat-5](caveat-5.md): caveat-5: rows with remarks such as `Client cancelled` opened.
+- [caveat-7](caveat-7.md): caveat-7: with far keepers, a done mark was pending again after a restart.
 - [caveat-8](caveat-8.md): An open at a tenth of the index needed no yes.
 - [caveat-9](caveat-9.md): Keepers were not shown an end's last accepted mark.
 - [caveat-10](caveat-10.md): caveat-10: `25-Dec-01` was read with its day first, whatever order was stated.
@@ -64,6 +66,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [limit-4](limit-4.md): limit-4: keepers were ready before they had the history.
 - [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
 - [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
+- [limit-7](limit-7.md): limit-7: a member whose history outgrew its place could no longer move its money.
 - [limit-9](limit-9.md): A replica whose open log file was deleted looked healthy, and exited at the next election.
 - [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
 - [lone-1](lone-1.md): lone-1: a hub with marks could not withdraw alone from a sleeper, and closed its channel.
@@ -73,6 +76,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [lone-5](lone-5.md): lone-5: a stake in a half-signed version was reported as free.
 - [lone-6](lone-6.md): lone-6: with the usual marks, a hub answered a reopened channel of $1 with $20,000,000.
 - [lone-7](lone-7.md): lone-7: a hub never left a dead neighbouring hub while its traders slept.
+- [lone-8](lone-8.md): lone-8: `issuer return` exited with 0 for a redemption that was paid out.
 - [lone-9](lone-9.md): lone-9: a hub that caught a stale lone withdrawal kept the cheat's channel open.
 - [lone-10](lone-10.md): lone-10: a claim made money that a hub had withdrawn alone look locked again.
 - [lone-11](lone-11.md): lone-11: `--unfund` emptied a hub's side of a channel that another hub had opened.
@@ -82,13 +86,23 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [member-5](member-5.md): member-5: a keeper that a member had left was never ready after its next restart.
 - [member-7](member-7.md): After the ledger had moved, a new backup restored a node that could not find it.
 - [member-8](member-8.md): `keys new-identity` gave up after a minute, and cut a large node's parties off.
+- [member-9](member-9.md): member-9: the repeat of an open from 0.4.0 named a contract that does not exist.
 - [member-10](member-10.md): A restored node kept the lost machine's address.
+- [porter-1](porter-1.md): porter-1: a member's former keepers lifted the upgrade's hold.
 - [porter-2](porter-2.md): porter-2: a decision of `recover` stayed in force while the standby went on.
 - [porter-3](porter-3.md): porter-3: `backup` reported success with damaged keys, and `restore` never brought the node back.
+- [porter-4](porter-4.md): porter-4: a crash in `keeper use` left a first start that needed `recover`.
+- [porter-5](porter-5.md): porter-5: a node waited for good once keepers that were declared lost came back empty.
 - [quorum-1](quorum-1.md): A packed lease paid out a second time.
 - [quorum-2](quorum-2.md): Segments were checked only in the page cache.
 - [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
 - [quorum-6](quorum-6.md): A damaged audit file was converted in part.
+- [rivet-1](rivet-1.md): A stopped token worked again, if the node died while it waited for its keepers.
+- [rivet-2](rivet-2.md): A replaced operator's token could still stop other tokens at the standby.
+- [rivet-3](rivet-3.md): The command line sent one copy's operator's token to the other.
+- [rivet-4](rivet-4.md): The console did not open while the ledger was away.
+- [rivet-5](rivet-5.md): An operator's token that was replaced on a full disk worked again after a takeover.
+- [rivet-6](rivet-6.md): A standby's operator's token outlives a later replacement, and then revokes it.
 - [scribe-1](scribe-1.md): A node that was cut off from the ledger gave old index values as current.
 - [scribe-2](scribe-2.md): The Java client went back to a copy that it knew to be replaced.
 - [seam-1](seam-1.md): After a thaw, a copy of an end's own claim undid its payments.
@@ -110,7 +124,13 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [spec-6](spec-6.md): spec-6: a copy from a peer ignored the quota, and filled the keeper's disk.
 - [spec-7](spec-7.md): spec-7: keepers that a guest named could fill a keeper's memory for buffers.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
+- [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
+- [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.
+- [surge-4](surge-4.md): surge-4: with 512 open files, a keeper died of age and never started again.
+- [surge-5](surge-5.md): surge-5: the drill's audit reported `STALE_WON` for a renewal that had never counted.
+- [tape-1](tape-1.md): tape-1: a deposit's result gave the channel's id where a height is promised.
 - [tape-2](tape-2.md): tape-2: after a restart, money stayed locked past the height that the node gave.
+- [tape-3](tape-3.md): tape-3: a signature that lost a race failed with `EXPIRED`, and held up its party's transfers.
 - [teller-1](teller-1.md): After any standstill of the ledger, `keelrow events` gives every earlier event a wrong time, for good.
 - [teller-2](teller-2.md): After 90 days, the exact repeat of a done payment is `FAILED`, as "used for a different request".
 - [teller-3](teller-3.md): The console's policy form trusts a removed publisher again.
@@ -122,7 +142,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [twin-8](twin-8.md): A standby gave final answers from its old file of tokens.
 - [twin-9](twin-9.md): After a change of replicas, a new standby never reached the ledger.
 - [twin-10](twin-10.md): An agent ran any JVM flags that it was sent.
+- [twin-12](twin-12.md): A copy that was stopped in good order often failed to hand over.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
+- [usher-1](usher-1.md): A leader behind NAT that cannot be dialled locks out each follower that restarts.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
 - [wild-4](wild-4.md): A slow clock made a forward mature late.
 - [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.
