@@ -170,6 +170,20 @@ class NoticesTest {
   }
 
   @Test
+  void aContractThatIsAlreadyUnderNoticeIsNotOpened() {
+    var rehearsal = new Scene(1, 40, false, 240 * WINDOW);
+    long maturity = world.height() + LIFE;
+    var terms = rehearsal.view(ALICE, rehearsal.open(LIFE)).terms();
+    var notice = new Item.ContractNotice(terms, null, 9, new Item.Notice.Due(0, List.of()));
+    assertThat(world.chain.submitNow(BOB, notice)).isNull();
+    world.run(2);
+
+    assertThat(scene.ended(scene.askToOpen(maturity - world.height())).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.DISPUTED));
+  }
+
+  @Test
   void theThirdEditionTakesNoNotice() {
     var old = new Scene(1, false, SleepTest.PARAMS, List.of(), Chain.BOOK.latest().numbered(3));
     var notice =

@@ -59,6 +59,8 @@ public final class Directory implements Keyring {
 
   private final Set<Hash> claimed = ConcurrentHashMap.newKeySet();
 
+  private final Set<Hash> withAWindow = ConcurrentHashMap.newKeySet();
+
   private final IntPredicate hosted;
 
   /** A directory of everything. */
@@ -165,11 +167,23 @@ public final class Directory implements Keyring {
   }
 
   public void noteClaim(Status.Contract contract) {
+    if (contract.window() != null) {
+      withAWindow.add(contract.address());
+    }
     if (contract.thawed()) {
       claimed.remove(contract.address());
     } else {
       claimed.add(contract.address());
     }
+    // Last, so that another thread never finds a contract that is freezing in neither set.
+    if (contract.window() == null) {
+      withAWindow.remove(contract.address());
+    }
+  }
+
+  /** Whether a claim's or a notice's window is open on a contract of the process's parties. */
+  public boolean hasAWindow(Hash contract) {
+    return withAWindow.contains(contract);
   }
 
   /** Whether a contract of one of the process's parties has been claimed, and not thawed. */

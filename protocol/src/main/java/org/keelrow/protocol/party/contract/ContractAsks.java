@@ -426,8 +426,11 @@ final class ContractAsks {
     if (contract.isFrozen() && step.kind() == Step.Kind.SETTLE) {
       return;
     }
+    // A record that is newer than a window has not heard of it, and would sign until it ends.
     Refusal.DISPUTED.unless(
-        !contract.isDisputed() && !c.directory.isClaimed(contract.address),
+        !contract.isDisputed()
+            && (contract.isOpened() || !c.directory.hasAWindow(contract.address))
+            && !c.directory.isClaimed(contract.address),
         "the contract is claimed on the ledger");
     Refusal.CONTRACT_ENDED.unless(
         !Refused.ifMalformed(() -> ContractSteps.isMature(c, contract)),
