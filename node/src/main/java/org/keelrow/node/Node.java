@@ -275,8 +275,11 @@ public final class Node implements Host, AutoCloseable {
     keepers = KeeperLog.checked(next);
   }
 
+  /** Those that vote now, and so hold a notice. The config's may not have joined yet. */
   private List<Hash> keeperFingerprints() {
-    return keepers.stream().map(each -> In.decode(each.fingerprint().bytes(), Hash::read)).toList();
+    return saver.keepers().keepers().stream()
+        .map(each -> In.decode(each.fingerprint().bytes(), Hash::read))
+        .toList();
   }
 
   /**
