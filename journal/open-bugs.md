@@ -22,6 +22,12 @@
 | A backup that was made before a node had a party may revive a replaced operator's token. | By reading |
 | A standby on the host of a node with a remote API advertises loopback, so a browser sends its token to its own machine. | By reading |
 | The promise check does not allow `STALE` after a hand-off or a new index value, so it may report a false breach. | By reading |
+| Two stale keepers may freeze a healthy contract by the notice of a move that failed, since it has no answer. | By reading |
+| A notice takes no bond, yet can make the honest end pay a fee and post one. A paused node may claim for one that has lapsed. | By reading |
+| A crash between saving a lease's close and deleting its notice may leave that record for good. | By reading |
+| A person's approval of an unwind is not checked again if its interest rises, though the manual says so. | By reading |
+| A follower of the ledger stays with a very slow replica during large blocks. | By reading |
+| Elections may be blocked if a candidate with an uncommitted change dies before its first append. | By reading |
 | A link with another name defeats `restore`. | Did not show, since `backup` refuses the path |
 | A number past 2^62 in a keeper's packet, and a segment's number of 19 digits. | Shown in tests, and fixed |
 | Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
@@ -32,4 +38,7 @@
 - A seeded test of the operator's procedures in random order.
 - One function for a channel's target and one gate for locked money, with their bounds asserted in the simulator.
 - The simulator's `LedgerChecks` lets any notice's window end early. It should allow that only once the awaited version is shown.
+- `OptionsTest`'s stalled end now has its keepers off, and nothing tests it with them on.
+- The promise check excuses `STALE` for an ask that overlaps any new price. It should require a rise.
+- A second reader for the tests that the fixes of porter-1 and of outcomes changed, and a tester for those, the console, the reports and the funding policy.
 - A cheat or a mass exit during a partition between sites.

@@ -23,6 +23,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [caveat-3](caveat-3.md): The second end could run up the first end's interest by re-routing.
 - [caveat-4](caveat-4.md): A token's unwinds cost interest that its limit did not count.
 - [caveat-5](caveat-5.md): caveat-5: rows with remarks such as `Client cancelled` opened.
+- [caveat-6](caveat-6.md): A member that was never on for a whole hour did not get back what a dead hub owed it.
 - [caveat-7](caveat-7.md): caveat-7: with far keepers, a done mark was pending again after a restart.
 - [caveat-8](caveat-8.md): An open at a tenth of the index needed no yes.
 - [caveat-9](caveat-9.md): Keepers were not shown an end's last accepted mark.
@@ -57,6 +58,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [gauge-4](gauge-4.md): gauge-4: the repeat of a done command was taken for a slip once the index had moved.
 - [gauge-5](gauge-5.md): gauge-5: a strip that the nodes settled by the index was shown as settled by agreement.
 - [gauge-6](gauge-6.md): gauge-6: trust sold at $0 while its publisher had posted nothing.
+- [herald-1](herald-1.md): While a change of keepers waited, notices named keepers that lacked them.
+- [herald-2](herald-2.md): A notice that was given before the open took confirmed payments back.
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
@@ -145,6 +148,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [twin-12](twin-12.md): A copy that was stopped in good order often failed to hand over.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
 - [usher-1](usher-1.md): A leader behind NAT that cannot be dialled locks out each follower that restarts.
+- [usher-2](usher-2.md): One operator's respelling of the replicas' addresses resets every replica's 14 days, and `replica remove` is refused elsewhere.
+- [usher-3](usher-3.md): `replica admit` does not end, and says that the newcomer is copying, when the newcomer can be dialled but cannot dial out.
+- [usher-4](usher-4.md): With one follower behind NAT that cannot be dialled, the leader's death stops the ledger.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
 - [wild-4](wild-4.md): A slow clock made a forward mature late.
 - [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.

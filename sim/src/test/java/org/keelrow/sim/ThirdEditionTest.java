@@ -25,6 +25,6 @@ class ThirdEditionTest {
       thaws += schedule.world.chain.thaws;
     }
     assertThat(stubs[0]).isTrue();
-    assertThat(thaws).isGreaterThan(10);
+    assertThat(thaws).isGreaterThan(20);
   }
 }
