@@ -83,7 +83,7 @@ public final class ApiServer implements AutoCloseable {
     ProcessConfig.ApiTls tls = settings.tls();
     ApiCertificate certificate = tls == null ? null : new ApiCertificate(tls);
     ServerBuilder builder = listener(settings, certificate);
-    Tokens tokens = new Tokens(settings.tokens());
+    Tokens tokens = new Tokens(settings.tokens(), host.otherCopy() != null);
     Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
     Audit audit = new Audit(access, tokens);

@@ -70,6 +70,21 @@ class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(self(network.home("alice").operatorToken()).getRole()).isEqualTo(Role.OPERATOR);
   }
 
+  /** As in a backup from before the node had a party, and so a log for its tokens. */
+  @Test
+  void anOperatorsTokenThatTheLogNeverHadRevokesNoLaterOne() throws Exception {
+    await("the token to be on record", () -> !notes().isEmpty());
+    String latest = network.home("alice").operatorToken();
+    String early = "e".repeat(64);
+
+    Files.writeString(tokensFile().resolveSibling("operator.token"), early);
+    Files.deleteIfExists(tokensFile().resolveSibling("operator.replaces"));
+    restart("alice", true);
+
+    assertRefused(early);
+    assertThat(self(latest).getRole()).isEqualTo(Role.OPERATOR);
+  }
+
   private static List<Blob> notes() {
     List<Blob> notes = new ArrayList<>();
     network

@@ -2,6 +2,7 @@ package org.keelrow.node.api.access;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -202,7 +203,7 @@ public final class TokenRecords implements AutoCloseable {
                       In.decode(note.bytes(), Change::read),
                       (one, other) -> one.number > other.number ? one : other));
     }
-    boolean replacesOperators = !latest.containsKey(tokens.operatorId());
+    boolean replacesOperators = !latest.containsKey(tokens.operatorId()) && !isOperatorOutdated();
     latest.forEach(
         (id, change) -> {
           if (!(replacesOperators && change.token.equals(OPERATORS))) {
@@ -216,8 +217,18 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
+  private boolean isOperatorOutdated() {
+    String own = tokens.operatorId();
+    if (latest.get(own) instanceof Change known) {
+      return known.token.equals(REVOKED);
+    }
+    // No other copy can use a token that has no hash on record, so it outdates none.
+    var inForce = Maps.filterValues(latest, one -> one.token.equals(OPERATORS) && one.hash != null);
+    return !own.equals(ownSuccessor) && !tokens.lineage().supersedes(inForce.keySet());
+  }
+
   private void succeedRevokedOperator() {
-    if (latest.get(tokens.operatorId()) instanceof Change own && own.token.equals(REVOKED)) {
+    if (isOperatorOutdated()) {
       tokens.replaceOperator();
       ownSuccessor = tokens.operatorId();
       LOG.warn(
@@ -238,8 +249,8 @@ public final class TokenRecords implements AutoCloseable {
   }
 
   /**
-   * An operator's token that is new to the records revokes all others, at both copies. A copy whose
-   * own is thus revoked gives itself another for its machine's tools, and that one revokes none.
+   * A new operator's token revokes all others, at both copies. A copy whose own is thus outdated
+   * gives itself another for its machine's tools, and that one revokes none.
    */
   private void keepOperator() {
     try {
@@ -258,13 +269,15 @@ public final class TokenRecords implements AutoCloseable {
         }
         succeedRevokedOperator();
         String present = tokens.operatorId();
-        if (!host.accounts().isEmpty()
-            && host.health().keepers().hasQuorum()
-            && !latest.containsKey(present)) {
-          if (!present.equals(ownSuccessor)) {
+        Change known = latest.get(present);
+        if (known == null ? Records.accounts(host.store()).isEmpty() : known.hash != null) {
+          tokens.lineage().onInForce(present);
+        } else if (!host.accounts().isEmpty() && host.health().keepers().hasQuorum()) {
+          if (known == null && !present.equals(ownSuccessor)) {
             revokeOperators();
           }
           save(present, OPERATORS);
+          tokens.lineage().onInForce(present);
         }
       }
     } catch (RuntimeException notNow) {

@@ -59,6 +59,7 @@ public final class Tokens {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Tokens.class));
 
   private final Path file;
+  private final OperatorLineage lineage;
   private final SecureRandom random = new SecureRandom();
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable onUnknown = () -> {};
@@ -68,13 +69,22 @@ public final class Tokens {
   private volatile Map<Hash, Caller> issued = Map.of();
   private volatile Map<String, Caller> byId = Map.of();
 
+  /** For a node with no standby. */
   public Tokens(Path file) {
+    this(file, false);
+  }
+
+  public Tokens(Path file, boolean isPaired) {
     this.file = file;
+    this.lineage = new OperatorLineage(file);
     Path operatorFile = file.resolveSibling(OPERATOR_FILE);
-    if (Files.notExists(operatorFile)) {
-      PrivateFiles.write(operatorFile, newSecret() + "\n");
+    boolean isNew = Files.notExists(operatorFile);
+    String secret = isNew ? newSecret() : readSecret(operatorFile);
+    ownOperator = hashOf(secret);
+    lineage.onBoot(idOf(ownOperator), isNew, isPaired);
+    if (isNew) {
+      PrivateFiles.write(operatorFile, secret + "\n");
     }
-    ownOperator = hashOf(readSecret(operatorFile));
     operators.put(ownOperator, callerWith(OPERATOR));
     Map<Hash, AccessToken> stored = Files.notExists(file) ? Map.of() : read(file);
     Map<Hash, Caller> callers = new LinkedHashMap<>();
@@ -131,6 +141,10 @@ public final class Tokens {
   /** Unlike the one that callers see, it differs for each secret. */
   String operatorId() {
     return idOf(ownOperator);
+  }
+
+  OperatorLineage lineage() {
+    return lineage;
   }
 
   boolean lacksOperatorFile() {
