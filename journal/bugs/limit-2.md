@@ -31,8 +31,8 @@ supply the archive. It may propose only batches, whose signatures the leader che
 **Test.** `OneKeyTest.aCopyOfAReplicasKeyForgesNoEntryAndDoesNotLead`, with the key's owner up and down, and
 `aReplicaThatIsNotAtItsListedHostStillServesClients`.
 
-**Cost.** A replica that can neither be dialled nor calls from its listed host cannot lead. If the leader dies while such a one has the longest log of
-those left, the ledger waits for the leader or for the address to be put right.
+**Cost.** A replica that could neither be dialled nor called from its listed host could not lead. That was [usher-1](usher-1.md) and [usher-4](usher-4.md),
+and [proofs now outlive restarts](../proving-replicas.md).
 
 ## What cannot be fixed
 

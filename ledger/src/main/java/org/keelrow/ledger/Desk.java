@@ -159,7 +159,7 @@ final class Desk implements AutoCloseable {
           Request.WatchSeats _,
           Request.ListKeepers _,
           Request.ShowPass _,
-          Request.AskPass _,
+          Request.AskProcess _,
           Request.FromReplica _,
           Request.Collect _,
           Request.Return _ ->
@@ -251,6 +251,10 @@ final class Desk implements AutoCloseable {
 
   int listedNodes() {
     return chain.listedNodes.count();
+  }
+
+  boolean isFounding() {
+    return log.isFounding();
   }
 
   boolean leads() {

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.wire.Pass;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,16 +37,18 @@ final class ReplicaLinks implements Peers {
   static final Duration CALL_LIMIT = Duration.ofSeconds(5);
   private static final Duration COLLECT_AGAIN = Duration.ofMillis(250);
 
+  final Passes passes;
+
   private final Transport transport;
   private final Hash network;
   private final Membership membership;
-  private final Passes passes = new Passes();
   private final Map<Integer, Caller> others = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
   private final Set<Caller> collecting = ConcurrentHashMap.newKeySet();
 
-  ReplicaLinks(Transport transport, Hash network, Membership membership) {
+  ReplicaLinks(Transport transport, Hash network, Membership membership, Path data) {
+    this.passes = new Passes(data.resolve("passes"), transport.identity().fingerprint(), this::replicas);
     this.transport = transport;
     this.network = network;
     this.membership = membership;
@@ -54,6 +58,7 @@ final class ReplicaLinks implements Peers {
 
   private synchronized void reconnect() {
     Map<Integer, Endpoint> wanted = membership.dialled();
+    passes.keepOnly(wanted.values());
     others.forEach(
         (seat, holder) -> {
           if (!holder.endpoint().equals(wanted.get(seat))) {
@@ -90,14 +95,14 @@ final class ReplicaLinks implements Peers {
   }
 
   /** Whether a connection is from the process in a seat, and not only from a holder of its key. */
-  boolean isProven(Connection from, @Nullable Hash pass) {
+  boolean isProven(Connection from, Pass pass, boolean founding) {
     return others.values().stream()
         .filter(holder -> holder.endpoint().fingerprint().equals(from.peer()))
-        .anyMatch(holder -> passes.proves(holder, from.host(), pass));
+        .anyMatch(holder -> passes.proves(holder, from.host(), pass, founding));
   }
 
-  Hash hashOfPassFor(Fingerprint asker) {
-    return Passes.hashOf(passes.shownTo(asker));
+  private List<Caller> replicas() {
+    return others.values().stream().filter(holder -> isReplica(holder.endpoint().fingerprint())).toList();
   }
 
   /** Asks the holder of a card, which gives it no rights. */
@@ -201,9 +206,8 @@ final class ReplicaLinks implements Peers {
   /** Serves the calls that other replicas cannot send by dialling, from each that it can dial. */
   void collectFromAll(Function<byte[], CompletableFuture<byte[]>> server)
       throws InterruptedException {
-    for (Caller holder : others.values()) {
+    for (Caller holder : replicas()) {
       if (holder.isConnected()
-          && isReplica(holder.endpoint().fingerprint())
           && collecting.add(holder)) {
         collectFrom(holder, server);
       }

@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.wire.Pass;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ final class Session {
   private final Admission admission;
   private final Relay relay = new Relay(this::isProven);
   private final AtomicInteger openRequests = new AtomicInteger();
-  private volatile @Nullable Hash pass;
+  private volatile @Nullable Pass pass;
 
   // Used on the connection's thread only.
   private @Nullable Runnable endStream;
@@ -82,7 +83,11 @@ final class Session {
         follow(id, follow, frame.length);
       } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) {
         desk.keepers.add(connection, keepers);
-      } else if (request instanceof Request.ShowPass(Hash shown)) {
+      } else if (request instanceof Request.ShowPass(Pass shown)) {
+        if (pass != null || !links.passes.isMeant(shown)) {
+          connection.close();
+          return;
+        }
         pass = shown;
         var _ = isProven(); // So that the proof is there for its first call.
       } else if (request instanceof Request.WatchSeats) {
@@ -97,7 +102,7 @@ final class Session {
   }
 
   private boolean isProven() {
-    return connection.isOpen() && links.isProven(connection, pass);
+    return connection.isOpen() && pass instanceof Pass shown && links.isProven(connection, shown, desk.isFounding());
   }
 
   /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
@@ -150,8 +155,8 @@ final class Session {
         relay.answered(number, reply == null ? null : reply.bytes());
         yield CompletableFuture.<Writable>completedFuture(_ -> {});
       }
-      case Request.AskPass _ ->
-          CompletableFuture.completedFuture(links.hashOfPassFor(connection.peer()));
+      case Request.AskProcess(Endpoint card) ->
+          CompletableFuture.<Writable>completedFuture(out -> out.maybe(links.passes.processOf(card.fingerprint())));
       case Request.FromReplica(byte[] call) ->
           (isProven() ? desk.serveReplica(call) : desk.serveUnproven(call)).thenApply(Blob::new);
       default -> desk.answer(Client.on(connection), request);

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.wire.Pass;
+import org.keelrow.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,8 +141,9 @@ class OneKeyTest {
             servers.getFirst().chain().rules().edition(),
             List.of(NamedIssuer.parse("party-1=1:party-1")),
             name -> servers.getFirst().chain().locked(ledger -> ledger.accountNamed(name)));
+    var pass = Pass.of(TestNetwork.key(9), Hash.ZERO, net.seats.get(leader).fingerprint());
     try (var thief = new Transport(Identity.read(net.config(owner).identity()), null, 1);
-        var caller = new Caller(thief, net.seats.get(leader), net.network.id(), false)) {
+        var caller = new Caller(thief, net.seats.get(leader), net.network.id(), false, new Request.ShowPass(pass))) {
       assertRefused(caller, proposal(new Entry.Batch(List.of(theft), 0, null)), "not signed");
       assertRefused(caller, proposal(new Entry.Adopt(minting)), "has not vouched");
       for (Call call : List.of(Call.VOTE, Call.APPEND, Call.SNAPSHOT, Call.CHANGE)) {

@@ -56,8 +56,8 @@ public sealed interface Request extends Writable {
       case 26 -> new AskApproval(Hash.read(in));
       case 27 -> new LiftHold(Undefended.readNames(in));
       case 28 -> new AskAttendance();
-      case 31 -> new ShowPass(Hash.read(in));
-      case 32 -> new AskPass();
+      case 31 -> new ShowPass(Pass.read(in));
+      case 32 -> new AskProcess(Seats.readCard(in));
       default -> throw new Malformed("unknown request");
     };
   }
@@ -285,20 +285,20 @@ public sealed interface Request extends Writable {
   }
 
   /**
-   * No reply. A replica opens each connection to another with a secret that is for that one alone.
+   * No reply. A replica opens each connection to another with this.
    */
-  record ShowPass(Hash pass) implements Request {
+  record ShowPass(Pass pass) implements Request {
     @Override
     public void write(Out out) {
       out.u8(31).put(pass);
     }
   }
 
-  /** The hash of the pass that the replica shows to the asker. */
-  record AskPass() implements Request {
+  /** The {@link Pass#process} that the replica knows to hold that card's identity, if any. */
+  record AskProcess(Endpoint card) implements Request {
     @Override
     public void write(Out out) {
-      out.u8(32);
+      out.u8(32).put(Seats.card(card));
     }
   }
 

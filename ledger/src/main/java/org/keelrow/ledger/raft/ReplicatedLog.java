@@ -374,6 +374,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     return !standing.inDoubt();
   }
 
+  /** Whether the whole ledger was new at this replica's start, and it has yet to catch up. */
+  public boolean isFounding() {
+    return standing.isFounding();
+  }
+
   /** What keeps this replica from serving, as far as it knows. */
   public @Nullable Problem problem() {
     if (membership.wasRemoved()) {
