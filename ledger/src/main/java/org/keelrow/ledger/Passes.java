@@ -6,7 +6,6 @@ import com.google.common.collect.MapMaker;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Pass;
@@ -123,7 +121,8 @@ final class Passes {
     }
     long now = System.nanoTime();
     place.doubt =
-        new Doubt(host, place.doubt instanceof Doubt old && !old.isOver() ? old.firstNanos : now, now);
+        new Doubt(
+            host, place.doubt instanceof Doubt old && !old.isOver() ? old.firstNanos : now, now);
     if (place.asking.compareAndSet(false, true)) {
       Thread.startVirtualThread(
           () -> ask(holder.endpoint(), answers ? List.of(holder) : replicas.get(), place));
@@ -140,7 +139,8 @@ final class Passes {
               .thenAccept(named -> place.named.compute(witness.endpoint(), (_, _) -> named));
     }
     place.hosts = card.address().resolveAll().stream().map(InetAddress::getHostAddress).toList();
-    CompletableFuture.delayedExecutor(ASK_AGAIN_MS, MILLISECONDS).execute(() -> place.asking.set(false));
+    CompletableFuture.delayedExecutor(ASK_AGAIN_MS, MILLISECONDS)
+        .execute(() -> place.asking.set(false));
   }
 
   /** A seat whose card has changed must be proven afresh. */

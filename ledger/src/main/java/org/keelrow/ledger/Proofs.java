@@ -86,7 +86,8 @@ final class Proofs {
         && (last.process.equals(caller.process)
             || (last.folder.equals(caller.folder)
                 && latest.values().stream()
-                    .allMatch(one -> one.host.equals(caller.host) == one.card.equals(caller.card))));
+                    .allMatch(
+                        one -> one.host.equals(caller.host) == one.card.equals(caller.card))));
   }
 
   /** Writes the file, if anything has changed. */

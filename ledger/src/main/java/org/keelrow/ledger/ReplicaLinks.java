@@ -1,8 +1,7 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.wire.Pass;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.raft.Call;
@@ -19,6 +17,7 @@ import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.Pass;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
@@ -48,7 +47,8 @@ final class ReplicaLinks implements Peers {
   private final Set<Caller> collecting = ConcurrentHashMap.newKeySet();
 
   ReplicaLinks(Transport transport, Hash network, Membership membership, Path data) {
-    this.passes = new Passes(data.resolve("passes"), transport.identity().fingerprint(), this::replicas);
+    this.passes =
+        new Passes(data.resolve("passes"), transport.identity().fingerprint(), this::replicas);
     this.transport = transport;
     this.network = network;
     this.membership = membership;
@@ -102,7 +102,9 @@ final class ReplicaLinks implements Peers {
   }
 
   private List<Caller> replicas() {
-    return others.values().stream().filter(holder -> isReplica(holder.endpoint().fingerprint())).toList();
+    return others.values().stream()
+        .filter(holder -> isReplica(holder.endpoint().fingerprint()))
+        .toList();
   }
 
   /** Asks the holder of a card, which gives it no rights. */
@@ -207,8 +209,7 @@ final class ReplicaLinks implements Peers {
   void collectFromAll(Function<byte[], CompletableFuture<byte[]>> server)
       throws InterruptedException {
     for (Caller holder : replicas()) {
-      if (holder.isConnected()
-          && collecting.add(holder)) {
+      if (holder.isConnected() && collecting.add(holder)) {
         collectFrom(holder, server);
       }
     }

@@ -35,7 +35,7 @@ record SeatChanges(
    */
   CompletableFuture<byte[]> begin(Seats next) {
     Seats now = membership.settled();
-    Refusal.NOT_READY.unless(next.version() == now.version() + 1, "the replicas have just changed");
+    requireNext(now, next);
 
     List<CompletableFuture<?>> checks = new ArrayList<>();
     List<Seats.Seat> staying = new ArrayList<>();
@@ -51,7 +51,17 @@ record SeatChanges(
     }
     return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
         .thenCompose(_ -> approvals.approve(change(now, next)))
+        .exceptionallyCompose(
+            refused -> {
+              // This very change may have been made during the checks, which voids them.
+              requireNext(membership.settled(), next);
+              return CompletableFuture.failedFuture(refused);
+            })
         .thenCompose(_ -> log.propose(next));
+  }
+
+  private static void requireNext(Seats now, Seats next) {
+    Refusal.NOT_READY.unless(next.version() == now.version() + 1, "the replicas have just changed");
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.wire.Pass;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +10,7 @@ import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.Pass;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
@@ -102,7 +102,9 @@ final class Session {
   }
 
   private boolean isProven() {
-    return connection.isOpen() && pass instanceof Pass shown && links.isProven(connection, shown, desk.isFounding());
+    return connection.isOpen()
+        && pass instanceof Pass shown
+        && links.isProven(connection, shown, desk.isFounding());
   }
 
   /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
@@ -156,7 +158,8 @@ final class Session {
         yield CompletableFuture.<Writable>completedFuture(_ -> {});
       }
       case Request.AskProcess(Endpoint card) ->
-          CompletableFuture.<Writable>completedFuture(out -> out.maybe(links.passes.processOf(card.fingerprint())));
+          CompletableFuture.<Writable>completedFuture(
+              out -> out.maybe(links.passes.processOf(card.fingerprint())));
       case Request.FromReplica(byte[] call) ->
           (isProven() ? desk.serveReplica(call) : desk.serveUnproven(call)).thenApply(Blob::new);
       default -> desk.answer(Client.on(connection), request);

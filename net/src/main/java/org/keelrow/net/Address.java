@@ -62,7 +62,11 @@ public record Address(String host, int port) {
 
   /** Every address of the host, or none if the lookup takes over a second. */
   public List<InetAddress> resolveAll() {
-    return Resolver.SYSTEM.lookUp(this, true).copy().completeOnTimeout(List.of(), 1, SECONDS).join();
+    return Resolver.SYSTEM
+        .lookUp(this, true)
+        .copy()
+        .completeOnTimeout(List.of(), 1, SECONDS)
+        .join();
   }
 
   /**

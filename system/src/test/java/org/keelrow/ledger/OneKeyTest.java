@@ -1,7 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.wire.Pass;
-import org.keelrow.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +23,7 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.SeatChange;
 import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.wire.Caller;
+import org.keelrow.ledger.wire.Pass;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
@@ -37,6 +36,7 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -143,7 +143,13 @@ class OneKeyTest {
             name -> servers.getFirst().chain().locked(ledger -> ledger.accountNamed(name)));
     var pass = Pass.of(TestNetwork.key(9), Hash.ZERO, net.seats.get(leader).fingerprint());
     try (var thief = new Transport(Identity.read(net.config(owner).identity()), null, 1);
-        var caller = new Caller(thief, net.seats.get(leader), net.network.id(), false, new Request.ShowPass(pass))) {
+        var caller =
+            new Caller(
+                thief,
+                net.seats.get(leader),
+                net.network.id(),
+                false,
+                new Request.ShowPass(pass))) {
       assertRefused(caller, proposal(new Entry.Batch(List.of(theft), 0, null)), "not signed");
       assertRefused(caller, proposal(new Entry.Adopt(minting)), "has not vouched");
       for (Call call : List.of(Call.VOTE, Call.APPEND, Call.SNAPSHOT, Call.CHANGE)) {

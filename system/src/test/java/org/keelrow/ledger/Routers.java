@@ -72,7 +72,8 @@ final class Routers implements AutoCloseable {
 
   private long join(Socket near, int from, int to) throws IOException {
     dialled.put(near, to);
-    var outside = InetAddress.ofLiteral("127.0.%d.%d".formatted(moved.contains(from) ? 2 : 1, from + 1));
+    var outside =
+        InetAddress.ofLiteral("127.0.%d.%d".formatted(moved.contains(from) ? 2 : 1, from + 1));
     int port = net.seats.get(to).address().port();
     try (near) {
       if (shut.contains(to)) {

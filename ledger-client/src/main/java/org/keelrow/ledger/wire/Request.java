@@ -284,9 +284,7 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /**
-   * No reply. A replica opens each connection to another with this.
-   */
+  /** No reply. A replica opens each connection to another with this. */
   record ShowPass(Pass pass) implements Request {
     @Override
     public void write(Out out) {
