@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import java.io.OutputStream;
+import java.nio.channels.SeekableByteChannel;
 import static com.sun.nio.file.ExtendedOpenOption.DIRECT;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -19,11 +21,11 @@ public final class DirectReads extends InputStream {
   /** A direct read must be of whole blocks, into memory that is aligned to one. */
   private static final int BUFFER_BYTES = 1 << 20;
 
-  private final FileChannel file;
+  private final SeekableByteChannel file;
   private final Arena arena = Arena.ofConfined();
   private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES, BUFFER_BYTES).asByteBuffer();
 
-  private DirectReads(FileChannel file) {
+  DirectReads(SeekableByteChannel file) {
     this.file = file;
     buffer.position(BUFFER_BYTES);
   }
@@ -32,6 +34,13 @@ public final class DirectReads extends InputStream {
   public static InputStream open(Path file) throws IOException {
     return new DirectReads(
         areOffered(file) ? FileChannel.open(file, READ, DIRECT) : FileChannel.open(file));
+  }
+
+  /** Throws unless the disk gives all of a file. Returns its size. */
+  public static long readThrough(Path file) throws IOException {
+    try (InputStream in = open(file)) {
+      return in.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   public static boolean areOffered(Path file) {
@@ -65,10 +74,14 @@ public final class DirectReads extends InputStream {
     file.close();
   }
 
-  /** A read that does not fill the buffer has reached the end. */
+  /** Only the file's size marks its end, since a read may be short anywhere. */
   private boolean fill() throws IOException {
     if (buffer.position() == BUFFER_BYTES) {
-      file.read(buffer.clear());
+      long wanted = Math.min(BUFFER_BYTES, file.size() - file.position());
+      buffer.clear();
+      for (int read = 0; read >= 0 && buffer.position() < wanted; ) {
+        read = file.read(buffer);
+      }
       buffer.flip();
     }
     return buffer.hasRemaining();

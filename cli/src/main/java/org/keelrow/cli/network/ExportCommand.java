@@ -1,5 +1,6 @@
 package org.keelrow.cli.network;
 
+import org.keelrow.net.PlainFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -97,6 +98,7 @@ public final class ExportCommand implements Runnable {
       out.flush();
       opened.getFD().sync();
       Files.move(draft, file);
+      PlainFiles.syncFolder(file.toAbsolutePath().resolveSibling("."));
       return range;
     } finally {
       Files.deleteIfExists(draft);

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.DirectReads;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Problem;
 import org.rocksdb.RocksDBException;
@@ -35,7 +34,6 @@ public record Damage(Path data) {
   private static final String NOTE = "damage.txt";
   private static final int READS = 6;
   private static final long FIRST_PAUSE_MS = 50;
-  private static final int READ_BYTES = 1 << 20;
   private static final Pattern FAILED_READ = Pattern.compile("Input/output error|cannot be read");
   private static final Pattern UNREADABLE =
       Pattern.compile("No such file or directory|Input/output error");
@@ -171,15 +169,12 @@ public record Damage(Path data) {
     if (Files.notExists(tree)) {
       return true;
     }
-    ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
     try (Stream<Path> files = Files.walk(tree)) {
       for (Path file : files.filter(each -> !Files.isDirectory(each)).toList()) {
-        try (FileChannel in = FileChannel.open(file)) {
-          for (long next = 0; next < in.size(); next += buffer.position()) {
-            long at = next;
-            read(file, tries, () -> in.read(buffer.clear(), at));
-          }
+        if (!Files.isReadable(file)) {
+          return false;
         }
+        read(file, tries, () -> DirectReads.readThrough(file));
       }
       return true;
     } catch (IOException | UncheckedIOException e) {

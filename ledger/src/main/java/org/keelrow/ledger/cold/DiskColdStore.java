@@ -201,7 +201,7 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
       try {
         return read.get();
       } catch (IOException e) {
-        await(writer.repair(segment, Reads.CACHED));
+        await(writer.repair(segment));
       }
     }
   }
@@ -258,7 +258,7 @@ public final class DiskColdStore implements ColdStore, AutoCloseable {
         int bytes = files.readWhole(segment, Reads.FROM_DISK).length;
         pauseMs = Math.max(bytes / SCRUBBED_BYTES_A_MS, LEAST_ROUND_MS / segments.size());
       } catch (IOException e) {
-        var _ = writer.repair(segment, Reads.FROM_DISK);
+        var _ = writer.rewrite(segment);
       }
     }
     Thread.sleep(pauseMs);

@@ -80,7 +80,7 @@ final class SegmentWriter implements AutoCloseable {
           listed = new ArrayList<>(segments);
           for (Hash segment : segments) {
             if (!files.has(segment)) {
-              var _ = readOrCopy(segment, Reads.CACHED);
+              var _ = readOrCopy(segment);
             }
           }
           indexFrom(0);
@@ -88,8 +88,13 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   /** Replaces the file, unless it is whole after all. */
-  CompletableFuture<Void> repair(Hash segment, Reads reads) {
-    return submit(() -> readOrCopy(segment, reads));
+  CompletableFuture<Void> repair(Hash segment) {
+    return submit(() -> readOrCopy(segment));
+  }
+
+  /** Replaces a file that is bad on the disk. The page cache may still have it whole. */
+  CompletableFuture<Void> rewrite(Hash segment) {
+    return submit(() -> files.write(segment, readOrCopy(segment)));
   }
 
   /** Builds the index again, unless that has been done since this one failed. */
@@ -147,14 +152,14 @@ final class SegmentWriter implements AutoCloseable {
         requireOpen();
       }
       if (!target.has(segment)) {
-        target.add(segment, readOrCopy(segment.hash(), Reads.CACHED));
+        target.add(segment, readOrCopy(segment.hash()));
       }
     }
   }
 
-  private byte[] readOrCopy(Hash segment, Reads reads) throws IOException, InterruptedException {
+  private byte[] readOrCopy(Hash segment) throws IOException, InterruptedException {
     try {
-      return files.readWhole(segment, reads);
+      return files.readWhole(segment, Reads.CACHED);
     } catch (IOException e) {
       String what = files.path(segment) + " is missing or damaged";
       if (sources.get().isEmpty()) {

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.cold;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -34,5 +35,19 @@ class DiskColdStoreTest {
         assertThat(store.latestIn(segments, 0, IntSet.of(1))).hasSize(1);
       }
     }
+  }
+
+  @Test
+  void aLoneReplicaWritesABadFileAgainFromItsPageCache(@TempDir Path folder) throws IOException {
+    byte[] bytes = {1, 2, 3};
+    Hash segment = Hash.of(bytes);
+    var files = new SegmentFiles(folder);
+    files.write(segment, bytes);
+    Path badSectors = Files.createLink(folder.resolve("bad"), files.path(segment));
+    try (var writer = new SegmentWriter(files, List::of)) {
+      writer.rewrite(segment).join();
+    }
+    assertThat(files.path(segment)).hasBinaryContent(bytes);
+    assertThat(Files.isSameFile(badSectors, files.path(segment))).isFalse();
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 final class OldFiles {
   private static final Logger LOG = LoggerFactory.getLogger(OldFiles.class);
-  private static final Pattern EVENTS = Pattern.compile("\\d{1,9}/\\d{1,18}\\.events\\.gz");
+  private static final Pattern PARTY = Pattern.compile("\\d{1,9}");
+  private static final Pattern EVENTS = Pattern.compile(PARTY + "/\\d{1,18}\\.events\\.gz");
   private static final Pattern AUDIT = Pattern.compile("\\d{1,13}\\.log");
 
   /** An audit file is named for its first millisecond, and has room for this many batches. */
@@ -73,13 +75,8 @@ final class OldFiles {
     if (!history.segments.unconverted.contains(kind)) {
       return;
     }
-    List<Path> files;
-    try (Stream<Path> all = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
-      files =
-          all.filter(file -> names.matcher(folder.relativize(file).toString()).matches())
-              .sorted()
-              .toList();
-    }
+    List<Path> files = list(folder).stream()
+        .filter(file -> names.matcher(folder.relativize(file).toString()).matches()).sorted().toList();
     var draft = new SegmentDraft(kind);
     List<Path> drafted = new ArrayList<>();
     for (Path file : files) {
@@ -103,6 +100,16 @@ final class OldFiles {
     if (!files.isEmpty()) {
       LOG.info("The keepers now hold what was in the files of {} that end in .converted", folder);
     }
+  }
+
+  /** It enters only the parties' folders, since a volume may have others that it cannot read. */
+  private static List<Path> list(Path folder) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path each : MoreFiles.listFiles(folder)) {
+      boolean isOfParty = PARTY.matcher(String.valueOf(each.getFileName())).matches();
+      files.addAll(isOfParty && Files.isDirectory(each) ? MoreFiles.listFiles(each) : List.of(each));
+    }
+    return files;
   }
 
   @Nullable Problem problem() {

@@ -340,6 +340,14 @@ class SegmentsTest {
   }
 
   @Test
+  void aStrangeFolderThatCannotBeWalkedDoesNotHoldUpAnOldArchive() throws Exception {
+    write("archive/0/000000000000004.events.gz", archiveFile(1, 4));
+    Files.createSymbolicLink(folder.resolve("archive/lost+found"), Path.of("."));
+    assertThat(convert().problem()).isNull();
+    assertThat(eventsAfter(0)).isEqualTo(events(1, 4));
+  }
+
+  @Test
   void aDamagedFileOfAnOldArchiveLosesOnlyItsOwnEventsUntilItIsPutBack() throws Exception {
     byte[] damaged = archiveFile(1, 4);
     damaged[damaged.length / 2] ^= 1;

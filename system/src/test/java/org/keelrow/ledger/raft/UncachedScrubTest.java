@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import org.keelrow.keeper.damage.Damage;
+import org.keelrow.net.PlainFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -33,15 +35,32 @@ class UncachedScrubTest {
     }
     List<Path> files = Disks.files(storage, "snapshot\\.[0-9_]+|log_inprogress.*");
     for (Path file : files) {
-      assertThat(
-              new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0").start().waitFor())
-          .isZero();
-      assumeFalse(isFirstPageCached(file), "this file system keeps its files in memory");
+      evict(file);
     }
 
     new StoredLog(storage).scrub(0);
 
     assertThat(files).hasSize(2).noneMatch(UncachedScrubTest::isFirstPageCached);
+  }
+
+  @Test
+  void aStartAfterAFailedReadTriesTheDiskItselfAgain(@TempDir Path data) throws Exception {
+    Path file = data.resolve("records/table");
+    PlainFiles.write(file, new byte[3 * PAGE]);
+    evict(file);
+    var damage = new Damage(data);
+    damage.note(new Damage.Found(file + " cannot be read"));
+
+    damage.setAside(List.of(), "records");
+
+    assertThat(damage.isNoted()).isFalse();
+    assertThat(isFirstPageCached(file)).isFalse();
+  }
+
+  private static void evict(Path file) throws Exception {
+    assertThat(new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0").start().waitFor())
+        .isZero();
+    assumeFalse(isFirstPageCached(file), "this file system keeps its files in memory");
   }
 
   private static boolean isFirstPageCached(Path file) {
