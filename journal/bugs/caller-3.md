@@ -11,3 +11,6 @@
 **Tests.** `MarketAndTimingTest.everyKindOfDealIsWeighedAlikeWhateverTheMark`, and `OnANetworkTest.aFarOpenOrMarkNeedsAYesAtBothEndsAndMovesNoGuard`.
 
 **Cost.** A command makes one more call for each 1,000 rows. A month that really trades over a fifth from the index needs `--confirm` every time.
+
+Two older scripts, for [desk-5](desk-5.md) and [desk-6](desk-6.md), settle near the traded price while the index is half as high again. They now stop at that question.
+Copies that differ only by `--confirm` hold, with and without their triggers.

@@ -44,7 +44,10 @@ final class Errors {
     }
     Effects effects = Effects.of(root.getCommandSpec());
     ParseResult last = parsed.asCommandLineList().getLast().getParseResult();
-    if (!last.matchedOptionValue("--request-id", "").isEmpty()) {
+    if (last.hasMatchedOption("--request-id")) {
+      if (last.matchedOptionValue("--request-id", "").isEmpty()) {
+        return print(Failure.usage("--request-id is empty, so a repeat would not be safe."), root);
+      }
       effects.repeats();
     }
     int exit;

@@ -32,7 +32,8 @@ class IssuerCommandsTest extends OnAMachineTestBase {
     assertThat(keelrow("issuer issue bob bob 7 in-1 --as bob").failed(1))
         .contains("to issue $500.00");
 
-    keelrow("transfer bob 30 --reference =INV,7 --as alice").done();
+    assertThat(keelrow("transfer bob 30 --request-id= --as alice").failed(2)).contains("is empty");
+    keelrow("transfer bob 30 --reference =INV,7;=8 --as alice").done();
     assertThat(keelrow("redeem bob 200 --reference home --as alice").done())
         .startsWith("Redemption 3 ");
     keelrow("redeem bob 40 --as alice").done();
@@ -63,7 +64,7 @@ class IssuerCommandsTest extends OnAMachineTestBase {
         .contains("ledger,,CLOSING_BALANCE,,,,10269.93,");
     assertThat(keelrow("statement --as bob").done())
         .containsOnlyOnce("ledger,alice,LEDGER_BALANCE,,30.00,")
-        .containsOnlyOnce("transfer 2,,\"'=INV,7\",");
+        .containsOnlyOnce("transfer 2,,\"'=INV,7;'=8\",");
     keelrow("ledger export " + elsewhere.resolve("all")).done();
     keelrow("ledger verify " + elsewhere.resolve("all")).done();
   }

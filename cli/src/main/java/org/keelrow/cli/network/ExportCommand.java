@@ -1,6 +1,5 @@
 package org.keelrow.cli.network;
 
-import org.keelrow.net.PlainFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.proof.Exporter;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.rules.Refusal;

@@ -103,7 +103,7 @@ final class Gate implements DecoratingHttpServiceFunction {
   static int mostBytes(String path) {
     return switch (path) {
       case CALLS + "ExecuteStream", CALLS + "ImportBlotter" -> LARGEST_MESSAGE;
-      case CALLS + "Execute" -> LARGEST_COMMAND;
+      case CALLS + "Execute", CALLS + "GetDoubts" -> LARGEST_COMMAND;
       default -> LARGEST_QUERY;
     };
   }

@@ -3,7 +3,6 @@ package org.keelrow.node.history;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AuditEntry;
@@ -75,8 +73,11 @@ final class OldFiles {
     if (!history.segments.unconverted.contains(kind)) {
       return;
     }
-    List<Path> files = list(folder).stream()
-        .filter(file -> names.matcher(folder.relativize(file).toString()).matches()).sorted().toList();
+    List<Path> files =
+        list(folder).stream()
+            .filter(file -> names.matcher(folder.relativize(file).toString()).matches())
+            .sorted()
+            .toList();
     var draft = new SegmentDraft(kind);
     List<Path> drafted = new ArrayList<>();
     for (Path file : files) {
@@ -107,7 +108,8 @@ final class OldFiles {
     List<Path> files = new ArrayList<>();
     for (Path each : MoreFiles.listFiles(folder)) {
       boolean isOfParty = PARTY.matcher(String.valueOf(each.getFileName())).matches();
-      files.addAll(isOfParty && Files.isDirectory(each) ? MoreFiles.listFiles(each) : List.of(each));
+      files.addAll(
+          isOfParty && Files.isDirectory(each) ? MoreFiles.listFiles(each) : List.of(each));
     }
     return files;
   }

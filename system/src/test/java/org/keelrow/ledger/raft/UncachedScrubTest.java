@@ -1,7 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import org.keelrow.keeper.damage.Damage;
-import org.keelrow.net.PlainFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -16,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.keelrow.keeper.damage.Damage;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
+import org.keelrow.net.PlainFiles;
 
 @Execution(CONCURRENT)
 @Timeout(180)

@@ -163,7 +163,7 @@ final class StatementRows {
    */
   private static String asText(String text) {
     String line = text.replaceAll("\\p{Cntrl}", " ");
-    String safe = line.matches("(?s)\\s*[=+\\-@].*") ? "'" + line : line;
+    String safe = line.replaceAll("(^|;)(?=[\\s\"]*[=+\\-@])", "$1'");
     return safe.contains(",") || safe.contains("\"")
         ? '"' + safe.replace("\"", "\"\"") + '"'
         : safe;
