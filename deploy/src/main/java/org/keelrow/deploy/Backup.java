@@ -24,9 +24,8 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
+import org.keelrow.node.NodeFiles;
 import org.keelrow.node.PartyKeys;
-import org.keelrow.node.api.ApiCertificate;
-import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -108,10 +107,7 @@ public record Backup(
     var _ = logKeys(home);
     var _ = home.resources();
     var _ = GenesisFile.read(config.genesis());
-    Tokens.check(config.nodeSettings().tokens());
-    if (config.nodeSettings().tls() instanceof ProcessConfig.ApiTls tls) {
-      ApiCertificate.check(tls);
-    }
+    NodeFiles.check(config.nodeSettings());
     rules.keySet().forEach(name -> checkJar(home.addedRules().resolve(name)));
   }
 

@@ -5,14 +5,19 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.DiskSpace;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.NodeFiles;
 
 /**
  * How one of a supervisor's processes is doing, in its own words if it answers.
@@ -21,6 +26,8 @@ import org.keelrow.node.NodeData;
  * @param version empty unless it answers
  */
 public record Condition(boolean runs, long pid, String version, List<Problem> problems) {
+  private static final List<String> WITHOUT_ITS_LOG = List.of("fenced", "start_refused");
+
   public static Condition of(Site site, Home home) {
     Condition own = own(site, home);
     return new StartObstacle(site).problem().map(own::with).orElse(own);
@@ -35,19 +42,26 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
       boolean runs = pid != 0 || RunLock.runsHidden(site, home.data());
       return new Condition(runs, pid, "", List.of(Problem.cannotStart(e)));
     }
-    if (pid != 0 || RunLock.runsHidden(site, config.data())) {
+    boolean runs = pid != 0 || RunLock.runsHidden(site, config.data());
+    Optional<Problem> obstacle = obstacleInFilesOfRole(home, config);
+    if (runs) {
       String silence =
           pid != 0
               ? "does not answer"
               : "runs in another container or as another user, and does not answer here";
-      return Monitor.ask(config)
-          .map(report -> new Condition(true, pid, report.version(), report.problems()))
-          .orElseGet(() -> silent(true, pid, config, silence));
+      Condition told =
+          Monitor.ask(config)
+              .map(report -> new Condition(true, pid, report.version(), report.problems()))
+              .orElseGet(() -> silent(true, pid, config, silence));
+      return obstacle.map(told::with).orElse(told);
+    }
+    if (obstacle.isPresent()) {
+      return new Condition(false, 0, "", List.of(obstacle.get()));
     }
     Condition down =
         silent(false, 0, config, "is down" + (RunLock.isHeld(site) ? lastWords(home) : ""));
     NodeData data = new NodeData(config.data());
-    if (!home.isNode() || !data.wasFenced()) {
+    if (config.role() != Role.NODE || !data.wasFenced()) {
       return down;
     }
     Problem fenced = Problem.fault("fenced", "has stopped, as a newer copy of it has started");
@@ -64,6 +78,14 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
     return problems.stream()
         .filter(Problem::preventsReadiness)
         .allMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
+  }
+
+  /** Whether a node says that it writes its log, whatever faults its parties or files have. */
+  boolean serves() {
+    return !version.isEmpty()
+        && isSettled()
+        && !standsBy()
+        && problems.stream().map(Problem::cause).noneMatch(WITHOUT_ITS_LOG::contains);
   }
 
   public boolean standsBy() {
@@ -92,7 +114,7 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
         runs, pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList());
   }
 
-  /** All but a node's keys, which only its own environment may be able to read. */
+  /** What any process needs. Only a node's own environment may be able to read its keys. */
   private static ProcessConfig readWhatAStartNeeds(Home home) {
     ProcessConfig config = home.config();
     home.resources();
@@ -101,6 +123,20 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
       throw new ConfigException(config.genesis(), "cannot be read");
     }
     return config;
+  }
+
+  private static Optional<Problem> obstacleInFilesOfRole(Home home, ProcessConfig config) {
+    try {
+      if (config.role() == Role.NODE) {
+        NodeFiles.check(config.nodeSettings());
+      } else if (config.role() == Role.KEEPER) {
+        var _ = OfferSettings.in(home.folder());
+        var _ = Guest.allIn(home.folder());
+      }
+      return Optional.empty();
+    } catch (ConfigException e) {
+      return Optional.of(Problem.cannotStart(e));
+    }
   }
 
   private static Condition silent(boolean runs, long pid, ProcessConfig config, String detail) {

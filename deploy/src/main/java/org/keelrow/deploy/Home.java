@@ -85,8 +85,13 @@ public record Home(Path folder) {
     return ProcessConfig.read(configFile());
   }
 
+  /** By its config. If that cannot be read, a node's own files tell, so that its error is shown. */
   public boolean isNode() {
-    return Files.exists(keysFile());
+    try {
+      return config().role() == ProcessConfig.Role.NODE;
+    } catch (ConfigException unreadable) {
+      return Files.exists(logIdFile()) || Files.exists(keysFile());
+    }
   }
 
   /** A node's client API, and its console. */

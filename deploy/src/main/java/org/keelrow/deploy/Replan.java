@@ -44,7 +44,7 @@ public final class Replan {
     }
 
     public boolean serves() {
-      return process.condition().isReady() && !process.condition().standsBy();
+      return process.condition().serves();
     }
 
     boolean hasMoved() {

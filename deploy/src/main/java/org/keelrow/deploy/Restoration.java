@@ -50,10 +50,6 @@ public record Restoration(Backup backup) {
       Home made = draft.home(backup.node());
       writeConfig(made);
       writeOtherFiles(made, keysPassphrase);
-      if (!made.isNode()) {
-        Path keys = made.config().nodeSettings().keys();
-        Files.createSymbolicLink(made.keysFile(), made.folder().relativize(keys));
-      }
       adapt(draft, made, listen);
       if (writeLogId(made)) {
         followKeepers(made);

@@ -117,10 +117,13 @@ public record Rewiring(Site site) {
     return site.homes().stream().filter(home -> home.config().role() == Role.KEEPER).toList();
   }
 
+  /** The terms on which a keeper has this node's log: by its config, or else as it admitted it. */
   private static Optional<Served> served(Home keeper, Served node) {
-    return keeper.config().serves().stream()
+    return Stream.concat(
+            keeper.config().serves().stream(),
+            Guest.allIn(keeper.folder()).stream().map(Guest::node))
         .filter(known -> known.logId().equals(node.logId()))
-        .findAny();
+        .findFirst();
   }
 
   /** A log has one identity, and an identity one log. */

@@ -25,10 +25,10 @@ public final class Standbys {
     return node + "-standby";
   }
 
-  /** Whether these are one process, or write one log. It reads no config, and so is quick. */
+  /** Whether these are one process, or write one log. */
   public static boolean areCopies(Home one, Home other) {
     try {
-      return one.equals(other) || (other.isNode() && one.logId().equals(other.logId()));
+      return one.equals(other) || one.logId().equals(other.logId());
     } catch (DeployException hasNoId) {
       return false;
     }

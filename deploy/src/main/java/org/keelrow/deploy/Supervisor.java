@@ -8,7 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ public final class Supervisor {
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
   private final Site site;
-  private final Map<Home, Slot> slots = new HashMap<>();
+  private final Map<Home, Slot> slots = new LinkedHashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
@@ -128,30 +128,31 @@ public final class Supervisor {
         slots.remove(slot.home);
       }
     }
-    nodesOnly = nodesOnly && homes.stream().anyMatch(Home::isNode) && !nodesHaveStarted();
-    for (Home home : homes) {
-      Slot slot = slots.computeIfAbsent(home, Slot::new);
+    homes.forEach(home -> slots.computeIfAbsent(home, Slot::new));
+    nodesOnly = nodesOnly && isANodeStarting();
+    for (Slot slot : slots.values()) {
       try {
         if (!nodesOnly || !slot.isKeeper()) {
           slot.tend();
         }
       } catch (RuntimeException e) {
         // A full disk or a wrong file must not take down the other processes.
-        slot.complaints.warn("{}: {}", home.name(), e.getMessage());
+        slot.complaints.warn("{}: {}", slot.home.name(), e.getMessage());
       }
     }
   }
 
-  private boolean nodesHaveStarted() {
+  private boolean isANodeStarting() {
     return slots.values().stream()
-        .filter(slot -> slot.home.isNode())
+        .filter(slot -> slot.isNode)
         .findFirst()
-        .filter(node -> headStart.isOver(node.age(), node.cpu(), node::listens))
+        .filter(node -> !headStart.isOver(node.age(), node.cpu(), node::listens))
         .isPresent();
   }
 
   private final class Slot {
     private final Home home;
+    private final boolean isNode;
     private final Warnings complaints = new Warnings(LOG);
     private @Nullable Child child;
     private @Nullable Role role;
@@ -163,6 +164,7 @@ public final class Supervisor {
 
     Slot(Home home) {
       this.home = home;
+      this.isNode = home.isNode();
     }
 
     void tend() {
@@ -229,7 +231,7 @@ public final class Supervisor {
 
     boolean isKeeper() {
       if (role == null) {
-        role = home.isNode() ? Role.NODE : home.config().role();
+        role = home.config().role();
       }
       return role == Role.KEEPER;
     }

@@ -40,6 +40,7 @@ final class Admissions {
   private @Nullable OfferSettings offer;
   private BiConsumer<List<Served>, List<Served>> server = (_, _) -> {};
   private List<Served> served = List.of();
+  private long placesTaken;
   private volatile Set<Fingerprint> logsInPlaces = Set.of();
   private volatile boolean open;
 
@@ -159,7 +160,7 @@ final class Admissions {
   /** All places, filled until they are refused, take at most half of what is free. */
   private int placesLeft(OfferSettings settings) {
     long fit = freeBytes.getAsLong() / 2 / Quotas.mostBytes(settings.quotaMb());
-    return (int) Math.max(0, Math.min(settings.places(), fit) - logsInPlaces.size());
+    return (int) Math.max(0, Math.min(settings.places(), fit) - placesTaken);
   }
 
   private void update() {
@@ -175,6 +176,12 @@ final class Admissions {
             .map(Served::logId)
             .collect(toSet());
     served = Stream.concat(configured.stream(), admitted.stream()).toList();
+    Set<Fingerprint> ofGuests =
+        guests.values().stream().map(guest -> guest.node().logId()).collect(toSet());
+    placesTaken =
+        served.stream()
+            .filter(node -> node.quotaMb() != null && ofGuests.contains(node.logId()))
+            .count();
     open = offer != null || !guests.isEmpty();
     server.accept(configured, admitted);
   }

@@ -98,6 +98,15 @@ class AdmissionsTest {
   }
 
   @Test
+  void aGuestKeepsItsPlaceInTheConfigForAsLongAsItHasAQuota() {
+    apply(start(), member);
+    apply(start(), new Member(7));
+
+    assertThat(apply(start(member.served(500)), new Member(8))).contains("no place left");
+    assertThat(apply(start(member.served(null)), new Member(8))).isEmpty();
+  }
+
+  @Test
   void theConfigGoesFirst() {
     assertThat(apply(start(member.served(null)), member.withNewIdentity()))
         .contains("keeper serve");

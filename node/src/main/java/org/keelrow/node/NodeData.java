@@ -15,6 +15,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.node.store.LastSaveFile;
 import org.keelrow.node.store.RocksCache;
+import org.keelrow.protocol.codec.Malformed;
 
 /** A node's data folder, as an operator's commands use it. They may read while the node runs. */
 public record NodeData(Path folder) {
@@ -55,6 +56,21 @@ public record NodeData(Path folder) {
 
   public boolean wasFencedSince(Instant then) {
     return fencedFile().toFile().lastModified() > then.toEpochMilli();
+  }
+
+  /** Whether it has records that do not open, or end before a stop in good order left them. */
+  boolean isPartOfACopy() {
+    String[] files = records().toFile().list();
+    if (files == null || files.length == 0) {
+      return false;
+    }
+    try {
+      byte[] watermark = watermark();
+      return watermark == null
+          || (lastSave() instanceof byte[] note && LastSave.decode(note).closedAfter(watermark));
+    } catch (UncheckedIOException | Malformed unfinished) {
+      return true;
+    }
   }
 
   Path records() {

@@ -99,11 +99,21 @@ final class StartAttempts {
   /** A supervisor starts the node again at once, which must not find half of a backup. */
   private void awaitEndOfRestore() throws InterruptedException {
     LOG.warn("This node's records are being replaced, so it ends once its data is at rest");
-    List<String> before;
-    do {
-      before = listing(cache.damage().data());
+    NodeData data = new NodeData(cache.damage().data());
+    while (true) {
+      List<String> before = listing(data.folder());
       Thread.sleep(PAUSE);
-    } while (!before.equals(listing(cache.damage().data())));
+      if (before.equals(listing(data.folder()))) {
+        if (!data.isPartOfACopy()) {
+          return;
+        }
+        refusal =
+            Problem.fault(
+                "start_refused",
+                "has been given part of a copy of its data, and waits for the rest. If no more is"
+                    + " to come, restart it");
+      }
+    }
   }
 
   private void report(RuntimeException why) {

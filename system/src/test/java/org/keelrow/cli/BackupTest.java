@@ -223,14 +223,16 @@ class BackupTest {
   void keysInASubfolderStillMakeANode() throws IOException {
     Home old = new Site(folder.resolve("old")).home("alice");
     Path moved = Files.createDirectory(old.folder().resolve("sec")).resolve("party.keys");
-    Files.createSymbolicLink(old.keysFile(), Files.move(old.keysFile(), moved));
+    Files.move(old.keysFile(), moved);
     Files.writeString(
         old.configFile(),
         Files.readString(old.configFile()).replace("party.keys", "sec/party.keys"));
     run("backup @linked --node alice --passphrase-file @words --dir @old").done();
 
     run("restore @linked --no-start --passphrase-file @words --dir @new").done();
-    assertThat(folder.resolve("new/alice/party.keys")).hasSameTextualContentAs(moved);
+    Home restored = new Site(folder.resolve("new")).home("alice");
+    assertThat(restored.isNode()).isTrue();
+    assertThat(restored.config().nodeSettings().keys()).hasSameTextualContentAs(moved);
   }
 
   /** As 0.7.0 would write it. */

@@ -75,6 +75,18 @@ class UpgradeRefusalsTest {
     assertThat(left).doesNotExist();
   }
 
+  @Test
+  void aNodeWhoseKeysAreOnAnotherVolumeIsConvertedToo() throws Exception {
+    Path keys = Files.move(last.keysFile(), folder.resolve("volume.keys"));
+    Files.writeString(
+        last.configFile(), Files.readString(last.configFile()).replace("party.keys", "" + keys));
+
+    keelrow("upgrade").done();
+
+    assertThat(keys).content().contains("log ");
+    assertThat(last.config().keepers()).hasSize(4);
+  }
+
   private void assertRefusedUnchanged(String why) {
     assertThat(keelrow("upgrade").failed(1)).contains(why);
     assertThat(OldFolder.isOld(site.home("keeper-0").data())).isTrue();

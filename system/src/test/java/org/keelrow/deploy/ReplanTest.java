@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Problem;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Params;
 
@@ -116,6 +118,25 @@ class ReplanTest {
         .isNotNull();
     assertThatThrownBy(() -> AgentCall.decode(flagged, AgentCall.class))
         .hasMessageContaining("flags");
+  }
+
+  @Test
+  void aNodeHasMovedWhateverFaultsItsPartiesHave() {
+    Problem fees = Problem.fault("fees", "");
+
+    assertThat(copyWith(fees).hasMoved()).isTrue();
+    assertThat(copyWith(fees, Problem.warning("keeper_change", "")).hasMoved()).isFalse();
+    assertThat(copyWith(Problem.fault("start_refused", "")).serves()).isFalse();
+    assertThat(copyWith(Problem.fault("fenced", "")).serves()).isFalse();
+    assertThat(copyWith(Problem.waitingFor("keepers", "")).serves()).isFalse();
+  }
+
+  private static Replan.Copy copyWith(Problem... problems) {
+    Endpoint card = new Endpoint(Address.loopback(100), Identity.generate().fingerprint());
+    Condition condition = new Condition(true, 1, "0.8.0", List.of(problems));
+    return new Replan.Copy(
+        Machine.parse("127.0.0.1:100", 1, 4),
+        new MachineReport.Entry("node", Role.NODE, card, List.of(), condition));
   }
 
   /** Each letter is a host in that site. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
@@ -49,13 +50,13 @@ public final class KeeperCommands {
       @Mixin OfferOptions changes,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    Path home =
+    Home keeper =
         folder.existing().homes().stream()
             .filter(
                 one -> one.name().equals(name) && one.config().role() == ProcessConfig.Role.KEEPER)
             .findAny()
-            .orElseThrow(() -> Failure.refused("No keeper here is called " + name + "."))
-            .folder();
+            .orElseThrow(() -> Failure.refused("No keeper here is called " + name + "."));
+    Path home = keeper.folder();
     OfferSettings before = requireNonNullElse(OfferSettings.in(home), OfferSettings.NO_PLACES);
     OfferSettings offer = changes.appliedTo(before);
     if (!offer.equals(before)) {
@@ -72,13 +73,16 @@ public final class KeeperCommands {
         "Its operator is " + requireNonNullElse(offer.operator(), "known by its host") + ".");
     List<Guest> guests = Guest.allIn(home);
     if (!guests.isEmpty()) {
+      List<Served> configured = keeper.config().serves();
       Table table = Table.of("account", "quota", "node");
       for (Guest guest : guests) {
-        Served node = guest.node();
+        Optional<Served> own =
+            configured.stream().filter(one -> one.logId().equals(guest.node().logId())).findAny();
+        Served node = own.orElse(guest.node());
         String quota = node.quotaMb() == null ? "none" : node.quotaMb() + " MB";
         table.row(
             String.valueOf(guest.account()),
-            offer.refuses().contains(node.logId()) ? "forgotten" : quota,
+            own.isEmpty() && offer.refuses().contains(node.logId()) ? "forgotten" : quota,
             node.fingerprint().toString());
       }
       screen.show(table);

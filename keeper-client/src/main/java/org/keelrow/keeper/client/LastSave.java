@@ -124,6 +124,11 @@ public record LastSave(
     return note.sawLoss ? running(note.log, note.position).encode() : stored;
   }
 
+  /** Whether the log was closed later than records with this watermark end. */
+  public boolean closedAfter(byte[] watermark) {
+    return isFinal && !sawLoss && position.isAfter(Watermark.positionIn(watermark));
+  }
+
   public boolean isOfNewLog() {
     return isFinal && !sawLoss && position.equals(Position.START);
   }

@@ -113,7 +113,9 @@ final class Segments implements Archive, AutoCloseable {
     }
     if (isFinal && !isOf(all)) {
       inRuns.clear();
-      runs.clear();
+      Set<Segment> wanted = Set.copyOf(all);
+      runs.values().forEach(each -> each.values().removeIf(run -> !wanted.contains(run.segment)));
+      runs.values().removeIf(Map::isEmpty);
     }
     Set<SegmentName> held = files.names();
     boolean inOrder = true;
@@ -236,7 +238,8 @@ final class Segments implements Archive, AutoCloseable {
   }
 
   private boolean isOf(List<Segment> all) {
-    return all.stream().map(Segment::name).filter(inRuns::contains).count() == inRuns.size();
+    return all.stream().filter(one -> !one.isRetired() && inRuns.contains(one.name())).count()
+        == inRuns.size();
   }
 
   private boolean open(Segment segment, Set<SegmentName> held) {

@@ -195,6 +195,18 @@ class SegmentsTest {
   }
 
   @Test
+  void aSegmentThatIsGivenUpWhileOpenHoldsUpNoRead() throws Exception {
+    var trail = trailOn("node");
+    trail.append(List.of(FIRST));
+    trail.append(List.of(LAST));
+    trail.pack(0);
+
+    history.list(history.segments.listed().getFirst().retired());
+
+    assertThat(entriesSince(0)).containsExactly(LAST);
+  }
+
+  @Test
   void noKeeperLeavesUntilAQuorumOfTheNewListHasEverything() throws Exception {
     pack(1, "one", 10);
     away.addAll(Set.of(4, 5));

@@ -19,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,6 +157,36 @@ class WaitingNodeOnNetworkTest {
             Files.delete(lastSave);
             assertThatThrownBy(start::get).hasMessageContaining("has been replaced");
           });
+      assertSameFiles(records, backup);
+    }
+  }
+
+  @Test
+  void aCopyThatStallsIsWaitedFor(@TempDir Path folder) throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      Path lastSave = bobLosesHisLastSave(network);
+      Path records = lastSave.resolveSibling("records");
+      Path backup = lastSave.resolveSibling("lost");
+      List<String> tables = Stream.of(namesIn(backup)).filter(n -> n.endsWith(".sst")).toList();
+
+      whileBobIsRefused(
+          network,
+          (bob, start) -> {
+            restore(backup, records);
+            for (String table : tables) {
+              Files.delete(records.resolve(table));
+            }
+            await(
+                "the wait",
+                () -> start.isDone() || bob.problems().whyNotReady().contains("part of a copy"));
+            assertThat(start).isNotDone();
+            for (String table : tables) {
+              Files.copy(backup.resolve(table), records.resolve(table));
+            }
+            assertThatThrownBy(start::get).hasMessageContaining("has been replaced");
+          });
+
       assertSameFiles(records, backup);
     }
   }
