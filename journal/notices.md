@@ -22,7 +22,8 @@ Notices can still be undone, since a keeper that is cut off from its node is hon
 it sends any, in which to catch up. Some of the simulator's schedules have two keepers that send any old notice at any time.
 
 **A wrong guess.** The lease of a move that was not yet signed first got an unconditional notice. With two stale keepers that handed off a lease which had
-since come to back the contract. It now has the same conditional notices as a signed move.
+since come to back the contract. It then got the same notices as a signed move, which [froze a healthy contract](bugs/notice-of-a-failed-move.md). It now has an
+inquiry. Another wrong guess was that an end must [claim for itself](bugs/notice-costs-a-claim.md) under a notice that it cannot answer.
 
 **What it costs.** The bugs' pages count the signatures and writes, and speed was not timed. A node that is stalled for over four minutes with a step
 undecided now finds its contract frozen, where it used to ask the other end once more. A cheat can show a stale contract version by a notice with no bond

@@ -20,9 +20,11 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardOperation;
 
@@ -126,10 +128,153 @@ class NoticesTest {
     scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
     switchOffFor(16 * WINDOW);
 
-    assertThat(scene.view(ALICE, contract).leases()).hasSize(2).allMatch(this::isHandedOff);
+    assertThat(scene.view(ALICE, contract).leases())
+        .map(this::isHandedOff)
+        .containsExactly(false, true);
+    assertThat(world.chain.claimOn(contract)).isNull();
     isLost = _ -> false;
     wake();
     audit();
+  }
+
+  @Test
+  void staleNoticesOfAMoveThatFailedUnsignedStopNothing() {
+    sendStaleNoticesOfAMoveThatWaited(true);
+  }
+
+  @Test
+  void norDoThoseOfOneThatWasSignedLater() {
+    sendStaleNoticesOfAMoveThatWaited(false);
+  }
+
+  private void sendStaleNoticesOfAMoveThatWaited(boolean fails) {
+    Hash contract = scene.openForward(LIFE);
+    isLost = letter -> letter.message() instanceof ContractMessage;
+    scene.clients.ask(
+        ALICE, new Command.Update(contract, new ForwardOperation.Mark(Scene.PRICE).toBlob()));
+    world.run(1);
+    Clients.Request move = scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    world.run(1);
+    if (!fails) {
+      isLost = _ -> false;
+    }
+    assertThat(scene.ended(move).outcome instanceof Reply.Failed).isEqualTo(fails);
+    world.chain.watchers.add(_ -> world.host(ALICE).keepers.notices.secondAllEverSeen());
+    world.run(20 * WINDOW);
+
+    assertThat(world.chain.ledger.contract(contract)).isNotNull();
+    assertNobodyHeardOfADispute();
+    assertThat(isHandedOff(scene.view(ALICE, contract).version().lease())).isFalse();
+    assertThat(world.chain.balance(ALICE).feesPaid()).isLessThanOrEqualTo(4);
+    isLost = _ -> false;
+    audit();
+  }
+
+  @Test
+  void aNoticeThatHasNoAnswerCostsTheOtherEndNoClaim() {
+    Hash contract = scene.open(LIFE);
+    world.host(BOB).kill();
+    giveNotice(BOB, contract, 9);
+    while (world.chain.claimOn(contract) == null) {
+      assertThat(world.chain.balance(ALICE).bonded()).isZero();
+      world.run(1);
+    }
+    assertThat(world.chain.claimOn(contract)).matches(Status.Contract::isFrozen);
+    assertThat(world.chain.balance(ALICE).feesPaid()).isZero();
+    wake();
+    audit();
+  }
+
+  @Test
+  void anEndSignsNothingUnderANoticeThatItCannotAnswer() {
+    proposeUnderANotice(false);
+  }
+
+  @Test
+  void norOnceItHasRestartedInThatWindow() {
+    proposeUnderANotice(true);
+  }
+
+  private void proposeUnderANotice(boolean restarts) {
+    Hash contract = scene.open(LIFE);
+    long held = scene.view(ALICE, contract).version().number();
+    world.host(BOB).kill();
+    giveNotice(BOB, contract, 9);
+    world.run(2);
+    if (restarts) {
+      scene.restart(ALICE);
+    }
+    ContractVersion was = scene.view(ALICE, contract).version();
+    var next = new ContractVersion(contract, held + 1, held, was.lease(), false, 0, was.state());
+    var signature = Stamps.keyOf(BOB).sign(next.digest(world.network.id()));
+    world.run(1);
+    world.wires.deliver(
+        new Wires.Letter(
+            BOB,
+            ALICE,
+            new ContractMessage.Propose(0, new Proposal<>(next, List.of(), signature))));
+    world.run(1);
+    assertThat(scene.view(ALICE, contract).version()).isEqualTo(was);
+  }
+
+  @Test
+  void anEndThatReadsALapsedNoticeLateGoesOn() {
+    Hash contract = scene.open(LIFE);
+    world.host(ALICE).getsEveryBlock = true;
+    world.host(ALICE).keepers.watching = false;
+    world.host(BOB).keepers.watching = false;
+    world.host(BOB).kill();
+    world.host(ALICE).pause((WINDOW / 2 + 1) * Clock.BLOCK);
+    giveNotice(BOB, contract, 1);
+    world.run(2 * WINDOW);
+    wake();
+    scene.done(scene.pay(ALICE, contract, 500));
+    assertNobodyHeardOfADispute();
+    assertThat(world.chain.balance(ALICE).feesPaid()).isZero();
+    audit();
+  }
+
+  @Test
+  void noticesThatAwaitNothingKeepNoOtherOut() {
+    Hash contract = scene.open(LIFE);
+    giveNotice(BOB, contract, 0);
+    world.run(2);
+    scene.done(scene.pay(ALICE, contract, 500));
+    assertThat(world.chain.ledger.contract(contract)).matches(status -> status.window() != null);
+    giveNotice(ALICE, contract, 99);
+    switchOffFor(WINDOW + 1);
+    assertThat(world.chain.claimOn(contract)).isNotNull().matches(Status.Contract::isFrozen);
+    wake();
+    audit();
+  }
+
+  @Test
+  void noCrashDuringASettlementLeavesANotice() {
+    boolean crashed = true;
+    for (int effects = 0; crashed; effects++) {
+      Scene one = new Scene(1, 40, false, 240 * WINDOW);
+      Hash contract = one.open(LIFE);
+      Host alice = one.world.host(ALICE);
+      one.world.run(WINDOW);
+      alice.crashAfter(effects, Clock.BLOCK);
+      one.clients.ask(ALICE, new Command.Settle(contract, 0L));
+      one.world.run(3 * WINDOW);
+      crashed = !alice.spare();
+      assertThat(alice.keepers.notices.saved()).as("after %d effects", effects).isEmpty();
+    }
+  }
+
+  private void giveNotice(int sender, Hash contract, long awaited) {
+    var due = new Item.Notice.Due(world.height(), List.of());
+    var notice = new Item.ContractNotice(scene.view(sender, contract).terms(), null, awaited, due);
+    assertThat(world.chain.submitNow(sender, notice)).isNull();
+  }
+
+  private void assertNobodyHeardOfADispute() {
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(world.host(end).events())
+          .noneMatch(event -> event.kind() == Event.Kind.CONTRACT_DISPUTED);
+    }
   }
 
   @Test
@@ -162,9 +307,8 @@ class NoticesTest {
     }
 
     assertThat(world.host(ALICE).leases()).noneMatch(lease -> isHandedOff(lease.address()));
+    assertNobodyHeardOfADispute();
     for (int end : List.of(ALICE, BOB)) {
-      assertThat(world.host(end).events())
-          .noneMatch(event -> event.kind() == Event.Kind.CONTRACT_DISPUTED);
       assertThat(world.chain.balance(end).bondsLost()).isZero();
     }
   }

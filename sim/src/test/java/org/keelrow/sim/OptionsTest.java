@@ -15,6 +15,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -313,6 +316,42 @@ class OptionsTest {
     scene.done(payment);
     world.run(OPTION);
     assertThat(scene.transactions()).isZero();
+  }
+
+  @Test
+  void theKeepersOfAStalledEndDecideItsStepAndItClaimsNothingMore() {
+    for (int stall = OPTION + 3; stall <= 2 * OPTION; stall++) {
+      for (boolean accepted : List.of(false, true)) {
+        new OptionsTest().stallWithKeepersOn(stall, accepted);
+      }
+    }
+  }
+
+  private void stallWithKeepersOn(int blocks, boolean accepted) {
+    Hash contract = scene.open(LIFE);
+    Class<?> lost = accepted ? ContractMessage.Accept.class : ContractMessage.Propose.class;
+    world.wires.gates.add(letter -> !lost.isInstance(letter.message()));
+    world.chain.readers.add(
+        sent ->
+            assertThat(sent instanceof Tx tx ? tx.items() : List.<Item>of())
+                .as("after a stall of %d blocks", blocks)
+                .noneMatch(Item.ClaimContract.class::isInstance));
+    Clients.Request payment = scene.pay(ALICE, contract, 500_00);
+    world.run(1);
+    world.host(ALICE).getsEveryBlock = true;
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + blocks * Clock.BLOCK;
+    world.runUntil(
+        OPTION + WINDOW + 3,
+        () ->
+            world.chain.ledger.contract(contract) instanceof Status.Contract status
+                && status.window() == null);
+    assertThat(world.chain.ledger.contract(contract))
+        .matches(status -> status.window() == null && status.isFrozen() != accepted);
+    assertThat(scene.ended(payment).outcome instanceof Reply.Done).isEqualTo(accepted);
+    world.wires.gates.clear();
+    world.run(OPTION);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    assertThat(scene.gain(BOB, contract)).isEqualTo(accepted ? -500_00 : 0);
   }
 
   @Test

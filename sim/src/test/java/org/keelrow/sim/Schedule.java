@@ -83,6 +83,9 @@ final class Schedule {
     cashOut.awaitVerdicts();
     catchUp();
     kept.checkAllAreShown();
+    for (Host host : world.honest()) {
+      Check.PROGRESS.that(host.keepers.notices.saved().isEmpty(), "%s has left a notice", host);
+    }
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
     new Audit(world, clients).run();

@@ -574,7 +574,7 @@ public sealed interface Item extends Writable {
   /**
    * Freezes a contract, unless someone shows that a step has been decided.
    *
-   * @param awaited the lowest number of a version that shows that
+   * @param awaited the lowest number of a version that shows that, or {@link #INQUIRY}
    */
   record ContractNotice(
       ContractTerms terms,
@@ -582,6 +582,9 @@ public sealed interface Item extends Writable {
       long awaited,
       Notice.Due due)
       implements Notice {
+    /** Such a notice only has the latest version shown, and never freezes the contract. */
+    public static final long INQUIRY = 0;
+
     static final int TAG = 23;
 
     @Override
@@ -594,9 +597,12 @@ public sealed interface Item extends Writable {
    * Hands a lease off from its sender's hop at the end of a window, unless someone shows CLOSED.
    *
    * @param leftBy if not 0, the ledger must show the contract frozen, or else at a version of this
-   *     number or above that does not need the lease
+   *     number or above that does not need the lease. After an inquiry any number will do
    */
   record LeaseNotice(LeaseTerms terms, long leftBy, Notice.Due due) implements Notice {
+    /** No version has this number, so only an inquiry or a freeze lets the notice in. */
+    public static final long ON_INQUIRY = 1L << 62;
+
     static final int TAG = 24;
 
     @Override

@@ -55,7 +55,8 @@ public sealed interface Status extends Writable
       case 4 -> Lease.read(in, false);
       case 5 -> Contract.read(in, false);
       case Contract.THAWABLE -> Contract.read(in, true);
-      case Contract.NOTICED -> Contract.read(in, true).with(new Noticed(in.count(), in.count()));
+      case Contract.NOTICED ->
+          Contract.read(in, true).with(new Noticed(in.count(), in.count(), in.count()));
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
@@ -456,9 +457,15 @@ public sealed interface Status extends Writable
    * What notices have done to a contract that is still unclaimed.
    *
    * @param floor the number that its last thaw gave, or 0. What is shown may now be higher
-   * @param awaited the lowest number that ends the last notice's window with no freeze
+   * @param awaited the lowest number that ends the last notice's window with no freeze, or 0 if
+   *     that was an inquiry
+   * @param inquiredAt the height of the last inquiry, or 0
    */
-  record Noticed(long floor, long awaited) {}
+  record Noticed(long floor, long awaited, long inquiredAt) {
+    public boolean mayFreeze() {
+      return awaited != Item.ContractNotice.INQUIRY;
+    }
+  }
 
   /**
    * A contract that has been claimed. It is frozen once its window has ended, until a thaw.
@@ -541,7 +548,7 @@ public sealed interface Status extends Writable
         out.count(claimedAt).flag(bondLost).flag(thawed);
       }
       if (noticed != null) {
-        out.count(noticed.floor()).count(noticed.awaited());
+        out.count(noticed.floor()).count(noticed.awaited()).count(noticed.inquiredAt());
       }
     }
   }

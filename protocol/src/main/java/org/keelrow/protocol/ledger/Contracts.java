@@ -84,12 +84,26 @@ final class Contracts {
     return opening(sender, item.terms(), shown, item.version(), null, height);
   }
 
+  /** One that may freeze takes an inquiry's place, or the other end could keep it out. */
   Plan notice(int sender, Item.ContractNotice item, long height) {
     ContractVersion shown = toShow(sender, item.terms(), item.version());
-    Refusal.ALREADY_DONE.unless(shown.number() < item.awaited(), "that step has been decided");
     Held held = find(shown.contract());
-    Refusal.ALREADY_DONE.unless(held == null || held.status.window() == null, "a notice is open");
-    var noticed = new Status.Noticed(held == null ? 0 : held.status.floor(), item.awaited());
+    Status.Noticed last = held == null ? null : held.status.noticed();
+    boolean isInquiry = item.awaited() == Item.ContractNotice.INQUIRY;
+    long inquiredAt = last == null ? 0 : last.inquiredAt();
+    Refusal.ALREADY_DONE.unless(
+        isInquiry ? inquiredAt < item.due().height() : shown.number() < item.awaited(),
+        "that step has been decided");
+    Refusal.ALREADY_DONE.unless(
+        held == null
+            || held.status.window() == null
+            || (!isInquiry && last != null && !last.mayFreeze()),
+        "a notice is open");
+    var noticed =
+        new Status.Noticed(
+            held == null ? 0 : held.status.floor(),
+            item.awaited(),
+            isInquiry ? height : inquiredAt);
     return opening(sender, item.terms(), shown, item.version(), noticed, height);
   }
 
@@ -139,7 +153,8 @@ final class Contracts {
   void show(Cosigned<ContractVersion> version) {
     Held held = get(version.body().contract());
     Status.Noticed noticed = held.status.noticed();
-    boolean lapses = noticed != null && version.body().number() >= noticed.awaited();
+    boolean lapses =
+        noticed != null && noticed.mayFreeze() && version.body().number() >= noticed.awaited();
     if (lapses) {
       disputes.end(held.status.address());
     }
@@ -166,11 +181,16 @@ final class Contracts {
         noticed);
   }
 
-  void freeze(Hash address) {
+  void endWindow(Hash address) {
     Held held = get(address);
     Dispute claim = requireNonNull(disputes.find(address));
     disputes.end(address);
     Status.Contract was = held.status;
+    if (was.noticed() != null && !was.noticed().mayFreeze()) {
+      save(held.terms, showing(held.terms, was.shown(), null, was.noticed()), held.signed);
+      return;
+    }
+
     boolean thaws = accounts.directory().edition().hasThaws();
     long claimedAt = thaws ? claim.window().opened() : 0;
     boolean bondLost = thaws && claim.forfeit();

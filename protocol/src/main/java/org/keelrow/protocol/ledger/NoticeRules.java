@@ -1,6 +1,7 @@
 package org.keelrow.protocol.ledger;
 
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -35,8 +36,12 @@ final class NoticeRules {
       return false;
     }
     ContractVersion shown = held.status().shown();
+    boolean inquired =
+        held.status().window() == null
+            && held.status().noticed() instanceof Status.Noticed noticed
+            && noticed.inquiredAt() >= notice.due().height();
     return held.status().isFrozen()
-        || (shown.number() >= notice.leftBy()
+        || ((inquired || shown.number() >= notice.leftBy())
             && (shown.settled() || !shown.lease().equals(notice.terms().address())));
   }
 }

@@ -190,7 +190,7 @@ final class State {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
         case LONE_WITHDRAWAL -> channels.payWithdrawal(Dispute.channelOf(dispute.key()));
-        case CONTRACT, CONTRACT_NOTICE -> contracts.freeze(dispute.key());
+        case CONTRACT, CONTRACT_NOTICE -> contracts.endWindow(dispute.key());
         case LEASE_NOTICE -> leases.endNotice(dispute.key(), (int) dispute.claimed(), height);
         case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.decide(dispute.key());
       }

@@ -100,7 +100,7 @@ final class CollateralAlerts {
       List<Write> page =
           Records.page(c.saved, Records.prefix(c.account, Records.Kind.CONTRACT), unread, most + 1);
       byte[] next = page.size() > most ? page.removeLast().key() : null;
-      page.forEach(record -> look(Views.address(record.key()), record.value()));
+      page.forEach(record -> look(Records.address(record.key()), record.value()));
       unread = next;
     }
     for (int i = 0; i < most && !due.isEmpty(); i++) {

@@ -58,14 +58,14 @@ public record Packable(List<Write> records, List<Event> events, long since, long
         case LEASE ->
             ofLease(
                 record,
-                EndedLeases.horizonOf(Records.account(key), Views.address(key), value, params));
+                EndedLeases.horizonOf(Records.account(key), Records.address(key), value, params));
         case CONTRACT ->
             ofContract(
                 record,
                 EndedContract.in(
                     live,
                     Records.account(key),
-                    Views.address(key),
+                    Records.address(key),
                     value,
                     rules,
                     new Margins(params)));

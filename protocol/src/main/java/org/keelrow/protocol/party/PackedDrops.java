@@ -37,7 +37,7 @@ record PackedDrops(MachineContext c, Router machines) {
   private boolean mayGo(Write record) {
     return isUnchanged(record)
         && (Records.kind(record.key()) != Records.Kind.LEASE
-            || machines.leases.mayLeave(Views.address(record.key())));
+            || machines.leases.mayLeave(Records.address(record.key())));
   }
 
   /** A record that is in memory may have a change that is not saved yet. */
@@ -48,8 +48,8 @@ record PackedDrops(MachineContext c, Router machines) {
       case REQUEST ->
           c.requests.table.peek(ByteBuffer.wrap(Records.id(key)).getLong()) == null
               && isStored(record);
-      case CONTRACT -> !machines.contracts.isInMemory(Views.address(key)) && isStored(record);
-      case LEASE -> !machines.leases.isInMemory(Views.address(key)) && isStored(record);
+      case CONTRACT -> !machines.contracts.isInMemory(Records.address(key)) && isStored(record);
+      case LEASE -> !machines.leases.isInMemory(Records.address(key)) && isStored(record);
       default -> false;
     };
   }

@@ -94,6 +94,10 @@ public final class Party {
     } else {
       machines.restore(setup.store(), c.account);
     }
+
+    // A crash may have come between what ended the need for a notice and its deletion.
+    c.outbox.noticed().forEach(machines.contracts::wakeNow);
+    c.outbox.noticed().forEach(machines.leases::wakeNow);
   }
 
   /** Every block, in order, with the statuses whose accounts include this party. */

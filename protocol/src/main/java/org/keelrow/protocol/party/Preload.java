@@ -50,7 +50,7 @@ public final class Preload {
     for (int account : Records.accounts(store)) {
       for (Records.Kind kind : List.of(Records.Kind.LEASE, Records.Kind.CONTRACT)) {
         RecordIndex<?> index = of(account).of(kind);
-        Router.scan(store, account, kind, (key, value) -> index.add(Views.address(key), value));
+        Router.scan(store, account, kind, (key, value) -> index.add(Records.address(key), value));
       }
       Router.scan(store, account, Records.Kind.CHANNEL, of(account).slots::putChannel);
       of(account).slots.rehash();
@@ -108,6 +108,6 @@ public final class Preload {
                 new Indexed(
                     Records.account(key),
                     kind == Records.Kind.TERMS ? Records.Kind.CONTRACT : kind,
-                    Views.address(key)));
+                    Records.address(key)));
   }
 }

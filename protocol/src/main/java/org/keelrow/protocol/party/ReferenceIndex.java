@@ -85,7 +85,7 @@ public final class ReferenceIndex {
       String reference = ContractRecord.referenceIn(terms);
       if (!reference.isEmpty()) {
         synchronized (book.entries) {
-          book.entries.add(entry(Views.address(key), reference));
+          book.entries.add(entry(Records.address(key), reference));
         }
       }
     }

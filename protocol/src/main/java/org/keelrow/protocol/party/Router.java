@@ -59,13 +59,13 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
         store,
         party,
         Records.Kind.LEASE,
-        (key, value) -> leases.restore(Views.address(key), value));
+        (key, value) -> leases.restore(Records.address(key), value));
     channels.onLeasesRestored();
     scan(
         store,
         party,
         Records.Kind.CONTRACT,
-        (key, value) -> contracts.restore(Views.address(key), value));
+        (key, value) -> contracts.restore(Records.address(key), value));
   }
 
   /** The same, reading only what a standby has left to it. */

@@ -155,7 +155,7 @@ public final class Views {
         Records.Kind.LEASE,
         from.encode(),
         (key, value) -> {
-          LeaseView lease = reader.view(address(key), value);
+          LeaseView lease = reader.view(Records.address(key), value);
           return lease == null || visitor.test(lease);
         });
   }
@@ -165,7 +165,7 @@ public final class Views {
         Records.Kind.CONTRACT,
         from.encode(),
         (key, value) -> {
-          ContractView contract = contractIn(address(key), value);
+          ContractView contract = contractIn(Records.address(key), value);
           return contract == null || visitor.test(contract);
         });
   }
@@ -179,10 +179,10 @@ public final class Views {
             Records.Kind.CONTRACT,
             (start.compareTo(from) > 0 ? start : from).encode(),
             (key, value) -> {
-              if (!ReferenceIndex.hasStart(address(key), start)) {
+              if (!ReferenceIndex.hasStart(Records.address(key), start)) {
                 return false;
               }
-              ContractView contract = contractIn(address(key), value);
+              ContractView contract = contractIn(Records.address(key), value);
               wanted[0] =
                   contract == null
                       || !Labels.match(contract.reference(), reference)
@@ -223,10 +223,6 @@ public final class Views {
         .filter(backBy -> backBy > 0)
         .max()
         .orElse(height);
-  }
-
-  static Hash address(byte[] key) {
-    return Hash.read(new In(Records.id(key)));
   }
 
   private @Nullable ContractView contractIn(Hash address, byte[] value) {

@@ -245,4 +245,9 @@ public final class Records {
     Malformed.unless(answer == null || kind.isInstance(answer), "an answer of the wrong kind");
     return kind.cast(answer);
   }
+
+  /** The id of a record that a contract or lease has. */
+  public static Hash address(byte[] key) {
+    return Hash.read(new In(id(key)));
+  }
 }

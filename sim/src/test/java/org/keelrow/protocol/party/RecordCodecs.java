@@ -24,8 +24,8 @@ public final class RecordCodecs {
     return switch (kindOf(key)) {
       case PARTY -> PartyState.load(holding(value), account).encode();
       case CHANNEL -> ChannelCodec.recode(account, value);
-      case LEASE -> LeaseCodec.recode(account, Views.address(key), value, params);
-      case CONTRACT -> ContractCodec.recode(others, account, Views.address(key), value);
+      case LEASE -> LeaseCodec.recode(account, Records.address(key), value, params);
+      case CONTRACT -> ContractCodec.recode(others, account, Records.address(key), value);
       case TERMS -> ContractCodec.recodeTerms(value);
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
@@ -40,14 +40,14 @@ public final class RecordCodecs {
   /** A lease's record as releases wrote it that kept no list of unfinished renewals. */
   public static byte[] withoutUnfinishedRenewals(byte[] key, byte[] value, Params params) {
     return LeaseCodec.withoutUnfinishedRenewals(
-        Records.account(key), Views.address(key), value, params);
+        Records.account(key), Records.address(key), value, params);
   }
 
   /**
    * A lease's record as releases wrote it that noted no reference, nor which version added a proxy.
    */
   public static byte[] withUndatedProxies(byte[] key, byte[] value, Params params) {
-    return LeaseCodec.withUndatedProxies(Records.account(key), Views.address(key), value, params);
+    return LeaseCodec.withUndatedProxies(Records.account(key), Records.address(key), value, params);
   }
 
   public static Records.Kind kindOf(byte[] key) {

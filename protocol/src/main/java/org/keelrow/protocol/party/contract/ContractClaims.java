@@ -24,6 +24,8 @@ final class ContractClaims {
       return;
     }
     contract.inFlight.notice = status.thawed() && status.window() != null ? status : null;
+    contract.inFlight.leasesBehind |= contract.inFlight.isHaltedByANotice;
+    contract.inFlight.isHaltedByANotice = false;
     // Only a thaw changes a frozen contract, and this end has signed nothing above its floor.
     if (contract.dispute() instanceof Dispute.Frozen(Status.Contract was, _)
         && c.directory.edition().hasThaws()
@@ -35,7 +37,7 @@ final class ContractClaims {
         claim(c, contract, ALONE);
       }
       if (status.noticed() != null) {
-        onNotice(c, contract, status, status.noticed().awaited());
+        onNotice(c, contract, status, status.noticed());
       }
       return;
     }
@@ -60,13 +62,15 @@ final class ContractClaims {
 
   /**
    * An end goes on through a notice that it can answer in good time, since that will lapse. Any
-   * other may freeze the contract, so the end signs nothing more.
+   * other may freeze the contract, so the end signs nothing while it is open. It needs no claim of
+   * its own for that.
    */
   private static void onNotice(
-      ContractContext c, ContractState contract, Status.Contract status, long awaited) {
+      ContractContext c, ContractState contract, Status.Contract status, Status.Noticed noticed) {
+    contract.markReady();
     Status.Window window = status.window();
     if (window == null) {
-      Proposal<ContractVersion, Step> signed = contract.versions.awaited(awaited);
+      Proposal<ContractVersion, Step> signed = contract.versions.awaited(status.shown().number());
       if (!contract.isDisputed()
           && signed != null
           && signed.version().equals(status.shown())
@@ -78,10 +82,10 @@ final class ContractClaims {
       return;
     }
     answer(c, contract);
-    contract.markReady();
-    if (!contract.isSaved(awaited) || c.height() > window.opened() + c.margins.window() / 3) {
-      claim(c, contract, "a signed step was not decided in time");
-    }
+    contract.inFlight.isHaltedByANotice =
+        noticed.mayFreeze()
+            && (!contract.isSaved(noticed.awaited())
+                || c.height() > window.opened() + c.margins.window() / 3);
   }
 
   /** Decides to freeze the contract, unless it is claimed already. */

@@ -72,6 +72,9 @@ final class ContractInFlight {
   /** Its status while a notice's window is open. */
   Status.@Nullable Contract notice;
 
+  /** Whether that notice may freeze it. */
+  boolean isHaltedByANotice;
+
   /** Its rules, once they have been asked anything. */
   @Nullable ContractRules rules;
 

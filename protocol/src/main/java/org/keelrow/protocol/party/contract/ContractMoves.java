@@ -84,7 +84,7 @@ final class ContractMoves {
       contract.routing.finish();
       contract.inFlight.leasesBehind = true;
     }
-    if (move == null || contract.side != Side.FIRST || contract.isDisputed()) {
+    if (move == null || contract.side != Side.FIRST || contract.isHalted()) {
       return;
     }
     Hash trying = contract.routing.candidate();

@@ -18,23 +18,16 @@ import org.keelrow.protocol.party.seam.LeaseFacts;
 final class ContractNotices {
   private ContractNotices() {}
 
-  static boolean mayBeLeft(ContractState contract) {
-    return !contract.versions.pending().isEmpty()
-        || !contract.overtaken().isEmpty()
-        || contract.routing.candidate() != null
-        || hasASpareLease(contract);
-  }
-
   static void advance(ContractContext c, ContractState contract) {
     if (contract.isDisputed() && !contract.isFrozen()) {
       return;
     }
-    OptionalLong ownTurn = claimedAt(c, contract);
-    if (ownTurn.isPresent()) {
-      contract.leaveNotices(
-          c, contract.address, of(c, contract, c.outbox.dueAfter(ownTurn.getAsLong())));
-    } else if (!isBeingDecided(contract)) {
-      contract.leaveNotices(c, contract.address, List.of());
+    List<Item.Notice> notices = new ArrayList<>();
+    claimedAt(c, contract)
+        .ifPresent(ownTurn -> addForWhatIsSigned(c, contract, c.outbox.dueAfter(ownTurn), notices));
+    addForAnUnsignedMove(c, contract, notices);
+    if (!notices.isEmpty() || !isBeingDecided(contract)) {
+      contract.leaveNotices(c, contract.address, notices);
     }
   }
 
@@ -48,7 +41,7 @@ final class ContractNotices {
     return contract.funding.leases().size() > (contract.versions.held().settled() ? 0 : 1);
   }
 
-  /** When this end would go to the ledger for a step under way, if it ever would. */
+  /** When this end would go to the ledger for a step that it has signed, if it ever would. */
   private static OptionalLong claimedAt(ContractContext c, ContractState contract) {
     if (!contract.versions.pending().isEmpty() && contract.waits.signedAt().isPresent()) {
       return OptionalLong.of(contract.waits.signedAt().getAsLong() + c.margins.optionWait());
@@ -59,28 +52,47 @@ final class ContractNotices {
         return OptionalLong.of(c.lease(lease).terms().armBy() + c.margins.stakeWait());
       }
     }
-    // A move that waits to be signed already pays for its lease, once that has armed.
-    LeaseFacts next = contract.routing.candidate() instanceof Hash one ? c.port.lease(one) : null;
-    return next != null && (next.mayBack() || next.mayBackOnceSaved())
-        ? OptionalLong.of(next.terms().armBy() + c.margins.stakeWait())
-        : OptionalLong.empty();
+    return OptionalLong.empty();
   }
 
-  private static List<Item.Notice> of(
-      ContractContext c, ContractState contract, Item.Notice.Due due) {
-    var pending = contract.versions.pending();
-    long awaited =
-        pending.isEmpty() ? contract.heldRank() + 1 : pending.getLast().version().number();
-    var shown = contract.shownAnswer() instanceof Answer.OnContract on ? on.version() : null;
-    List<Item.Notice> notices = new ArrayList<>();
-    notices.add(new Item.ContractNotice(contract.terms, shown, awaited, due));
+  private static void addForWhatIsSigned(
+      ContractContext c, ContractState contract, Item.Notice.Due due, List<Item.Notice> notices) {
+    long awaited = contract.versions.pending().getLast().version().number();
+    notices.add(onContract(contract, awaited, due));
+
     // Which lease is no longer needed depends on how the step is decided.
-    if (contract.routing.candidate() != null
-        || contract.versions.anyPending(step -> step.kind() != Step.Kind.APPLY)) {
+    if (contract.versions.anyPending(step -> step.kind() != Step.Kind.APPLY)) {
       for (Hash lease : contract.funding.leases()) {
-        notices.add(new Item.LeaseNotice(c.lease(lease).terms(), awaited, due));
+        if (!isForAnUnsignedMove(contract, lease)) {
+          notices.add(new Item.LeaseNotice(c.lease(lease).terms(), awaited, due));
+        }
       }
     }
-    return notices;
+  }
+
+  /**
+   * Its lease earns interest once it has armed. No version need ever follow, so a notice that
+   * awaited one could not be undone.
+   */
+  private static void addForAnUnsignedMove(
+      ContractContext c, ContractState contract, List<Item.Notice> notices) {
+    if (contract.routing.candidate() instanceof Hash address
+        && isForAnUnsignedMove(contract, address)
+        && c.port.lease(address) instanceof LeaseFacts next
+        && (next.mayBack() || next.mayBackOnceSaved())) {
+      Item.Notice.Due due = c.outbox.dueAfter(next.terms().armBy() + c.margins.stakeWait());
+      notices.add(onContract(contract, Item.ContractNotice.INQUIRY, due));
+      notices.add(new Item.LeaseNotice(next.terms(), Item.LeaseNotice.ON_INQUIRY, due));
+    }
+  }
+
+  private static boolean isForAnUnsignedMove(ContractState contract, Hash lease) {
+    return lease.equals(contract.routing.candidate())
+        && !contract.versions.anyPending(step -> step.lease().equals(lease));
+  }
+
+  private static Item.Notice onContract(ContractState contract, long awaited, Item.Notice.Due due) {
+    var shown = contract.shownAnswer() instanceof Answer.OnContract on ? on.version() : null;
+    return new Item.ContractNotice(contract.terms, shown, awaited, due);
   }
 }

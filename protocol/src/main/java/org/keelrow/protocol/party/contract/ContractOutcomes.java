@@ -155,7 +155,7 @@ final class ContractOutcomes {
     long shown = status == null ? -1 : status.shown().number();
     if (contract.thaws.undid(number) && reply instanceof Reply.Done) {
       return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
-    } else if (!contract.isDisputed() || shown >= number) {
+    } else if (!contract.isHalted() || shown >= number) {
       return reply;
     } else if (!contract.isFrozen()) {
       return null;

@@ -227,9 +227,6 @@ public final class ContractRecord {
             changedIn,
             reason);
     contract.restore(unshown);
-    if (ContractNotices.mayBeLeft(contract)) {
-      contract.restoreNotices();
-    }
     contract.restoreFirstVisit(firstVisit);
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));

@@ -151,7 +151,7 @@ final class ContractRepeats {
         throw request.failed().code().because(request.failed().detail());
       }
       replyLater(contract, id, mark, contract.versions.held().number(), request.failed());
-    } else if (overtaken != null && contract.isDisputed()) {
+    } else if (overtaken != null && contract.isHalted()) {
       // A restart has emptied the queue. The version that stands will decide it.
       contract.inFlight.queue.putIfAbsent(stepId, overtaken);
     } else {

@@ -160,6 +160,11 @@ final class ContractState extends Defended {
     return !(dispute instanceof Dispute.None);
   }
 
+  /** Whether a freeze has come or may be coming, so that no version is signed or comes to count. */
+  boolean isHalted() {
+    return isDisputed() || inFlight.isHaltedByANotice;
+  }
+
   boolean isFrozen() {
     return dispute instanceof Dispute.Frozen;
   }
@@ -171,12 +176,12 @@ final class ContractState extends Defended {
 
   /** Rule 3: whether this end may act on that. */
   boolean counts() {
-    return !isDisputed() && isFundingSaved();
+    return !isHalted() && isFundingSaved();
   }
 
   /** Rule 7. Nor is anything signed above a settled version, on which rule 6 relies. */
   boolean maySign() {
-    return !isDisputed() && !versions.held().settled();
+    return !isHalted() && !versions.held().settled();
   }
 
   /** The version that stood, or until a freeze the held one. */
@@ -272,7 +277,7 @@ final class ContractState extends Defended {
 
   /** Forgets the overtaken proposals that a saved version has killed. */
   void forgetOvertaken() {
-    if (!overtaken.isEmpty() && !isDisputed()) {
+    if (!overtaken.isEmpty() && !isHalted()) {
       overtaken =
           overtaken.stream().filter(signed -> !isSaved(signed.version().number() + 1)).toList();
       saveWithTheNextChange();

@@ -61,7 +61,7 @@ final class ContractVersions {
     // After a claim it cannot count. Left pending, its steps are decided by the version that
     // stands.
     if (mine != null
-        && !contract.isDisputed()
+        && !contract.isHalted()
         && HeldProposals.mayLeave(c, mine.version())
         && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();

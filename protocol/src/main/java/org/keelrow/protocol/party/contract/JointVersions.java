@@ -149,7 +149,7 @@ final class JointVersions {
     ContractInFlight inFlight = contract.inFlight;
     Versions<ContractVersion, Step> versions = contract.versions;
     if (inFlight.toCountersign > 0 && c.batches.isSaved(inFlight.draftedIn)) {
-      if (inFlight.toCountersign == contract.heldRank() && !contract.isDisputed()) {
+      if (inFlight.toCountersign == contract.heldRank() && !contract.isHalted()) {
         var early = new ContractMessage.Countersign(versions.held(), versions.ownSignature());
         c.outbox.send(contract.peer(), early, true);
       }
@@ -159,7 +159,11 @@ final class JointVersions {
       inFlight.remindAt = c.margins.resend(contract.recent.all().getLast().height(), c.height());
       remind(c, contract);
     }
-    if (repeat && versions.draft() != null && versions.pending().isEmpty() && contract.isLive()) {
+    if (repeat
+        && versions.draft() != null
+        && versions.pending().isEmpty()
+        && contract.isLive()
+        && contract.maySign()) {
       ContractVersions.propose(c, contract, true);
     }
   }
@@ -185,6 +189,7 @@ final class JointVersions {
       ContractContext c, ContractState contract, long number, List<Step> steps) {
     return c.directory.edition().hasJointVersions()
         && contract.isLive()
+        && contract.maySign()
         && !contract.asks.hasOpen()
         && contract.versions.pending().isEmpty()
         && number <= contract.heldRank() + 2

@@ -57,7 +57,7 @@ final class StepEvents {
     long shown = status == null ? -1 : status.shown().number();
     int decided = 0;
     for (Untold next : contract.untold.all()) {
-      if (shown >= next.version() || (!contract.isDisputed() && contract.isSaved(next.version()))) {
+      if (shown >= next.version() || (!contract.isHalted() && contract.isSaved(next.version()))) {
         note(c, contract, next);
       } else if (!contract.isFrozen()) {
         break;

@@ -26,8 +26,8 @@ public abstract class Defended extends Stored {
   /** No version up to this rank waits for a save. */
   private transient long savedRank;
 
-  /** What its keepers have been left. Null if an earlier run or reading may have left them any. */
-  private transient @Nullable List<Item.Notice> notices = List.of();
+  /** What its keepers have been left since it was read. */
+  private transient List<Item.Notice> notices = List.of();
 
   /** The best complete version with its signatures, which the party itself claims and answers. */
   public abstract @Nullable Answer answer();
@@ -59,14 +59,11 @@ public abstract class Defended extends Stored {
     savedRank = rankOnceSaved();
   }
 
-  /** For a record that has just been read, in a state in which its keepers may have notices. */
-  public final void restoreNotices() {
-    notices = null;
-  }
-
   /** Leaves its keepers these in place of any others. */
   public final void leaveNotices(MachineContext c, Hash address, List<Item.Notice> wanted) {
-    if (!wanted.equals(notices) && c.directory.edition().hasNotices()) {
+    boolean differ =
+        wanted.isEmpty() ? c.outbox.noticed().contains(address) : !wanted.equals(notices);
+    if (differ && c.directory.edition().hasNotices()) {
       notices = wanted;
       c.outbox.leaveWithKeepers(address, wanted, c.margins.noticeLife());
     }

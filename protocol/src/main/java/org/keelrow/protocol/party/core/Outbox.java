@@ -3,8 +3,10 @@ package org.keelrow.protocol.party.core;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.ChannelEnds;
@@ -18,6 +20,7 @@ import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Notices;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /** Collects a party's sends, submissions and replies until the next flush. */
@@ -41,6 +44,7 @@ public final class Outbox {
   private List<Effects.Answered> replies = List.of();
   private List<Effects.Answered> confirmations = List.of();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
+  private final Set<Hash> noticed = new LinkedHashSet<>();
   private List<Ranked> fast = List.of();
   private int waiting;
   private long waitingSince = Long.MAX_VALUE;
@@ -49,6 +53,8 @@ public final class Outbox {
   Outbox(Setup setup, Breaches breaches) {
     this.breaches = breaches;
     this.setup = setup;
+    byte[] prefix = Records.prefix(setup.account(), Records.Kind.NOTICES);
+    setup.store().scan(prefix, prefix, (key, _) -> noticed.add(Records.address(key)));
   }
 
   public void send(int to, Message message) {
@@ -79,6 +85,16 @@ public final class Outbox {
                         List.of(one)))
             .toList();
     write(Notices.write(setup.account(), subject, signed));
+    if (signed.isEmpty()) {
+      noticed.remove(subject);
+    } else {
+      noticed.add(subject);
+    }
+  }
+
+  /** The contracts and leases for which this run or an earlier one has left keepers any notices. */
+  public Set<Hash> noticed() {
+    return noticed;
   }
 
   /** For a notice that stands in for what this party would do at a height, if it were running. */

@@ -132,9 +132,6 @@ final class LeaseRecord {
             reason,
             reference);
     lease.restore(unshown);
-    if (SpareLeases.mayNeedANotice(lease)) {
-      lease.restoreNotices();
-    }
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;

@@ -68,7 +68,7 @@ final class SpareLeases {
     }
   }
 
-  static boolean mayNeedANotice(LeaseState lease) {
+  private static boolean mayNeedANotice(LeaseState lease) {
     return !lease.isHub()
         && lease.ending.isClosing()
         && lease.pot() == null
