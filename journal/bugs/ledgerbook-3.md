@@ -1,15 +1,14 @@
-# ledgerbook-3: A standby whose folder's disk is full says that it is ready, takes over, and fails every call
+# A standby whose folder's disk was full said that it was ready, took over, and failed every call
 
-**Found by** a model that tested real processes. It is open, and has no test yet.
+A model that tested real processes saw it once. `data` was on a volume of its own, and a token had been made since the standby was.
 
-**Status:** seen once, NOT repeated. Its control held.
+**Cause.** By reading, each check of a token tried to write the file `tokens`, and threw. Nothing watched the room outside `data`, where `tokens`,
+`audit-unsaved` and `blocks-seen` are.
 
-**Severity:** hang. **Takes:** `data` on a volume of its own, a full disk under the rest of the standby's folder (tmpfs), and a token made since the standby was.
+**Fix.** Since [ledgerbook-2](ledgerbook-2.md), a change to a token holds whether or not that file can be written. `disk_low` and `disk_full` now go by
+the fuller of the two disks. A standby with `disk_full` is not ready, so a switchover to it is refused, though it still replaces a copy that has
+stopped. A serving copy with `disk_full` gives way to a ready standby, as in [twin-3](twin-3.md).
 
-**Promise:** O21 (a process stops at its first failed write), T6, T8, O17.
+**Cost.** A node whose folder alone is full no longer answers `/ready` with 200.
 
-**Steps.** Add such a standby. Create a token. Fill the folder's disk. Switch over.
-
-**Got.** `status` said "ready to take over", with no `disk_full`. For 30 s after the switchover no transfer got `DONE`. At the new copy `GetNode`, `Execute` and `SwitchOver` then gave a bare HTTP 500 to the operator's token, so the operator cannot switch back.
-
-**Cause (by reading).** Every `Tokens.authenticate` runs `TokenRecords.applyOnce`, whose `Tokens.adopt` must write `tokens`. That throws, `caughtUp` stays false, and the process lives on. `DiskSpace` watches only `data`, though `tokens`, `audit-unsaved` and `blocks-seen` are outside it. With one disk for both, the standby exits as promised (tried).
+**Test.** `DiskSpaceTest.aNodesOwnFolderCountsAsWellAsItsData`.

@@ -145,7 +145,7 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
         runs,
         pid,
         "",
-        Stream.of(silence, DiskSpace.problem(config.data())).filter(Objects::nonNull).toList());
+        Stream.of(silence, DiskSpace.problem(config)).filter(Objects::nonNull).toList());
   }
 
   /** The last line that is not a frame of a stack trace names the root cause. */

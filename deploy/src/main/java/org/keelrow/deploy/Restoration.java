@@ -25,12 +25,13 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.ApiTls;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.NodeData;
 
 /** Turns a backup into a node's folder, which names nothing of the machine that it came from. */
 public record Restoration(Backup backup) {
   /**
-   * Makes the node's folder, whole or not at all. It has no data, so its first start takes all of
-   * its records from its keepers.
+   * Makes the node's folder, whole or not at all. Its first start takes all of its records from its
+   * keepers, and replaces any copy that serves.
    *
    * @param listen null for the address that it had
    * @param keysPassphrase what its keys are to be encrypted under, if anything
@@ -62,6 +63,7 @@ public record Restoration(Backup backup) {
                   PlainFiles.write(home.addedRules().resolve(name), bytes.bytes());
                 }
               });
+      new NodeData(made.data()).noteRestored();
       Files.move(made.folder(), home.folder(), ATOMIC_MOVE);
       PlainFiles.syncFolder(site.folder());
       return home;

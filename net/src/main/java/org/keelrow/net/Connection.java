@@ -39,6 +39,8 @@ public final class Connection {
   /** When bytes last came, if they have left a frame incomplete. */
   private volatile @Nullable Long midFrameNanos;
 
+  private volatile long heardNanos = System.nanoTime();
+
   /** What Netty holds. Used on the connection's thread only. */
   private int writingBytes;
 
@@ -107,7 +109,13 @@ public final class Connection {
   }
 
   void onRead(boolean midFrame) {
-    midFrameNanos = midFrame ? System.nanoTime() : null;
+    heardNanos = System.nanoTime();
+    midFrameNanos = midFrame ? heardNanos : null;
+  }
+
+  /** Whether anything has come within this time, even a keep-alive. */
+  public boolean wasHeard(Duration within) {
+    return System.nanoTime() - heardNanos < within.toNanos();
   }
 
   /** Whether a frame has begun to arrive, and more of it has come within this time. */

@@ -1,7 +1,7 @@
 package org.keelrow.net;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a process has room to write. */
@@ -15,9 +15,23 @@ public final class DiskSpace {
 
   private DiskSpace() {}
 
-  /** Null if the disk of this folder has room, or there is no such folder yet. */
-  public static @Nullable Problem problem(Path folder) {
-    return Files.exists(folder) ? problem(folder.toFile().getUsableSpace()) : null;
+  /** Null if its data has room, and so has the folder in which a node keeps its other files. */
+  public static @Nullable Problem problem(ProcessConfig process) {
+    return problem(freeBytes(process));
+  }
+
+  public static boolean isFull(ProcessConfig process) {
+    return freeBytes(process) < FULL_BYTES;
+  }
+
+  private static long freeBytes(ProcessConfig process) {
+    return Stream.concat(
+            Stream.of(process.data()),
+            Stream.ofNullable(process.node()).map(node -> node.tokens().resolveSibling(".")))
+        .filter(Files::exists)
+        .mapToLong(folder -> folder.toFile().getUsableSpace())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   static @Nullable Problem problem(long freeBytes) {

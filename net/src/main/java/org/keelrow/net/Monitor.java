@@ -65,7 +65,7 @@ public final class Monitor implements AutoCloseable {
    */
   public static Monitor start(ProcessConfig config, Problems problems, Consumer<Scrape> metrics) {
     Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
-    problems.watch(() -> DiskSpace.problem(config.data()));
+    problems.watch(() -> DiskSpace.problem(config));
     NetworkProblems.OF_PROCESS.reportTo(problems, config.listen());
     try {
       InetSocketAddress own = address.forListening();

@@ -25,6 +25,7 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.seen.SeenBlocks;
+import org.keelrow.net.DiskSpace;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;
@@ -119,6 +120,7 @@ public final class Node implements Host, AutoCloseable {
   private final NodeVitals vitals;
   private final StandbyView standbyView;
   private final StandingBy standingBy;
+  private final GivingWay givingWay;
   private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
   private volatile boolean resigned;
   private volatile Runnable configReader = () -> {};
@@ -233,8 +235,13 @@ public final class Node implements Host, AutoCloseable {
             () -> keepers,
             standbyView::isFresh,
             history::couldLead,
+            () -> !DiskSpace.isFull(config),
+            config.standby() == null
+                ? _ -> data.wasRestored()
+                : new Relief(data, cache, peers)::isDue,
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
+    this.givingWay = new GivingWay(this, saver, peers, tenure.backoff());
     useStandby(config.standby());
   }
 
@@ -298,6 +305,7 @@ public final class Node implements Host, AutoCloseable {
         var _ = new StartingWatch(cache, ledger, this::toLedger)) {
       attempts.untilAccepted(this::openLog);
     }
+    data.forgetRestored();
     bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
@@ -306,6 +314,7 @@ public final class Node implements Host, AutoCloseable {
     history.lead(saver.epoch());
     crew.start();
     tickLater(0);
+    peers.everySecond(givingWay::turn);
     if (standingBy.isPaired() && !standbyView.isCurrent()) {
       // Its replica may have been lost with the other copy. A longer wait would look like silence.
       ledger.useQuickestReplica().completeOnTimeout(null, 1, TimeUnit.SECONDS).get();

@@ -73,6 +73,19 @@ public record NodeData(Path folder) {
     }
   }
 
+  /** Has the node's next start replace any copy that is at work. */
+  public void noteRestored() {
+    PlainFiles.write(restoredFile(), new byte[0]);
+  }
+
+  boolean wasRestored() {
+    return Files.exists(restoredFile());
+  }
+
+  void forgetRestored() {
+    delete(restoredFile());
+  }
+
   Path records() {
     return folder.resolve("records");
   }
@@ -82,11 +95,19 @@ public record NodeData(Path folder) {
   }
 
   void forgetFenced() {
+    delete(fencedFile());
+  }
+
+  private static void delete(Path file) {
     try {
-      Files.deleteIfExists(fencedFile());
+      Files.deleteIfExists(file);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot delete " + fencedFile(), e);
+      throw new UncheckedIOException("cannot delete " + file, e);
     }
+  }
+
+  private Path restoredFile() {
+    return folder.resolve("restored");
   }
 
   private Path fencedFile() {

@@ -2,6 +2,7 @@ package org.keelrow.node;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Connection;
@@ -21,6 +22,9 @@ final class PairedPeer implements Peer {
 
   /** It dials a copy that is not connected, and shows a connection that has died in silence. */
   static final byte[] POKE = greeting(0);
+
+  /** Takes back a greeting or an invitation, since the copy that sent it has lost its keepers. */
+  static final byte[] DOUBT = greeting(-1);
 
   private static final long POKE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -107,9 +111,9 @@ final class PairedPeer implements Peer {
     if (lost.equals(serving)) {
       serving = null;
       servingEpoch = 0;
-      if (lost.isRelayed() && !recent.inDoubt(this).isEmpty()) {
-        relayed.send(POKE);
-      }
+    }
+    if (serving == null && !recent.inDoubt(this).isEmpty()) {
+      relayed.send(POKE);
     }
   }
 
@@ -132,7 +136,9 @@ final class PairedPeer implements Peer {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      if (isGreeting(frame)) {
+      if (Arrays.equals(frame, DOUBT)) {
+        onLost(connection);
+      } else if (isGreeting(frame) && !Arrays.equals(frame, POKE)) {
         onGreeting(connection, ByteBuffer.wrap(frame).getLong(1));
       } else {
         mail.onFrame(connection, frame);

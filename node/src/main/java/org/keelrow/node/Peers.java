@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
@@ -47,6 +48,8 @@ final class Peers {
   private static final char PROBE = '?';
 
   private static final int PROBE_SECONDS = 3;
+  private static final int POKED = 8;
+  private static final Duration ALONE_AFTER = Duration.ofSeconds(8);
 
   /** How long a direct dial has, before relays are tried as well. */
   private static final Duration HEAD_START = Duration.ofMillis(500);
@@ -58,8 +61,14 @@ final class Peers {
   private final Multiset<Peer> users = HashMultiset.create();
   private final RecentMail recent = new RecentMail(System::nanoTime);
   private final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
+  private final Set<Connection> dialled = ConcurrentHashMap.newKeySet();
+
+  /** Held while this copy says where it stands, so that its last word on a connection is true. */
+  private final Object telling = new Object();
+
+  private boolean isInDoubt;
   private volatile boolean serving;
-  private volatile byte @Nullable [] greeting;
+  private byte @Nullable [] greeting;
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
   private final Map<Fingerprint, Connection> tunnels = new ConcurrentHashMap<>();
@@ -159,9 +168,47 @@ final class Peers {
 
   /** Tells all who dial that this is the copy which serves, unless they hear of a later epoch. */
   void announce(long epoch) {
-    byte[] frame = PairedPeer.greeting(epoch);
-    greeting = frame;
-    accepted.forEach(connection -> connection.send(frame));
+    synchronized (telling) {
+      greeting = PairedPeer.greeting(epoch);
+      accepted.forEach(this::greet);
+    }
+  }
+
+  /** Says whether this copy may have been replaced unawares. Others then look for a later one. */
+  void doubt(boolean mayBeReplaced) {
+    synchronized (telling) {
+      if (isInDoubt != mayBeReplaced) {
+        isInDoubt = mayBeReplaced;
+        accepted.forEach(this::greet);
+        dialled.forEach(this::invite);
+      }
+    }
+  }
+
+  /** Whether it hears no other node. Quiet ones answer only if asked, so this pokes a few. */
+  boolean isAlone() {
+    List<Connection> others =
+        Stream.concat(accepted.stream(), dialled.stream())
+            .filter(connection -> !connection.peer().equals(self()))
+            .toList();
+    others.stream().limit(POKED).forEach(connection -> connection.send(PairedPeer.POKE));
+    return relays() == 0 && others.stream().noneMatch(each -> each.wasHeard(ALONE_AFTER));
+  }
+
+  private void greet(Connection caller) {
+    synchronized (telling) {
+      if (greeting != null) {
+        caller.send(isInDoubt ? PairedPeer.DOUBT : greeting);
+      }
+    }
+  }
+
+  private void invite(Connection callee) {
+    synchronized (telling) {
+      if (direct && !callee.isRelayed()) {
+        callee.send(isInDoubt ? PairedPeer.DOUBT : INVITATION);
+      }
+    }
   }
 
   /** The node at one address or two, which is kept until each caller has {@link #release}d it. */
@@ -235,17 +282,16 @@ final class Peers {
 
     @Override
     public void onOpen(Connection connection) {
-      boolean dialled = isExcused != null;
-      if (connection.isRelayed() && !dialled) {
+      if (isExcused != null) {
+        dialled.add(connection);
+        invite(connection);
+        return;
+      }
+      if (connection.isRelayed()) {
         tunnels.put(connection.peer(), connection);
       }
-      if (direct && dialled && !connection.isRelayed()) {
-        connection.send(INVITATION);
-      }
-      if (!dialled) {
-        accepted.add(connection);
-        Optional.ofNullable(greeting).ifPresent(connection::send);
-      }
+      accepted.add(connection);
+      greet(connection);
     }
 
     @Override
@@ -258,6 +304,8 @@ final class Peers {
         if (direct && !connection.isRelayed()) {
           invited.put(connection.peer(), connection);
         }
+      } else if (Arrays.equals(frame, PairedPeer.DOUBT)) {
+        invited.remove(connection.peer(), connection);
       } else if (serving && !PairedPeer.isGreeting(frame)) {
         recent.onHeard(connection.peer());
         onHeard.accept(connection.peer());
@@ -285,6 +333,7 @@ final class Peers {
       invited.remove(connection.peer(), connection);
       tunnels.remove(connection.peer(), connection);
       accepted.remove(connection);
+      dialled.remove(connection);
       relayServer.onClose(connection);
       inbound.onClose(connection);
     }

@@ -3,6 +3,7 @@ package org.keelrow.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ final class StandingBy implements FollowedLog.Copy {
   private final Supplier<List<Endpoint>> keepers;
   private final BooleanSupplier seesLedger;
   private final BooleanSupplier hasHistory;
+  private final BooleanSupplier hasRoom;
+  private final LongPredicate isToRelieve;
   private final Supplier<Preload> loader;
   private final LongSupplier clock;
 
@@ -59,6 +62,8 @@ final class StandingBy implements FollowedLog.Copy {
       Supplier<List<Endpoint>> keepers,
       BooleanSupplier seesLedger,
       BooleanSupplier hasHistory,
+      BooleanSupplier hasRoom,
+      LongPredicate isToRelieve,
       Supplier<Preload> loader,
       LongSupplier nanos) {
     this.tenure = tenure;
@@ -66,6 +71,8 @@ final class StandingBy implements FollowedLog.Copy {
     this.keepers = keepers;
     this.seesLedger = seesLedger;
     this.hasHistory = hasHistory;
+    this.hasRoom = hasRoom;
+    this.isToRelieve = isToRelieve;
     this.loader = loader;
     this.clock = nanos;
     this.endedNanos = nanos.getAsLong();
@@ -75,11 +82,16 @@ final class StandingBy implements FollowedLog.Copy {
     onReplaced();
     try {
       Takeover due = FollowedLog.untilDue(transport, key, cache, tenure.backoff(), this);
-      if (due.why() == Standby.Verdict.TAKE_OVER || due.why() == Standby.Verdict.SUCCEED) {
+      String why =
+          switch (due.why()) {
+            case SUCCEED -> "the other copy has resigned";
+            case TAKE_OVER -> "the other copy is silent";
+            case RELIEVE -> "this copy was restored, or the other reaches no other node";
+            default -> null;
+          };
+      if (why != null) {
         endedNanos = clock.getAsLong();
-        LOG.info(
-            "Taking over, since the other copy {}",
-            due.why() == Standby.Verdict.SUCCEED ? "has stopped" : "is silent");
+        LOG.info("Taking over, since {}", why);
       }
       return due;
     } finally {
@@ -144,8 +156,11 @@ final class StandingBy implements FollowedLog.Copy {
     }
     isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
     Standby standby = follower.standby();
+    boolean isFit = isWarm && hasRoom.getAsBoolean();
+    boolean isWanted = isToRelieve.test(standby.latestEpoch());
+    standby.call(isWanted && (!isPaired || (isFit && follower.keepsUp())));
     if (standby.standsBy()) {
-      problem = describe(follower);
+      problem = describe(follower, isWanted);
     } else if (clock.getAsLong() - complainAt >= 0) {
       complainAt = clock.getAsLong() + LATE_NANOS;
       String needed =
@@ -155,7 +170,7 @@ final class StandingBy implements FollowedLog.Copy {
       LOG.warn("This node is waiting for {}", needed);
       problem = Problem.waitingFor("keepers", needed);
     }
-    return isWarm;
+    return isFit;
   }
 
   @Override
@@ -174,7 +189,7 @@ final class StandingBy implements FollowedLog.Copy {
     preload = null;
   }
 
-  private Problem describe(LogFollower follower) {
+  private Problem describe(LogFollower follower, boolean isWanted) {
     if (!seesLedger()) {
       return Problem.waitingFor("ledger", "news from the ledger, as the standby");
     }
@@ -185,7 +200,10 @@ final class StandingBy implements FollowedLog.Copy {
     if (preload != null && !isWarm) {
       return Problem.waitingFor("history", "its history, as the standby");
     }
-    return follower.keepsUp()
+    if (!hasRoom.getAsBoolean()) {
+      return Problem.fault("standby", "is the standby, and is not ready while its disk is full");
+    }
+    return follower.keepsUp() && !isWanted
         ? READY
         : Problem.waitingFor("standby", "the log's latest entries, as the standby");
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
@@ -161,6 +162,42 @@ class PeersTest {
 
       assertThat(standby.hear().isRelayed()).as("the mail in flight").isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(60)
+  void mailLeavesACopyInDoubtForALaterOneBehindNat(boolean isPaired) throws Exception {
+    Identity both = Identity.generate();
+    try (End relay = new End(true);
+        End hub = new End(true);
+        End old = new End(both, true);
+        End later = new End(both, true)) {
+      hub.attachTo(relay);
+      Endpoint behindNat = later.listedAt(Address.loopback(0));
+      Peer desk = hub.peers.at(isPaired ? List.of(old.endpoint, behindNat) : List.of(behindNat));
+      old.peers.announce(1);
+      old.mail(hub);
+      desk.send(MAIL);
+      assertThat(old.hear().isRelayed()).isFalse();
+
+      old.peers.doubt(true);
+      old.peers.doubt(false);
+      assertThat(sendUntilHeard(desk, old).isRelayed()).as("with its keepers back").isFalse();
+
+      old.peers.doubt(true);
+      later.peers.announce(2);
+      later.attachTo(relay);
+      assertThat(sendUntilHeard(desk, later).isRelayed()).isTrue();
+    }
+  }
+
+  private static Connection sendUntilHeard(Peer route, End end) throws InterruptedException {
+    while (end.heardOn.isEmpty()) {
+      route.send(MAIL);
+      Thread.sleep(100);
+    }
+    return end.hear();
   }
 
   @Test

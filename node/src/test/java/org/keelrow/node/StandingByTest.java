@@ -28,6 +28,8 @@ class StandingByTest implements LogFollower.Host {
             List::of,
             () -> true,
             () -> true,
+            () -> true,
+            _ -> false,
             () -> {
               throw new AssertionError("only a standby preloads");
             },

@@ -31,6 +31,7 @@ import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.NodeData;
 import org.keelrow.protocol.chain.Genesis;
 
 /** A network's processes on this machine. Closing it kills them and deletes their data. */
@@ -164,6 +165,7 @@ public final class Rig implements AutoCloseable {
             new NodeSettings(ports.next(), api.tokens(), api.keys(), api.policy(), null),
             null)
         .write(home.configFile());
+    new NodeData(home.data()).noteRestored();
     return new Child(home);
   }
 

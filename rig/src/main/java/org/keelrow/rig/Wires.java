@@ -61,7 +61,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** Notes where a process listens, and returns the proxy that it must use, if any. */
-  @Nullable Address proxyFor(String process, Address listen) {
+  public @Nullable Address proxyFor(String process, Address listen) {
     if (!needed) {
       return null;
     }
@@ -79,7 +79,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** A node sends to others only on connections that it made, so this leaves it hearing them. */
-  void mute(String process, Set<String> towards) {
+  public void mute(String process, Set<String> towards) {
     muted.put(process, towards);
   }
 

@@ -3,18 +3,27 @@ package org.keelrow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.PrivateFiles;
 
 /** An operator's procedures work at either copy of a node. */
 class TwoCopiesTest extends OnOneNodeTestBase {
+  private volatile boolean isOver;
+
   @Test
   void aTokenThatAStandbyMadeCountsOnlyUntilALaterReplacement() throws Exception {
     Home standby = addStandby();
@@ -33,6 +42,96 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     switchTo(node());
     assertThatThrownBy(() -> status(node(), later)).hasMessageContaining("UNAUTHENTICATED");
     assertThat(status(node(), latest).getReady()).isTrue();
+  }
+
+  @Test
+  void aStandbyIsRecoveredAfterAPowerCut() throws Exception {
+    Home standby = addStandby();
+    String confirmed = save();
+    Home[] all =
+        Stream.concat(Stream.of(standby, node()), Stream.of(keepers(0, 1, 2, 3)))
+            .toArray(Home[]::new);
+    for (Home home : all) {
+      RunLock.process(new Site(folder), home).orElseThrow().destroyForcibly();
+    }
+    takeAway(all);
+    bringBack(keepers(1, 2, 3));
+    bringBack(standby);
+    await(
+        "three keepers",
+        () -> keelrow("recover alice-standby --show").out().split("unknown", -1).length == 2);
+    var code =
+        Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice-standby").failed(1));
+    assertThat(code.find()).isTrue();
+
+    keelrow("recover alice-standby " + code.group()).done();
+
+    awaitServing(standby);
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+  }
+
+  @Test
+  void aRestoredCopyTakesOverFromOneThatServes(@TempDir Path spare) throws Exception {
+    addStandby();
+    Path secret = spare.resolve("passphrase");
+    PrivateFiles.write(secret, "a passphrase for this test");
+    String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);
+    // Both machines are one host here.
+    Files.writeString(
+        node().configFile(),
+        Files.readString(node().configFile())
+            .replace(node().config().nodeSettings().api().toString(), ports.next().toString()));
+    keelrow("backup --node alice " + files).done();
+    Site machine = new Site(spare.resolve("machine"));
+
+    try {
+      Outcome.of("restore %s --listen %s --dir %s".formatted(files, ports.next(), machine.folder()))
+          .done();
+
+      assertThat(status(machine.home("alice"), node().operatorToken()).getEpoch()).isPositive();
+      await("the old copy to give way", () -> Condition.of(new Site(folder), node()).standsBy());
+    } finally {
+      Outcome.of("down --dir " + machine.folder()).done();
+    }
+  }
+
+  /** The property {@code switchovers} makes it longer. */
+  @Test
+  void switchoversUnderLoadLeaveNoEndedTurnOnTheHeap() throws Exception {
+    List<Home> copies = List.of(addStandby(), node());
+    ProcessHandle first = RunLock.process(new Site(folder), node()).orElseThrow();
+    Thread reader =
+        Thread.startVirtualThread(
+            () -> {
+              while (!isOver) {
+                var _ = keelrow("money --as alice");
+              }
+            });
+    try {
+      for (int turn = 0; turn < Integer.getInteger("switchovers", 6); turn++) {
+        switchTo(copies.get(turn % 2));
+        save();
+        awaitStandby(copies.get(1 - turn % 2));
+      }
+    } finally {
+      isOver = true;
+      reader.join();
+    }
+
+    assertThat(first.isAlive()).isTrue();
+    await("all nodes but one to be freed", () -> nodesOnTheHeapOf(first) == 1);
+  }
+
+  private static int nodesOnTheHeapOf(ProcessHandle process) throws IOException {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    var histogram =
+        new ProcessBuilder(jcmd.toString(), Long.toString(process.pid()), "GC.class_histogram");
+    try (var lines = histogram.start().inputReader()) {
+      var row =
+          Pattern.compile("(\\d+) +\\d+ +org.keelrow.node.Node\\s")
+              .matcher(lines.readAllAsString());
+      return row.find() ? Integer.parseInt(row.group(1)) : 0;
+    }
   }
 
   private String restartWithANewToken(Home standby) throws Exception {

@@ -21,6 +21,7 @@ import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,11 +98,11 @@ public final class BackupCommands {
     screen.say(
         "It stays good however much "
             + node.name()
-            + " trades. Make another if its keepers, keys or identity change.");
+            + " trades. Make another if its keepers, standby, keys or identity change.");
   }
 
   @Command(
-      description = "Bring a node back from its backup, and start it. Any older copy stops",
+      description = "Bring a node back from its backup, and start it. Any older copy stops serving",
       footer = {
         "%nIf the node had an address, give its new one with '--listen'.",
         "%nThe restored keys are encrypted under 'KEELROW_PASSPHRASE_FILE', if that is set. Keys that"
@@ -160,10 +161,15 @@ public final class BackupCommands {
               + e.getMessage()
               + ". Put in a sound copy, or replace an identity with 'keelrow keys new-identity'.");
     }
+    if (node.config().standby() instanceof ProcessConfig.OtherCopy other) {
+      screen.say(
+          "It takes over once it has caught up, and its standby is the copy at %s. Remove the copy that it replaces, which could still take over."
+              .formatted(other.address()));
+    }
     if (!noStart) {
       Background.startUntilItAnswers(site, node);
       Condition condition = Background.awaitSettled(site, node, () -> {});
-      if (!condition.isReady()) {
+      if (!condition.isReady() || condition.standsBy()) {
         throw new Failure(Failure.Exit.UNAVAILABLE, node.name() + " " + condition.why() + ".");
       }
       screen.say("It has its records back from its keepers, and is ready.");

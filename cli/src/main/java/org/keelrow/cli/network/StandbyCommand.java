@@ -58,7 +58,10 @@ public final class StandbyCommand implements Runnable {
               first,
               site,
               new Server(
-                  name == null ? Standbys.nameFor(node) : name, address, null, first.resources()),
+                  name == null ? Standbys.nameFor(node) : name,
+                  address,
+                  first.config().proxy(),
+                  first.resources()),
               api == null ? Address.loopback(address.port() + 1) : api);
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
@@ -73,6 +76,9 @@ public final class StandbyCommand implements Runnable {
                 + " to "
                 + address.host()
                 + ", and start it there with 'keelrow run FOLDER'.");
+    if (first.config().proxy() instanceof Address proxy) {
+      screen.say("It too dials through the proxy at " + proxy + ", as its config says.");
+    }
     screen.say(node + " needs no restart, and publishes both addresses by itself.");
   }
 }

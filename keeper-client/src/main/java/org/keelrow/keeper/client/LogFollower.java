@@ -88,8 +88,7 @@ public final class LogFollower {
     this.tail = new UnsavedTail(key.proofs(), restore::watermark);
     this.note = LastSave.decode(key.id(), cache.lastSave());
     this.caughtUpAt = host.millis() - CAUGHT_UP_MILLIS;
-    long lastEpoch = cache.lastEpoch() < key.firstEpoch() ? 0 : cache.lastEpoch();
-    var self = new Standby.Self(lastEpoch, isPaired, hasJustBooted);
+    var self = new Standby.Self(cache.lastEpoch(), key.firstEpoch(), isPaired, hasJustBooted);
     this.standby = new Standby(self, key.proofs(), backoff, read(), host.millis());
   }
 
@@ -120,7 +119,7 @@ public final class LogFollower {
     update();
     Watch watch = new Watch(host.millis(), isWarm && keepsUp());
     standby.keepers().forEach(keeper -> host.send(keeper, watch));
-    if (standby.standsBy()) {
+    if (standby.follows()) {
       fetch();
     }
   }
@@ -213,7 +212,9 @@ public final class LogFollower {
   }
 
   private Restored read() {
-    boolean isFinal = note.isFinalFor(restore.reached());
+    // A decision may name an entry that nothing shows to be saved. Only a start reads that far.
+    boolean isDecided = note.sawLoss() && note.position().isAfter(restore.reached());
+    boolean isFinal = isDecided || note.isFinalFor(restore.reached());
     return new Restored(
         tail.end(), tail.members(), note.position(), isFinal, note.sawLoss(), Set.of());
   }

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -307,6 +308,11 @@ final class ReplicatedLog implements KeeperLog {
   private synchronized void stop() {
     closed = true;
     links.use(List.of());
+    for (var asked : Arrays.asList(rollCall, nextRollCall)) {
+      if (asked != null) {
+        asked.complete(false);
+      }
+    }
     if (ticker != null) {
       ticker.cancel(false);
     }

@@ -17,11 +17,11 @@ public final class Backoff {
 
   private final Deque<Long> takeovers = new ArrayDeque<>();
 
-  public void onTakeover(long nowMillis) {
+  public synchronized void onTakeover(long nowMillis) {
     takeovers.add(nowMillis);
   }
 
-  public long waitMillis(long nowMillis) {
+  public synchronized long waitMillis(long nowMillis) {
     takeovers.removeIf(at -> nowMillis - at >= MEMORY_MILLIS);
     return Math.min(
         MOST_MILLIS, LEAST_MILLIS << Math.clamp(takeovers.size() - FREE, 0, MOST_DOUBLINGS));

@@ -22,6 +22,7 @@ final class NodePulse {
   private Position committed;
   private long epochAt;
   private long progressAt;
+  private long heardAt;
   private long watchedAt = -WATCHED_TICKS;
   private long noticedAt = -NOTICE_TICKS;
   private boolean standbyIsReady;
@@ -40,6 +41,7 @@ final class NodePulse {
 
   /** The copy with the promised epoch has spoken. */
   void onNodeHeard() {
+    heardAt = ticks;
     noteProgress();
     boolean starts = committed.epoch() < epoch && ticks - epochAt < START_TICKS;
     if (starts || !isWatched()) {
@@ -88,7 +90,8 @@ final class NodePulse {
       progressAt = ticks;
     }
     if (replica.committed().isAfter(committed)) {
-      progressAt = ticks;
+      // What it copies from other keepers may have been saved long ago.
+      progressAt = Math.max(progressAt, heardAt);
     }
     committed = replica.committed();
   }

@@ -18,7 +18,7 @@ import org.keelrow.net.Fingerprint;
 public final class Standby {
   private static final long TICK_MILLIS = 100;
 
-  /** A takeover goes only by answers to questions that are this young. */
+  /** A takeover goes only by answers to questions that are this young, beyond the round trip. */
   private static final long JUST_NOW_MILLIS = 1000;
 
   /**
@@ -38,6 +38,8 @@ public final class Standby {
     SUCCEED,
     /** The other copy is silent. */
     TAKE_OVER,
+    /** The other copy saves, but this one is called to serve in its place. */
+    RELIEVE,
     /** An operator has restored a node with no standby, or this disk is to refill the keepers. */
     START_UNASKED,
     /** It has no standby, and has been replaced by a copy that is at work. */
@@ -47,23 +49,31 @@ public final class Standby {
   /**
    * What a copy knows of itself.
    *
-   * @param lastEpoch the last that was signed on its disk under its present key, or 0
+   * @param lastEpoch the last that was signed on its disk, or 0
+   * @param firstEpoch the least that its present key signs
    * @param isPaired whether its config names another copy
    * @param hasJustBooted false if it has served since its process started
    */
-  public record Self(long lastEpoch, boolean isPaired, boolean hasJustBooted) {}
+  public record Self(long lastEpoch, long firstEpoch, boolean isPaired, boolean hasJustBooted) {
+    boolean hasSigned() {
+      return lastEpoch >= firstEpoch;
+    }
+  }
 
   private final Self self;
   private final Witness witness;
   private final Backoff backoff;
+  private final long bootedAt;
   private final Map<Fingerprint, Report> reports = new HashMap<>();
 
+  private final Map<Fingerprint, RoundTrip> roundTrips = new HashMap<>();
   private Restored disk;
   private List<Endpoint> wanted = List.of();
   private long now;
   private long latestEpoch;
   private boolean hasRival;
   private boolean seesLedger;
+  private boolean isCalled;
   private long heardSince;
   private long wellSince;
 
@@ -73,6 +83,7 @@ public final class Standby {
     this.backoff = backoff;
     this.disk = disk;
     this.now = now;
+    this.bootedAt = now;
     this.heardSince = now;
     this.wellSince = now;
     this.hasRival = !self.hasJustBooted;
@@ -98,19 +109,27 @@ public final class Standby {
     hasRival |= now - heardSince > Backoff.LEAST_MILLIS + OUTAGE_MILLIS;
   }
 
+  /** Says whether this copy is to serve even if another is at work. */
+  public void call(boolean toServe) {
+    isCalled = toServe;
+  }
+
   public void onReport(Endpoint keeper, Report report) {
     long epoch = report.promise().epoch();
     if (report.askedAt() <= now && (epoch <= latestEpoch || witness.isGenuine(report.promise()))) {
       latestEpoch = Math.max(latestEpoch, epoch);
       reports.put(keeper.fingerprint(), report);
+      roundTripTo(keeper.fingerprint()).add(now - report.askedAt());
     }
   }
 
   public Verdict verdict() {
-    if ((disk.isFinal() && disk.sawLoss()) || (!self.isPaired && self.lastEpoch == 0)) {
+    // A restore, a new log and a new key are an operator's doing. An empty disk may be an accident.
+    boolean isOrdered = !self.hasSigned() && (isCalled || disk.isFinal() || self.lastEpoch > 0);
+    if ((disk.isFinal() && disk.sawLoss()) || (!self.isPaired && isOrdered)) {
       return Verdict.START_UNASKED;
     }
-    boolean wasLast = latestEpoch <= self.lastEpoch;
+    boolean wasLast = latestEpoch <= self.lastEpoch || latestEpoch < self.firstEpoch;
     if (!standsBy() && isEitherQuorum(LATELY_MILLIS, each -> wasLast || isGone(each))) {
       return Verdict.RESUME;
     }
@@ -122,6 +141,9 @@ public final class Standby {
     if (seesLedger && hasJustHeard(this::hasOtherResigned)) {
       return Verdict.SUCCEED;
     }
+    if (isCalled) {
+      return Verdict.RELIEVE;
+    }
     return now - wellSince >= OUTAGE_MILLIS && hasJustHeard(this::isSilent)
         ? Verdict.TAKE_OVER
         : Verdict.FOLLOW;
@@ -130,7 +152,16 @@ public final class Standby {
   /** Whether it is another copy's turn to serve. Otherwise it only waits to hear its keepers. */
   public boolean standsBy() {
     return self.isPaired
-        && (hasRival || (!disk.isFinal() && self.lastEpoch < Math.max(1, latestEpoch)));
+        && (hasRival
+            || (!disk.isFinal() && self.lastEpoch < Math.max(self.firstEpoch, latestEpoch)));
+  }
+
+  /** Whether it reads the log. An empty disk may have to, to learn who its keepers are now. */
+  public boolean follows() {
+    return standsBy()
+        || (!self.hasSigned()
+            && now - bootedAt > OUTAGE_MILLIS
+            && !isEitherQuorum(LATELY_MILLIS, _ -> true));
   }
 
   /** Whether it could take over now, but for the entries that it has yet to read. */
@@ -191,8 +222,12 @@ public final class Standby {
   private Predicate<Fingerprint> that(long withinMillis, Predicate<Report> says) {
     return keeper ->
         reports.get(keeper) instanceof Report report
-            && now - report.askedAt() <= withinMillis
+            && now - report.askedAt() <= withinMillis + roundTripTo(keeper).millis()
             && says.test(report);
+  }
+
+  private RoundTrip roundTripTo(Fingerprint keeper) {
+    return roundTrips.computeIfAbsent(keeper, _ -> new RoundTrip());
   }
 
   private static boolean isCurrent(Report report) {

@@ -53,6 +53,11 @@ class SimulationTest {
   }
 
   @Test
+  void whatAKeeperCopiesFromItsPeersDelaysNoTakeover() {
+    assertThat(new StandbySimulation(3004).run()).isGreaterThan(100);
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());

@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.keelrow.api.v1.ErrorCode;
@@ -105,11 +106,20 @@ final class ApiCall {
             mayAnswer.run();
             work.run();
           } catch (RuntimeException failure) {
-            onFailure.accept(ApiError.of(failure));
+            report(ApiError.of(failure), onFailure);
           } finally {
             share.calls.add(-THREAD_BYTES);
           }
         });
+  }
+
+  private void report(ApiError error, Consumer<ApiError> onFailure) {
+    try {
+      onFailure.accept(error);
+    } catch (RejectedExecutionException serverHasClosed) {
+      // The call has outlasted this copy's turn, and its connection is gone.
+      end();
+    }
   }
 
   /** Does work that reads the store or builds a large answer, once it is this call's turn. */

@@ -51,6 +51,12 @@ public final class ApiServer implements AutoCloseable {
 
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
 
+  static {
+    // These caches of Armeria's are static, and would keep the node of each server that has closed.
+    System.setProperty("com.linecorp.armeria.routeCacheSpec", "off");
+    System.setProperty("com.linecorp.armeria.routeDecoratorCacheSpec", "off");
+  }
+
   private final Server server;
   private final EventLoopGroup loops;
   private final Blotters blotters;

@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.cors.CorsService;
 import java.time.Duration;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 
 /** Lets a console talk to its own node and to that node's other copy, and to nothing else. */
@@ -26,7 +27,9 @@ record ConsoleOrigins(Host host) {
   /** For everything that the other copy's console calls. */
   HttpService admitting(HttpService api) {
     return CorsService.builder(
-            origin -> NodeReport.standbyApi(host).filter(origin::equals).isPresent())
+            origin ->
+                host.otherCopy() instanceof ProcessConfig.OtherCopy other
+                    && origin.equals(other.api()))
         .allowRequestMethods(HttpMethod.GET, HttpMethod.POST)
         .allowRequestHeaders(HttpHeaderNames.AUTHORIZATION, HttpHeaderNames.CONTENT_TYPE)
         .maxAge(Duration.ofMinutes(10))

@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.NodeStatus;
@@ -17,6 +18,9 @@ import org.keelrow.node.api.common.BlockClock;
 
 /** How the node itself is doing. */
 final class NodeReport {
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?i)https?://(localhost|127\\.[\\d.]+|\\[[0:]+1])(:\\d+)?");
+
   private final Host host;
   private final long startedNanos = System.nanoTime();
 
@@ -24,9 +28,15 @@ final class NodeReport {
     this.host = host;
   }
 
-  /** The origin of the other copy's API and console. */
+  /**
+   * The origin of the other copy's API and console, unless a client elsewhere would take that for
+   * its own machine.
+   */
   static Optional<String> standbyApi(Host host) {
-    return Optional.ofNullable(host.otherCopy()).map(ProcessConfig.OtherCopy::api);
+    boolean isLocal = LOOPBACK.matcher("http://" + host.config().nodeSettings().api()).matches();
+    return Optional.ofNullable(host.otherCopy())
+        .map(ProcessConfig.OtherCopy::api)
+        .filter(origin -> isLocal || !LOOPBACK.matcher(origin).matches());
   }
 
   NodeStatus switchOver(Caller operator) {

@@ -31,6 +31,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.Host;
 import org.keelrow.node.Node;
+import org.keelrow.node.NodeData;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.Blob;
@@ -139,6 +140,7 @@ class NodeOnNetworkTest {
     Hash contract = open("fence");
     Node first = network.node("alice");
     ProcessConfig c = first.config();
+    new NodeData(disk).noteRestored();
     network.start(
         new ProcessConfig(
             c.role(),
