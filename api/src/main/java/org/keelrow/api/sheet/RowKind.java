@@ -1,5 +1,10 @@
 package org.keelrow.api.sheet;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Comparator;
+import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
 import static org.keelrow.api.sheet.Wording.DEAD;
 import static org.keelrow.api.sheet.Wording.SAYS_DEAD;
 import static org.keelrow.api.sheet.Wording.TICK;
@@ -52,8 +57,8 @@ final class RowKind {
 
   /** A currency under such a heading is not that of the price or the collateral. */
   private static final Predicate<String> NOT_OF_THE_PRICE =
-      like(".*(broker|commission|fee|reporting|region|route|vessel|desk|trader|initials).*")
-          .and(like(".*(comment|note|remark|memo|text|message|recap|info|feedback).*").negate());
+      like(".*(broker|commission|fee(?!d)|reporting|region|route|vessel|desk|trader(s|id|name|code)?\\b|initials).*")
+          .and(like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price).*").negate());
 
   private static final String NOT_LIVE =
       "is not a live trade's status, such as live or confirmed, nor cancelled";
@@ -75,6 +80,7 @@ final class RowKind {
               like(
                   ".*(cancell?ed|voided|deleted|(cancel(lation)?|canc|cxl|void|delet(e|ion))"
                       + "(status|state|date|time|reason|ind|by)).*"
+                      + "|.*(reversed|rejected|terminated|annulled|withdrawn)(by|on|at|date|time)"
                       + "|(is)?(reversed|terminated|annulled|storniert)"
                       + FLAG),
               like(NO).negate()));
@@ -160,7 +166,7 @@ final class RowKind {
         doubts.clear();
       } else if (layout.labels().contains(name)) {
         doubts.retainAll(Set.of(Doubt.CANCELLED));
-      } else if (NOT_OF_THE_PRICE.test(heading)) {
+      } else if (NOT_OF_THE_PRICE.test(words(name))) {
         doubts.remove(Doubt.CURRENCY);
       }
       if (!layout.reads(name) || layout.labels().contains(name)) {
@@ -182,6 +188,7 @@ final class RowKind {
       throw row.problemAt(cancelledAt, "says that the row is cancelled; delete the row");
     }
     boolean beyondDoubt = cancelledAt >= 0 || acceptedLines.contains(row.line());
+    Map<Guard, Doubt> doubted = new TreeMap<>(Comparator.comparingInt(Guard::place));
     for (Guard guard : guards) {
       String cell = row.cellAt(guard.place);
       if (Wording.isBlank(cell) || guard.passed.contains(cell)) {
@@ -197,14 +204,30 @@ final class RowKind {
         continue;
       }
       List<Doubt> raised = guard.raisedBy(cell, words);
-      if (!raised.isEmpty()) {
-        throw row.problemAt(
-            guard.place,
-            "means that the row %s; correct the row, or if it is right give --accept-line %d or --accept-column '%s'"
-                .formatted(raised.getFirst().meaning, row.line(), guard.name));
+      if (raised.isEmpty()) {
+        guard.passed.add(cell);
+      } else {
+        doubted.put(guard, raised.getFirst());
       }
-      guard.passed.add(cell);
     }
+    if (!doubted.isEmpty()) {
+      throw objection(row, doubted);
+    }
+  }
+
+  /** It names each cell in doubt, since accepting the line accepts them all. */
+  private static SheetException objection(Row row, Map<Guard, Doubt> doubted) {
+    Guard first = doubted.keySet().iterator().next();
+    String others =
+        doubted.keySet().stream()
+            .skip(1)
+            .limit(Section.MOST_NAMED)
+            .map(guard -> ", and %s that it %s".formatted(Row.quoted(row.cellAt(guard.place)), requireNonNull(doubted.get(guard)).meaning))
+            .collect(joining());
+    return row.problemAt(
+        first.place,
+        "means that the row %s%s; correct the row, or if it is right give --accept-line %d or --accept-column '%s'"
+            .formatted(requireNonNull(doubted.get(first)).meaning, others, row.line(), first.name));
   }
 
   /**

@@ -75,6 +75,11 @@ public final class Sheet {
 
   /** The rows of a file, or a {@link SheetException} if it cannot be read at all. */
   public static List<Row> read(byte[] file, Layout layout, Notation notation) {
+    return read(file, layout, notation, _ -> false);
+  }
+
+  /** The same, for a reader that will leave out lines of totals. Their words count as captions. */
+  public static List<Row> read(byte[] file, Layout layout, Notation notation, Predicate<Row> isTotal) {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
@@ -106,9 +111,10 @@ public final class Sheet {
         (line, sections) -> new Row(line.number, line.cells, names, sections, kind, ambiguities);
     // A cancellation needs only its id, and speaks for no other row.
     Predicate<Line> isCaption =
-        line ->
-            line.isOneCell()
-                || !(line.mayBeARow(names, required) || asRow.apply(line, List.of()).isCancelled());
+        line -> {
+          Row row = asRow.apply(line, List.of());
+          return line.isOneCell() || !((line.mayBeARow(names, required) && !isTotal.test(row)) || row.isCancelled());
+        };
     List<Line> body = records.subList(header + 1, records.size());
     // Captions with no row under them can only be about the rows above.
     Section footer =

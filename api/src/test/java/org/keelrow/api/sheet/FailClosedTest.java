@@ -220,4 +220,23 @@ class FailClosedTest {
     assertThatThrownBy(() -> position.check(rows(start + other).getFirst()))
         .hasMessageContaining("does not fit");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total (EUR),9", "All in EUR\nTotal,9"})
+  void aLineOfTotalsIsACaption(String end) {
+    byte[] file = ("id,price\nT1,5\n" + end).getBytes(UTF_8);
+    assertBad(Sheet.read(file, LAYOUT, Notation.UNSTATED, row -> row.optional("id").startsWith("Total")).getFirst(), "EUR");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Trade Rate Ccy,EUR", "TradeRef,in EUR", "Price Feed,EUR", "Rejected By,Ann"})
+  void aHeadingIsNotHarmlessForAPartOfItsWords(String heading, String cell) {
+    assertBad(rows("id,price," + heading + "\nT1,5," + cell).getFirst(), cell);
+  }
+
+  @Test
+  void aMessageNamesAllThatItsAdviceWouldAccept() {
+    assertBad(rows("Cancelled trades\nErrors excepted\nid,price\nT1,5").getFirst(), "Cancelled trades", "Errors excepted");
+    assertBad(rows("id,price,a,b\nT1,5,no errors,in EUR").getFirst(), "no errors", "in EUR");
+  }
 }
