@@ -28,14 +28,18 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
    * by collateral, since the end could add to that later.
    */
   public boolean isOpenAgainst(Side end) {
-    boolean pastTheBand = Band.MIDDLES.stream().anyMatch(by -> loses(end, by, bandPpm));
     return Stream.of(Band.NEWEST, Band.TIMELY)
         .anyMatch(
             by -> {
               long gain = terms.opening().gainAt(terms, month -> by.of(month, fixings));
               return (end.pick(gain, -gain) < 0 && !hasOpen())
-                  || (pastTheBand && loses(end, by, 0));
+                  || (isPricePastTheBand(end) && loses(end, by, 0));
             });
+  }
+
+  /** With no cap by collateral. */
+  boolean isPricePastTheBand(Side loser) {
+    return Band.MIDDLES.stream().anyMatch(by -> loses(loser, by, bandPpm));
   }
 
   /** Whether an end loses by an open even if each month settles at its better edge of a band. */

@@ -1,5 +1,6 @@
 package org.keelrow.rules;
 
+import org.keelrow.protocol.doc.Side;
 import java.util.List;
 import java.util.stream.Stream;
 import org.keelrow.protocol.rules.Fixings;
@@ -9,7 +10,11 @@ public final class OpenDoubts {
   private OpenDoubts() {}
 
   public static List<String> of(StripTerms terms, Fixings fixings) {
+    Market market = Market.forPeople(terms, fixings);
     return Stream.of(
+            market.hasOpen() && Stream.of(Side.values()).anyMatch(market::isPricePastTheBand)
+                ? "its price is far from the market, to the loss of a side with no collateral"
+                : "",
             terms.first().price() == 0 ? "its price is 0" : "",
             new Timing(terms, fixings).doubt(),
             StandardRules.BOOK.named(terms.rules()).doubt(terms.toBlob(), fixings))

@@ -1,5 +1,6 @@
 package org.keelrow.rules;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -113,6 +114,23 @@ class MarketAndTimingTest {
     assertThat(opensUnseen(terms("2026-01-04", 0))).isFalse();
   }
 
+  @Test
+  @ExpectedToFail("gauge-6: with no value, a forward's own price stands in for the market")
+  void norAtAPriceOfACent() {
+    today("2025-10-01");
+
+    assertThat(opensUnseen(terms("2026-01-04", 1))).isFalse();
+  }
+
+  @Test
+  void aFarPriceIsDoubtedThoughItsLoserHasNoCollateral() {
+    today("2025-10-01");
+    post("2025-09-30", 2_000_00);
+
+    assertThat(opensUnseen(terms("2026-01-04", 2_100_00, 0))).isTrue();
+    assertThat(opensUnseen(terms("2026-01-04", 20_000_00, 0))).isFalse();
+  }
+
   private boolean opensUnseen(StripTerms terms) {
     return StandardRules.FORWARD_2.mayOpenUnseen(terms.toBlob(), fixings, LEASE);
   }
@@ -137,6 +155,10 @@ class MarketAndTimingTest {
   }
 
   private static StripTerms terms(String maturity, long price) {
+    return terms(maturity, price, 30_000_00);
+  }
+
+  private static StripTerms terms(String maturity, long price, long buyerCollateral) {
     long cutOff = heightOf(maturity);
     PricingDates dates = PricingDates.weekdaysOf(YearMonth.of(2025, 12));
     var month =
@@ -150,7 +172,7 @@ class MarketAndTimingTest {
             LotUnit.DAY,
             price,
             1,
-            30_000_00,
+            buyerCollateral,
             30_000_00);
     return new StripTerms(month.with(Waits.usual(cutOff, LEASE)), List.of());
   }
