@@ -189,6 +189,7 @@ public record ViewMapping(Host host, Names names) {
             .setHeight(summary.height())
             .setFree(summary.free())
             .setInstalling(summary.installing())
+            .setHalfSigned(summary.halfSigned())
             .setLent(summary.lent())
             .setRecovering(summary.recovering())
             .setReserved(summary.reserved())
