@@ -21,7 +21,9 @@ import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Monitor;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.node.NodeFiles;
@@ -95,6 +97,11 @@ public record Backup(
             rules,
             EncryptedText.isEncrypted(PrivateFiles.read(settings.keys())));
     backup.check(home);
+    if (Monitor.ask(config)
+        .filter(node -> node.problems().contains(Problem.KEY_GONE))
+        .isPresent()) {
+      throw new DeployException(home.name() + " " + Problem.KEY_GONE.detail() + ".");
+    }
     return backup;
   }
 

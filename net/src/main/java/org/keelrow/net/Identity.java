@@ -10,6 +10,7 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -94,11 +95,26 @@ public final class Identity {
         throw new IllegalArgumentException("must hold a PEM private key and then its certificate");
       }
       return new Identity(
-          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
-          certificate.getContent());
+              KeyFactory.getInstance("EC")
+                  .generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
+              certificate.getContent())
+          .proven();
     } catch (GeneralSecurityException | IOException | IllegalStateException e) {
       throw new IllegalArgumentException("is not an identity file: " + e.getMessage(), e);
     }
+  }
+
+  /** Most damage leaves a key and a certificate that can still be parsed. */
+  private Identity proven() throws GeneralSecurityException {
+    certificate.verify(certificate.getPublicKey());
+    Signature scheme = Signature.getInstance("SHA256withECDSA");
+    scheme.initSign(privateKey);
+    byte[] signature = scheme.sign();
+    scheme.initVerify(certificate.getPublicKey());
+    if (!scheme.verify(signature)) {
+      throw new GeneralSecurityException("its key does not fit its certificate");
+    }
+    return this;
   }
 
   public void write(Path file) {

@@ -11,6 +11,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 public record Problem(Kind kind, String cause, String detail) {
   public static final String CANNOT_START = "cannot_start";
 
+  /** The process may have the only copy of that key. */
+  public static final Problem KEY_GONE =
+      fault(
+          CANNOT_START,
+          "signs with a key that its keys file has lost: put the file back from a backup, or else move the money before it stops");
+
   public enum Kind {
     /** The process waits for others, and goes on by itself once they answer. */
     @JsonProperty("waiting")

@@ -26,7 +26,7 @@ final class Checkup implements AutoCloseable {
     this.peers = vitals.peers();
     this.parties = new PartyChecks(host, submitter, peers.self(), keys);
     this.address = new OwnAddress(host, submitter, peers);
-    this.keysCheck = new KeysCheck(host.config().nodeSettings().keys());
+    this.keysCheck = new KeysCheck(host);
     this.partiesFile = new PartiesFile(host, keys);
   }
 

@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import static java.nio.file.Files.readAttributes;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,11 +20,13 @@ import org.keelrow.net.Problem;
 final class KeysCheck {
   private record Verdict(List<Object> stamps, @Nullable Problem problem) {}
 
+  private final Host host;
   private final Path keys;
   private volatile Verdict last = new Verdict(List.of(), null);
 
-  KeysCheck(Path keys) {
-    this.keys = keys;
+  KeysCheck(Host host) {
+    this.host = host;
+    this.keys = host.config().nodeSettings().keys();
   }
 
   /** One thread at a time calls it, about once a second. */
@@ -31,8 +34,13 @@ final class KeysCheck {
     List<Object> stamps = stamps();
     if (!stamps.equals(last.stamps)) {
       try {
-        var _ = PartyKeys.read(keys).logKey();
-        last = new Verdict(stamps, null);
+        PartyKeys stored = PartyKeys.read(keys);
+        var _ = stored.logKey();
+        boolean hasAll =
+            host.accounts().stream()
+                .map(account -> requireNonNull(host.directory().listing(account)).key())
+                .allMatch(stored.signers()::containsKey);
+        last = new Verdict(stamps, hasAll ? null : Problem.KEY_GONE);
       } catch (ConfigException e) {
         last = new Verdict(stamps, Problem.cannotStart(e));
       }

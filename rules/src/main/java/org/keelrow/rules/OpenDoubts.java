@@ -1,8 +1,8 @@
 package org.keelrow.rules;
 
-import org.keelrow.protocol.doc.Side;
 import java.util.List;
 import java.util.stream.Stream;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Fixings;
 
 /** What makes an open need a person's yes, whatever the band. Trust approves none of it. */

@@ -1,6 +1,5 @@
 package org.keelrow.rules;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.BlockTimes;
 import org.keelrow.protocol.chain.DatedFixings;
 import org.keelrow.protocol.chain.FixingBook;

@@ -35,6 +35,7 @@ class RestartsTest extends OnAMachineTestBase {
 
     aNodeListsItsOwnParties(node);
     keysThatTheSupervisorCouldNotReadAreAFault();
+    aKeyInUseThatItsFileHasLostStopsARestartAndABackup(node);
     aProcessIdThatCouldNotBeNotedIsNotedLater(node);
     aWrongFileIsNamedAndHarmsNoOtherProcess(site.home("keeper-0"), site.home("keeper-1"));
     aFrozenProcessIsRestarted(site.home("keeper-2"));
@@ -62,6 +63,22 @@ class RestartsTest extends OnAMachineTestBase {
     assertThat(up.out()).contains("is encrypted", "[cannot_start]");
     assertThat(keelrow("restart desks").failed(1)).contains("left as it is");
     keelrow("keys decrypt desks --passphrase-file " + passphrase).done();
+    awaitStatus(0, "ready");
+  }
+
+  private void aKeyInUseThatItsFileHasLostStopsARestartAndABackup(Home node) throws Exception {
+    Path keys = node.config().nodeSettings().keys();
+    String whole = Files.readString(keys);
+    Files.writeString(keys, whole.replaceFirst("(?m)^[0-9a-f]{64}$", "7".repeat(64)));
+    awaitStatus(4, "its keys file has lost");
+    assertThat(keelrow("restart desks").failed(1)).contains("left as it is");
+    assertThat(
+            keelrow(
+                    "backup %s --passphrase-file %s"
+                        .formatted(folder.resolve("backup"), folder.resolve("passphrase")))
+                .failed(1))
+        .contains("its keys file has lost");
+    Files.writeString(keys, whole);
     awaitStatus(0, "ready");
   }
 

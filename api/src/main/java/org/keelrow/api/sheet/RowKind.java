@@ -1,10 +1,7 @@
 package org.keelrow.api.sheet;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Comparator;
-import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.keelrow.api.sheet.Wording.DEAD;
 import static org.keelrow.api.sheet.Wording.SAYS_DEAD;
 import static org.keelrow.api.sheet.Wording.TICK;
@@ -12,10 +9,13 @@ import static org.keelrow.api.sheet.Wording.like;
 import static org.keelrow.api.sheet.Wording.words;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -58,7 +58,9 @@ final class RowKind {
   /** A currency under such a heading is not that of the price or the collateral. */
   private static final Predicate<String> NOT_OF_THE_PRICE =
       like(".*(broker|commission|fee(?!d)|reporting|region|route|vessel|desk|trader(s|id|name|code)?\\b|initials).*")
-          .and(like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price).*").negate());
+          .and(
+              like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price).*")
+                  .negate());
 
   private static final String NOT_LIVE =
       "is not a live trade's status, such as live or confirmed, nor cancelled";
@@ -222,7 +224,12 @@ final class RowKind {
         doubted.keySet().stream()
             .skip(1)
             .limit(Section.MOST_NAMED)
-            .map(guard -> ", and %s that it %s".formatted(Row.quoted(row.cellAt(guard.place)), requireNonNull(doubted.get(guard)).meaning))
+            .map(
+                guard ->
+                    ", and %s that it %s"
+                        .formatted(
+                            Row.quoted(row.cellAt(guard.place)),
+                            requireNonNull(doubted.get(guard)).meaning))
             .collect(joining());
     return row.problemAt(
         first.place,

@@ -1,9 +1,9 @@
 package org.keelrow.api.sheet;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,7 +27,10 @@ record Section(Map<Doubt, List<String>> doubts, long acceptAt, long otherHeader)
     for (Doubt doubt : Doubt.raisedBy(text)) {
       List<String> texts = new ArrayList<>(all.getOrDefault(doubt, List.of()));
       if (texts.size() <= MOST_NAMED) {
-        texts.add(texts.size() < MOST_NAMED ? "%s on line %d".formatted(Row.quoted(text), line) : "more such lines");
+        texts.add(
+            texts.size() < MOST_NAMED
+                ? "%s on line %d".formatted(Row.quoted(text), line)
+                : "more such lines");
       }
       all.put(doubt, texts);
     }
@@ -52,7 +55,9 @@ record Section(Map<Doubt, List<String>> doubts, long acceptAt, long otherHeader)
         doubts.entrySet().stream()
                 .map(
                     one ->
-                        "is %s %s, so it %s".formatted(side, String.join(" and ", one.getValue()), one.getKey().meaning))
+                        "is %s %s, so it %s"
+                            .formatted(
+                                side, String.join(" and ", one.getValue()), one.getKey().meaning))
                 .collect(joining(", and "))
             + "; correct the file, or give --accept-line %d if that is true of no row %s line %d"
                 .formatted(acceptAt, side, acceptAt));

@@ -79,7 +79,8 @@ public final class Sheet {
   }
 
   /** The same, for a reader that will leave out lines of totals. Their words count as captions. */
-  public static List<Row> read(byte[] file, Layout layout, Notation notation, Predicate<Row> isTotal) {
+  public static List<Row> read(
+      byte[] file, Layout layout, Notation notation, Predicate<Row> isTotal) {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
@@ -113,7 +114,8 @@ public final class Sheet {
     Predicate<Line> isCaption =
         line -> {
           Row row = asRow.apply(line, List.of());
-          return line.isOneCell() || !((line.mayBeARow(names, required) && !isTotal.test(row)) || row.isCancelled());
+          return line.isOneCell()
+              || !((line.mayBeARow(names, required) && !isTotal.test(row)) || row.isCancelled());
         };
     List<Line> body = records.subList(header + 1, records.size());
     // Captions with no row under them can only be about the rows above.

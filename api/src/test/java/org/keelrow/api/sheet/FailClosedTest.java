@@ -225,7 +225,10 @@ class FailClosedTest {
   @ValueSource(strings = {"Total (EUR),9", "All in EUR\nTotal,9"})
   void aLineOfTotalsIsACaption(String end) {
     byte[] file = ("id,price\nT1,5\n" + end).getBytes(UTF_8);
-    assertBad(Sheet.read(file, LAYOUT, Notation.UNSTATED, row -> row.optional("id").startsWith("Total")).getFirst(), "EUR");
+    assertBad(
+        Sheet.read(file, LAYOUT, Notation.UNSTATED, row -> row.optional("id").startsWith("Total"))
+            .getFirst(),
+        "EUR");
   }
 
   @ParameterizedTest
@@ -236,7 +239,10 @@ class FailClosedTest {
 
   @Test
   void aMessageNamesAllThatItsAdviceWouldAccept() {
-    assertBad(rows("Cancelled trades\nErrors excepted\nid,price\nT1,5").getFirst(), "Cancelled trades", "Errors excepted");
+    assertBad(
+        rows("Cancelled trades\nErrors excepted\nid,price\nT1,5").getFirst(),
+        "Cancelled trades",
+        "Errors excepted");
     assertBad(rows("id,price,a,b\nT1,5,no errors,in EUR").getFirst(), "no errors", "in EUR");
   }
 }

@@ -21,20 +21,37 @@ class EveryFieldTest {
   void theNodeSetsEachFieldOfItsMainViews() {
     Set<String> set =
         new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("org.keelrow.node")
-            .stream()
-            .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
-            .map(call -> call.getTargetOwner().getName() + call.getName().replaceFirst("^(set|addAll|add|putAll|put|get(?=.*Builder$))(.*?)(Builder)?$", ".$2"))
-            .collect(toSet());
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("org.keelrow.node")
+                .stream()
+                .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+                .map(
+                    call ->
+                        call.getTargetOwner().getName()
+                            + call.getName()
+                                .replaceFirst(
+                                    "^(set|addAll|add|putAll|put|get(?=.*Builder$))(.*?)(Builder)?$",
+                                    ".$2"))
+                .collect(toSet());
 
-    assertThat(Stream.of(PartySummary.getDescriptor(), Channel.getDescriptor(), Lease.getDescriptor(), Contract.getDescriptor())
-            .flatMap(EveryFieldTest::fieldsOf).filter(field -> !set.contains(field)))
+    assertThat(
+            Stream.of(
+                    PartySummary.getDescriptor(),
+                    Channel.getDescriptor(),
+                    Lease.getDescriptor(),
+                    Contract.getDescriptor())
+                .flatMap(EveryFieldTest::fieldsOf)
+                .filter(field -> !set.contains(field)))
         .isEmpty();
   }
 
   private static Stream<String> fieldsOf(Descriptor view) {
     return view.getFields().stream()
-        .map(field -> "org.keelrow.api.v1.%s$Builder.%s".formatted(view.getName(), CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, field.getName())));
+        .map(
+            field ->
+                "org.keelrow.api.v1.%s$Builder.%s"
+                    .formatted(
+                        view.getName(),
+                        CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, field.getName())));
   }
 }

@@ -77,7 +77,10 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
             new HashSet<>(upload.getAcceptColumnsList()));
     try {
       return Sheet.read(
-          upload.getCsv().toByteArray(), LAYOUT, new Notation(mark, Optional.empty(), accepted), TradeFile::looksLikeATotal);
+          upload.getCsv().toByteArray(),
+          LAYOUT,
+          new Notation(mark, Optional.empty(), accepted),
+          TradeFile::looksLikeATotal);
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }
