@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.node.RestoredKeepers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -37,7 +38,7 @@ public record Restoration(Backup backup) {
    * @param keysPassphrase what its keys are to be encrypted under, if anything
    */
   public Home into(Site site, @Nullable Address listen, @Nullable String keysPassphrase)
-      throws IOException {
+      throws IOException, InterruptedException {
     Home home = new Home(within(site.folder(), backup.node()));
     if (Files.exists(home.folder())) {
       throw new DeployException(
@@ -53,7 +54,7 @@ public record Restoration(Backup backup) {
       writeOtherFiles(made, keysPassphrase);
       adapt(draft, made, listen);
       if (writeLogId(made)) {
-        followKeepers(made);
+        new RestoredKeepers(made.configFile()).follow(made.config(), backup.logKeys(made));
       }
       backup
           .rules()
@@ -191,17 +192,6 @@ public record Restoration(Backup backup) {
       return true;
     } catch (ConfigException damaged) {
       return false;
-    }
-  }
-
-  /** Or the node would move its log back to keepers that it has left since the backup. */
-  private static void followKeepers(Home home) {
-    List<Endpoint> then = home.config().keepers();
-    List<Endpoint> now = new NodeRecovery(home, List.of()).survey().successorsOf(then);
-    boolean isSame =
-        now.size() == then.size() && now.stream().allMatch(one -> Rewiring.lists(then, one));
-    if (!isSame && KeeperCount.isAllowed(now)) {
-      TomlFiles.change(home.configFile(), Map.of("keepers", then), Map.of("keepers", now));
     }
   }
 

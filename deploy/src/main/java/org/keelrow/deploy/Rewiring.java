@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.quorum.Membership;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -196,8 +197,9 @@ public record Rewiring(Site site) {
           Guest.allIn(home.folder()).stream().map(Guest::node).filter(isIt).findAny();
       Optional<Served> known = serves.stream().filter(isIt).findAny().or(() -> guest);
       OfferSettings offer = OfferSettings.in(home.folder());
-      // It comes first, or the node would apply and be served again.
-      if (known.isPresent() && (offer != null || guest.isPresent())) {
+      // It comes first, or the node would apply and be served again. With an offer, even of no
+      // places, the keeper still tells a node that is restored from an old backup where it went.
+      if (known.isPresent()) {
         requireNonNullElse(offer, OfferSettings.NO_PLACES)
             .refusing(known.get().logId())
             .writeIn(home.folder());
@@ -229,7 +231,9 @@ public record Rewiring(Site site) {
           with(
               config,
               swapped(config.ledger(), old, next),
-              swapped(config.keepers(), old, next),
+              config.role() == Role.KEEPER
+                  ? movesKnownTo(home, old, next)
+                  : swapped(config.keepers(), old, next),
               serves);
       if (!edited.equals(config) && !isReplaced(home.endpoint(), old, next)) {
         edits.put(home, edited);
@@ -237,6 +241,17 @@ public record Rewiring(Site site) {
     }
     edits.forEach(Rewiring::save);
     return List.copyOf(edits.keySet());
+  }
+
+  /** An admitted node that is switched off cannot tell its keepers where one of them has gone. */
+  private static List<Endpoint> movesKnownTo(Home keeper, Endpoint old, Endpoint next) {
+    List<Endpoint> moved = new ArrayList<>(keeper.config().keepers());
+    moved.removeIf(card -> card.fingerprint().equals(old.fingerprint()) && !card.equals(next));
+    boolean isNews =
+        old.fingerprint().equals(next.fingerprint())
+            && !keeper.endpoint().fingerprint().equals(next.fingerprint())
+            && Guest.allIn(keeper.folder()).stream().anyMatch(one -> lists(one.node().keepers(), next));
+    return isNews ? Membership.union(moved, List.of(next)) : moved;
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.keelrow.keeper;
 
+import static java.util.stream.Collectors.toMap;
+import org.keelrow.net.Endpoint;
+import org.keelrow.keeper.quorum.Membership;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -37,6 +40,7 @@ final class Admissions {
   private final LongSupplier freeBytes;
   private final Map<Integer, Guest> guests = new TreeMap<>();
   private List<Served> configured;
+  private List<Endpoint> moved = List.of();
   private @Nullable OfferSettings offer;
   private BiConsumer<List<Served>, List<Served>> server = (_, _) -> {};
   private List<Served> served = List.of();
@@ -81,6 +85,25 @@ final class Admissions {
     readOffer();
     configured = nodes;
     update();
+  }
+
+  /** Where its owner says that other keepers have moved, which no guest that is off can tell. */
+  synchronized void noteMoved(List<Endpoint> keepers) {
+    moved = keepers;
+    update();
+  }
+
+  /** By their logs. */
+  synchronized Map<Fingerprint, Guest> guests() {
+    return guests.values().stream()
+        .collect(toMap(guest -> guest.node().logId(), guest -> guest, (first, _) -> first));
+  }
+
+  /** Notes whom to ask for a guest's log if the disk is lost, unless it has applied again since. */
+  synchronized void noteKeepers(Guest guest, List<Endpoint> keepers) {
+    if (guest.equals(guests.get(guest.account()))) {
+      keep(new Guest(guest.account(), guest.node().withKeepers(keepers), guest.application()));
+    }
   }
 
   /** Takes in any edit of the offer, or throws {@link ConfigException} and keeps the last. */
@@ -137,24 +160,27 @@ final class Admissions {
     if (before != null) {
       return node.logId().equals(before.node().logId())
               && node.logKeys().containsAll(before.node().logKeys())
-          ? take(listing, node.withQuota(before.node().quotaMb()))
+          ? take(listing, application, node.withQuota(before.node().quotaMb()))
           : "its party has a place here for a log with other keys";
     }
     if (offer != null && offer.founders() && listing.account() < founders) {
-      return take(listing, node);
+      return take(listing, application, node);
     }
     return offer != null && placesLeft(offer) > 0
-        ? take(listing, node.withQuota(offer.quotaMb()))
+        ? take(listing, application, node.withQuota(offer.quotaMb()))
         : "the keeper has no place left";
   }
 
-  private String take(Status.Listing listing, Served node) {
-    Guest guest = new Guest(listing.account(), node);
+  private String take(Status.Listing listing, Application application, Served node) {
+    keep(Guest.of(listing.account(), node, application));
+    LOG.info("Admitted node {} of {}", node.fingerprint().brief(), listing.profile().name());
+    return "";
+  }
+
+  private void keep(Guest guest) {
     guest.writeIn(home);
     guests.put(guest.account(), guest);
     update();
-    LOG.info("Admitted node {} of {}", node.fingerprint().brief(), listing.profile().name());
-    return "";
   }
 
   /** All places, filled until they are refused, take at most half of what is free. */
@@ -169,6 +195,7 @@ final class Admissions {
             .map(Guest::node)
             .filter(
                 node -> !refuses(node) && configured.stream().noneMatch(own -> clash(node, own)))
+            .map(this::withMoves)
             .toList();
     logsInPlaces =
         admitted.stream()
@@ -184,6 +211,12 @@ final class Admissions {
             .count();
     open = offer != null || !guests.isEmpty();
     server.accept(configured, admitted);
+  }
+
+  private Served withMoves(Served node) {
+    Membership its = new Membership(node.keepers());
+    Stream<Endpoint> moves = moved.stream().filter(card -> its.includes(card.fingerprint()));
+    return node.withKeepers(Stream.concat(moves, node.keepers().stream()).toList());
   }
 
   private boolean serves(Fingerprint identity) {

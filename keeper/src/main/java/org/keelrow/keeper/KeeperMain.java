@@ -1,5 +1,9 @@
 package org.keelrow.keeper;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Seal;
+import org.keelrow.net.Fingerprint;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.keelrow.keeper.damage.Damage;
@@ -21,10 +25,15 @@ import org.keelrow.protocol.chain.Network;
 /** A keeper process: the backup service, the watchtower, and a watch on its own config file. */
 public final class KeeperMain implements AutoCloseable {
   private final KeeperServer server;
+
+  /** The server takes calls before its constructor has returned. */
+  private final CompletableFuture<KeeperServer> started = new CompletableFuture<>();
+
   private final LedgerClient ledger;
   private final Watch watch;
   private final NoticeSender notices;
   private final OfferCalls offers;
+  private final GuestCare guests;
   private final ConfigWatch reloader;
   private final Monitor monitor;
   private final Scrubber scrubber;
@@ -43,7 +52,7 @@ public final class KeeperMain implements AutoCloseable {
             config.serves(),
             config.data().toFile()::getUsableSpace);
     ledger = new LedgerClient(transport, KnownSeats.of(config), network);
-    offers = new OfferCalls(admissions, ledger::lookUp);
+    offers = new OfferCalls(admissions, ledger::lookUp, call -> lastSeal(call.logAt(transport.identity().fingerprint())));
     try {
       server =
           new KeeperServer(
@@ -56,7 +65,10 @@ public final class KeeperMain implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
+    started.complete(server);
+    admissions.noteMoved(config.keepers());
     admissions.start(server::serve);
+    guests = new GuestCare(admissions, server::guestsLogs, transport);
     scrubber = new Scrubber(damage, server.vault()::check);
     takeBack = new Scrubber(damage, _ -> server.takeBackReadableFiles());
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
@@ -71,6 +83,7 @@ public final class KeeperMain implements AutoCloseable {
             edited -> {
               ledger.configure(edited.ledger());
               admissions.configure(edited.serves());
+              admissions.noteMoved(edited.keepers());
             });
     monitor =
         Monitor.start(
@@ -99,6 +112,10 @@ public final class KeeperMain implements AutoCloseable {
         });
   }
 
+  private @Nullable Seal lastSeal(@Nullable Fingerprint log) {
+    return log == null ? null : started.join().lastSeal(log);
+  }
+
   /** Any thread may be the first to meet damage, and so may the start. */
   private static void noteDamageBeforeACrash(Damage damage) {
     Thread.UncaughtExceptionHandler crash = Thread.getDefaultUncaughtExceptionHandler();
@@ -118,6 +135,7 @@ public final class KeeperMain implements AutoCloseable {
     scrubber.close();
     takeBack.close();
     reloader.close();
+    guests.close();
     offers.close();
     notices.close();
     watch.close();

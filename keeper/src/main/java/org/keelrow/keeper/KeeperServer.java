@@ -1,5 +1,8 @@
 package org.keelrow.keeper;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -114,6 +117,20 @@ public final class KeeperServer implements AutoCloseable {
     transport.close();
     uploads.close();
     vault.close();
+  }
+
+  List<GuestCare.Log> guestsLogs() {
+    return loop.call(
+        () ->
+            peers.logs().stream()
+                .filter(log -> peers.roster().isGuest(log.id))
+                .map(log -> new GuestCare.Log(log.id, log.isCurrent(), log.replica.members().all(), log.acceptor.silentPeers()))
+                .toList());
+  }
+
+  /** Also of a log that it no longer serves. */
+  @Nullable Seal lastSeal(Fingerprint log) {
+    return loop.call(() -> Optional.ofNullable(vault.lastSeal(log))).orElse(null);
   }
 
   LogProblems problems() {

@@ -1,5 +1,7 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.admission.SealCall;
+import org.keelrow.keeper.seal.Seal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,7 +31,7 @@ import org.keelrow.protocol.chain.Status;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers calls about the keeper's offer on a thread of its own. It passes on the other frames of
+ * Answers calls about the keeper's offer, or for a last seal, on a thread of its own. It passes on the other frames of
  * served nodes and their keepers, and none of a stranger's.
  */
 final class OfferCalls implements AutoCloseable {
@@ -43,6 +45,7 @@ final class OfferCalls implements AutoCloseable {
 
   private final Admissions admissions;
   private final Function<Subject, CompletableFuture<Optional<Held>>> ledger;
+  private final Function<SealCall, @Nullable Seal> seals;
   private final Set<Connection> waiting = ConcurrentHashMap.newKeySet();
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
@@ -50,7 +53,8 @@ final class OfferCalls implements AutoCloseable {
           Thread.ofPlatform().daemon().name("offers").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  OfferCalls(Admissions admissions, Function<Subject, CompletableFuture<Optional<Held>>> ledger) {
+  OfferCalls(Admissions admissions, Function<Subject, CompletableFuture<Optional<Held>>> ledger, Function<SealCall, @Nullable Seal> seals) {
+    this.seals = seals;
     this.admissions = admissions;
     this.ledger = ledger;
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -86,11 +90,7 @@ final class OfferCalls implements AutoCloseable {
                 .apply(new Subject.Listing(application.party()))
                 .thenApplyAsync(
                     held ->
-                        admissions.admit(
-                            to.peer(),
-                            application,
-                            (Status.Listing) held.map(Held::status).orElse(null)),
-                    thread)
+                        admissions.admit(application.applicant(to.peer()), application, (Status.Listing) held.map(Held::status).orElse(null)), thread)
                 .exceptionally(
                     failure -> {
                       WARNINGS.warn(
@@ -106,6 +106,20 @@ final class OfferCalls implements AutoCloseable {
               to.close();
             },
             thread);
+  }
+
+  private void tell(Connection to, SealCall call) {
+    waiting.remove(to);
+    to.send(SealCall.reply(seals.apply(call)));
+    to.close();
+  }
+
+  private void ifThereIsRoom(Connection caller, Runnable answer) {
+    if (waiting.size() < MOST_AT_ONCE && waiting.add(caller)) {
+      answer.run();
+    } else {
+      caller.close();
+    }
   }
 
   private final class Handler implements FrameHandler {
@@ -133,11 +147,10 @@ final class OfferCalls implements AutoCloseable {
     public void onFrame(Connection from, byte[] frame) {
       if (OfferCall.isOne(frame)) {
         OfferCall call = OfferCall.decode(frame);
-        if (waiting.size() < MOST_AT_ONCE && waiting.add(from)) {
-          answer(from, call.application());
-        } else {
-          from.close();
-        }
+        ifThereIsRoom(from, () -> answer(from, call.application()));
+      } else if (SealCall.isOne(frame)) {
+        SealCall call = SealCall.decode(frame);
+        ifThereIsRoom(from, () -> thread.execute(() -> tell(from, call)));
       } else if (deadlines.get(from) instanceof Future<?> deadline) {
         if (!deadline.isDone() && deadline.cancel(false)) {
           var _ = thread.schedule(from::close, REFUSE_AFTER_MS, MILLISECONDS);

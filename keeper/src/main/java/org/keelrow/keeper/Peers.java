@@ -253,9 +253,12 @@ final class Peers implements AutoCloseable {
   void use(Roster next) {
     roster = next;
     logs.keySet().retainAll(next.byLog().keySet());
-    next.byLog()
-        .forEach(
-            (id, node) -> logs.computeIfAbsent(id, ServedLog::new).acceptor.seed(node.keepers()));
+    for (var node : next.byLog().values()) {
+      Acceptor acceptor = logs.computeIfAbsent(node.logId(), ServedLog::new).acceptor;
+      boolean isGuest = next.isGuest(node.logId());
+      acceptor.seed(isGuest ? List.of() : node.keepers());
+      acceptor.hint(isGuest ? node.keepers() : List.of());
+    }
     redial();
   }
 

@@ -107,6 +107,19 @@ class AdmissionsTest {
   }
 
   @Test
+  void anotherCanBringOnlyAnApplicationThatTheNodeHasEndorsed() {
+    Fingerprint node = member.node.fingerprint();
+    Fingerprint bearer = Identity.generate().fingerprint();
+    Application own = member.application().endorsedBy(member.node);
+    Application ofAnotherLog = new Member(FOUNDERS, member.node, Identity.generate()).application();
+    var mixed = new Application(own.party(), List.of(), ofAnotherLog.proofs(), own.endorsement());
+
+    assertThat(own.applicant(bearer)).isEqualTo(node);
+    assertThat(ofAnotherLog.applicant(bearer)).isEqualTo(bearer);
+    assertThat(mixed.applicant(bearer)).isEqualTo(bearer);
+  }
+
+  @Test
   void theConfigGoesFirst() {
     assertThat(apply(start(member.served(null)), member.withNewIdentity()))
         .contains("keeper serve");

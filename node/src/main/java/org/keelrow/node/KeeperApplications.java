@@ -128,7 +128,7 @@ final class KeeperApplications implements AutoCloseable {
               identity.fingerprint(),
               parties.get(Math.floorMod(applications++, parties.size())),
               keys.logKeysUnder(identity),
-              wanted.get());
+              wanted.get()).endorsedBy(identity);
     } catch (ConfigException e) {
       WARNINGS.warn("Cannot apply to a keeper: {}", e.getMessage());
       return null;

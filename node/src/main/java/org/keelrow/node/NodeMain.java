@@ -86,6 +86,7 @@ public final class NodeMain implements AutoCloseable {
     FutureTask<Node> started =
         new FutureTask<>(
             () -> {
+              new RestoredKeepers(configFile).await(booted, node.problems());
               node.start();
               return node;
             });

@@ -30,7 +30,7 @@ class TodaysReplicasTest {
           .toList();
 
   @Test
-  void aBackupRestoresANodeThatKnowsThem() throws IOException {
+  void aBackupRestoresANodeThatKnowsThem() throws Exception {
     Backup backup = Backup.of(nodeThatHasLearnt(), null);
     Home restored = new Restoration(backup).into(new Site(folder.resolve("new")), null, null);
     assertThat(KnownSeats.of(restored.config()).seats().replicas()).isEqualTo(today);

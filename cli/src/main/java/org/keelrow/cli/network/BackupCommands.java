@@ -126,7 +126,7 @@ public final class BackupCommands {
       @Mixin Passphrase passphrase,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
-      throws IOException {
+      throws IOException, InterruptedException {
     Site site = folder.any();
     Supplier<String> ofBackup = Suppliers.memoize(passphrase::existing);
     Backup backup = Backup.read(file, ofBackup);

@@ -175,7 +175,7 @@ public final class KeeperCommands {
       screen.say("  " + serveCommand(home.asServed()));
     }
     screen.say(
-        "Keep the old keepers until 'keelrow status' shows no keeper_change for " + node + ".");
+        "Keep the old keepers until 'keelrow status' shows no keeper_change for " + node + ". Then make a new backup.");
   }
 
   @Command(description = "Make this machine's keepers stop serving and defending a node")
@@ -220,7 +220,7 @@ public final class KeeperCommands {
     }
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
     for (Home home : site.homes()) {
-      if (home.config().keepers().contains(next)) {
+      if (home.isNode() && home.config().keepers().contains(next)) {
         Served node = home.asServed();
         if (rewiring.serve(node).stream()
             .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {

@@ -1,5 +1,9 @@
 package org.keelrow.keeper.admission;
 
+import org.keelrow.net.Endpoint;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,10 +19,29 @@ import org.keelrow.net.TomlFiles;
  * a keeper on an empty disk copies the log of a node that is switched off.
  *
  * @param account the party whose listing vouched for the node
+ * @param application what it signed, in hex, for any of its keepers that has lost its own file
  */
 public record Guest(
-    @JsonProperty(required = true) int account, @JsonProperty(required = true) Served node) {
+    @JsonProperty(required = true) int account, @JsonProperty(required = true) Served node, @Nullable String application) {
   private static final String FOLDER = "admitted";
+
+  public Guest {
+    var _ = decode(application);
+  }
+
+  public Guest(int account, Served node) {
+    this(account, node, null);
+  }
+
+  public static Guest of(int account, Served node, Application application) {
+    return new Guest(
+        account, node, HexFormat.of().formatHex(application.withKeepers(List.of()).encode()));
+  }
+
+  /** Null for one that release 0.7 admitted. */
+  public @Nullable Application applicationFor(List<Endpoint> keepers) {
+    return decode(application) instanceof Application signed ? signed.withKeepers(keepers) : null;
+  }
 
   /** Those of the keeper in this folder, also any that it now refuses. */
   public static List<Guest> allIn(Path home) {
@@ -38,5 +61,9 @@ public record Guest(
 
   public void writeIn(Path home) {
     TomlFiles.write(home.resolve(FOLDER).resolve(account + ".toml"), this);
+  }
+
+  private static @Nullable Application decode(@Nullable String hex) {
+    return hex == null ? null : In.decode(HexFormat.of().parseHex(hex), Application::parse);
   }
 }

@@ -19,8 +19,6 @@ import org.keelrow.protocol.codec.In;
 
 /** Asks keepers what they offer, all at once, and chooses among them. */
 public final class KeeperOffers {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final long POLL_MS = 20;
 
   private KeeperOffers() {}
 
@@ -57,52 +55,7 @@ public final class KeeperOffers {
 
   private static Map<Endpoint, KeeperOffer> call(
       Transport transport, List<Endpoint> keepers, OfferCall call) throws InterruptedException {
-    List<Exchange> exchanges =
-        keepers.stream().map(keeper -> new Exchange(transport, keeper)).toList();
-    try {
-      exchanges.forEach(exchange -> exchange.link.send(call.encode()));
-      long giveUp = System.nanoTime() + PATIENCE.toNanos();
-      while (!exchanges.stream().allMatch(Exchange::isOver) && System.nanoTime() - giveUp < 0) {
-        Thread.sleep(POLL_MS);
-      }
-      Map<Endpoint, KeeperOffer> offers = new LinkedHashMap<>();
-      for (Exchange exchange : exchanges) {
-        if (exchange.reply instanceof KeeperOffer offer) {
-          offers.put(exchange.link.endpoint(), offer);
-        }
-      }
-      return offers;
-    } finally {
-      exchanges.forEach(exchange -> exchange.link.close());
-    }
-  }
-
-  private static final class Exchange implements FrameHandler {
-    final Link link;
-    volatile @Nullable KeeperOffer reply;
-    private volatile boolean closed;
-
-    Exchange(Transport transport, Endpoint keeper) {
-      link = transport.connectOnDemand(keeper, this);
-    }
-
-    boolean isOver() {
-      return reply != null || closed || link.failure() != null;
-    }
-
-    @Override
-    public void onFrame(Connection from, byte[] frame) {
-      reply = In.decode(frame, KeeperOffer::read);
-    }
-
-    @Override
-    public void onClose(Connection connection) {
-      closed = true;
-    }
-
-    @Override
-    public int maxFrameBytes(Fingerprint peer) {
-      return OfferCall.MAX_BYTES;
-    }
+    return Exchange.withAll(
+        transport, keepers, _ -> call.encode(), frame -> In.decode(frame, KeeperOffer::read));
   }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 
-/** The one frame that a stranger may send a keeper. The reply is a {@link KeeperOffer}. */
+/** A frame that even a stranger may send a keeper. The reply is a {@link KeeperOffer}. */
 public record OfferCall(@Nullable Application application) {
   public static final int MAX_BYTES = 8 << 10;
 

@@ -92,27 +92,6 @@ public record Recovery(
     return new Recovery(rest, members, onDisk, lastSave, note);
   }
 
-  /**
-   * The latest list on which two of these keepers agree, or else these. One may lie, and could name
-   * others to bear it out.
-   */
-  public List<Endpoint> successorsOf(List<Endpoint> known) {
-    return summaries(keepers.stream().filter(disk -> known.contains(disk.keeper())).toList())
-        .filter(told -> !told.members().isNone())
-        .collect(
-            Collectors.groupingBy(
-                told -> told.members().isJoint() ? told.members().next() : told.members().keepers(),
-                Collectors.mapping(Summary::head, Collectors.toList())))
-        .entrySet()
-        .stream()
-        .filter(list -> list.getValue().size() > 1)
-        .max(
-            Comparator.comparing(
-                list -> list.getValue().stream().sorted(Comparator.reverseOrder()).toList().get(1)))
-        .map(Map.Entry::getKey)
-        .orElse(known);
-  }
-
   public List<Endpoint> absent() {
     return keepers.stream().filter(disk -> disk.summary() == null).map(Disk::keeper).toList();
   }

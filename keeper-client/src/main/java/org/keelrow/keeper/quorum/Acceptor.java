@@ -1,5 +1,6 @@
 package org.keelrow.keeper.quorum;
 
+import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Acceptor {
   private final Map<Fingerprint, Peer> peers = new LinkedHashMap<>();
 
   private List<Endpoint> seeds = List.of();
+  private List<Endpoint> hints = List.of();
   private List<Endpoint> namedByNode = List.of();
   private List<Endpoint> endpoints = List.of();
   private long session;
@@ -83,6 +85,23 @@ public final class Acceptor {
   public void seed(List<Endpoint> keepers) {
     seeds = keepers;
     findPeers();
+  }
+
+  /**
+   * Cards that may be out of date, and may give one keeper several addresses. It asks them until it
+   * is current. If a keeper cannot be reached, its addresses here take turns with the log's.
+   */
+  public void hint(List<Endpoint> cards) {
+    hints = cards;
+    findPeers();
+  }
+
+  /** The log's other keepers that have said nothing about it for some seconds. */
+  public List<Endpoint> silentPeers() {
+    return peers.values().stream()
+        .filter(peer -> peer.isSilent() && replica.members().includes(peer.endpoint.fingerprint()))
+        .map(peer -> peer.endpoint)
+        .toList();
   }
 
   /** The keepers that it talks to about this log. It is the same list until they change. */
@@ -301,9 +320,10 @@ public final class Acceptor {
     List<Endpoint> named = Membership.union(namedByNode, replica.members().all());
     Membership known = new Membership(named);
     List<Endpoint> found =
-        Membership.union(seeds, named).stream()
+        Membership.union(seeds, Membership.union(named, hints)).stream()
             .filter(keeper -> !keeper.fingerprint().equals(self))
             .filter(keeper -> !current || known.includes(keeper.fingerprint()))
+            .map(this::cardToDial)
             .toList();
     if (!found.equals(endpoints)) {
       endpoints = found;
@@ -312,6 +332,21 @@ public final class Acceptor {
         peers.computeIfAbsent(keeper.fingerprint(), _ -> new Peer(keeper)).endpoint = keeper;
       }
     }
+  }
+
+  private Endpoint cardToDial(Endpoint first) {
+    Peer peer = peers.get(first.fingerprint());
+    if (peer == null || seeds.contains(first)) {
+      return first;
+    }
+    List<Endpoint> cards =
+        Stream.of(namedByNode, replica.members().all(), hints)
+            .flatMap(List::stream)
+            .filter(card -> card.fingerprint().equals(first.fingerprint()))
+            .distinct()
+            .toList();
+    int dialled = cards.indexOf(peer.endpoint);
+    return dialled < 0 ? first : cards.get((dialled + (peer.takeFailure() ? 1 : 0)) % cards.size());
   }
 
   private long promised() {

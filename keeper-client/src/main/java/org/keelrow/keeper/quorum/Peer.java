@@ -19,6 +19,8 @@ final class Peer {
   /** It is probed at least three times in so long. */
   private static final int SILENT_TICKS = 30;
 
+  private static final int DIALLING_TICKS = 100;
+
   Endpoint endpoint;
   boolean connected = true;
 
@@ -35,6 +37,8 @@ final class Peer {
   private int sessionRest;
   private int restOwed;
   private int ignoredTicks;
+  private int unheardTicks;
+  private int unconnectedTicks;
   private int votingTicks = SILENT_TICKS;
 
   Peer(Endpoint endpoint) {
@@ -46,6 +50,19 @@ final class Peer {
     restOwed = Math.max(0, restOwed - 1);
     ignoredTicks = Math.max(0, ignoredTicks - 1);
     votingTicks = Math.max(0, votingTicks - 1);
+    unheardTicks = Math.min(unheardTicks + 1, SILENT_TICKS);
+    unconnectedTicks = connected ? 0 : Math.min(unconnectedTicks + 1, DIALLING_TICKS);
+  }
+
+  boolean isSilent() {
+    return unheardTicks == SILENT_TICKS;
+  }
+
+  /** True once for each stretch in which it was dialled in vain. */
+  boolean takeFailure() {
+    boolean failed = unconnectedTicks == DIALLING_TICKS;
+    unconnectedTicks %= DIALLING_TICKS;
+    return failed;
   }
 
   /** False once it has said that it is not current, or has been silent. */
@@ -72,6 +89,7 @@ final class Peer {
 
   void onSummary(Summary summary, boolean beganSession) {
     offered = summary.head();
+    unheardTicks = 0;
     votingTicks = summary.status() == Status.CURRENT ? SILENT_TICKS : 0;
     Position lowest = lowestHeads.get(summary.status());
     hasBetterAnswer = lowest == null || lowest.isAfter(summary.head());

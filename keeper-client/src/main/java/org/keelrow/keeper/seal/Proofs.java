@@ -174,7 +174,7 @@ public final class Proofs implements Witness {
     return found;
   }
 
-  private boolean isSigned(Seal seal) {
+  public boolean isSigned(Seal seal) {
     int key = keyNumberOf(seal.epoch());
     return key < keys.size() && keys.get(key).test(Purpose.SEAL.of(seal.body()), seal.signature());
   }

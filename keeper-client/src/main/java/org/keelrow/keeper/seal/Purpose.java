@@ -9,6 +9,7 @@ public enum Purpose {
   EPOCH,
   SEAL,
   ADMISSION,
+  ENDORSEMENT,
   PASS;
 
   public byte[] of(byte[] message) {

@@ -61,16 +61,21 @@ public record Seal(
 
   /** The keepers that an entry's seal names, unchecked. */
   public static Membership membersIn(Entry entry) {
+    return in(entry) instanceof Seal seal ? seal.members : Membership.NONE;
+  }
+
+  /** An entry's seal, unchecked. */
+  public static @Nullable Seal in(Entry entry) {
     try {
       Writes writes = new Writes(entry.writes());
       while (writes.next()) {
         if (writes.account() < 0) {
-          return of(new Write(writes.key(), writes.value())).members();
+          return of(new Write(writes.key(), writes.value()));
         }
       }
-      return Membership.NONE;
+      return null;
     } catch (Malformed notASeal) {
-      return Membership.NONE;
+      return null;
     }
   }
 
@@ -104,6 +109,10 @@ public record Seal(
 
   public Position position() {
     return new Position(epoch, previous.seq() + 1);
+  }
+
+  public byte[] encode() {
+    return putBody(new Out()).put(signature).toBytes();
   }
 
   /** What the signature covers. */

@@ -328,6 +328,15 @@ public final class Vault implements AutoCloseable {
     return seal(shelf(node).space());
   }
 
+  /** The seal of its last entry, saved or not, if it holds anything of this log. */
+  public @Nullable Seal lastSeal(Fingerprint node) {
+    if (!(shelves.get(node) instanceof Shelf shelf)) {
+      return null;
+    }
+    List<Entry> tail = shelf.replica.tail();
+    return tail.isEmpty() ? seal(shelf.space()) : Seal.in(tail.getLast());
+  }
+
   @Nullable Seal seal(int space) {
     byte[] value = writeBehind.get(space, Seal.key());
     try {
