@@ -11,6 +11,7 @@ The latest seal says who the keepers are. A config says what its operator wishes
 - A keeper's `admitted/` file is a hint. It overrides nothing, and the keeper rewrites it from the log.
 - A backup's list is nobody's wish. `LatestList` follows seals from it, and the node does not start until a quorum of the last list has answered.
 - Commands still read a node's list from its config, since that is the wish that they edit. `restore` was the one way for an old list to get there.
+- For replicas the one place is `KnownSeats`. `BoundariesTest` lets no command read a config's list, but the three classes that edit it.
 
 ## Options that lost
 
@@ -29,3 +30,4 @@ The latest seal says who the keepers are. A config says what its operator wishes
 for a guest and for a founder, another replica, a new identity, a standby, and a node's restore. All but the join have a random process killed beside them. After each, every
 member must have its last save and the right keepers, and must pay. It then stops everything, and starts all but the members. Each keeper must become current for each of its
 members, which is what it takes for "defended"; it sends no stale claim. It does not run `replan` or replace a keeper by `keeper replace`, and it kills no command.
+On the code before these fixes, its first seed failed at the restored keeper.

@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.node.RestoredKeepers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.KeeperCount;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
@@ -27,6 +24,7 @@ import org.keelrow.net.ProcessConfig.ApiTls;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.RestoredKeepers;
 
 /** Turns a backup into a node's folder, which names nothing of the machine that it came from. */
 public record Restoration(Backup backup) {

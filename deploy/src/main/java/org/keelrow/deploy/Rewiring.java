@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.quorum.Membership;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -250,7 +250,8 @@ public record Rewiring(Site site) {
     boolean isNews =
         old.fingerprint().equals(next.fingerprint())
             && !keeper.endpoint().fingerprint().equals(next.fingerprint())
-            && Guest.allIn(keeper.folder()).stream().anyMatch(one -> lists(one.node().keepers(), next));
+            && Guest.allIn(keeper.folder()).stream()
+                .anyMatch(one -> lists(one.node().keepers(), next));
     return isNews ? Membership.union(moved, List.of(next)) : moved;
   }
 

@@ -1,9 +1,7 @@
 package org.keelrow.keeper;
 
-import static java.util.stream.Collectors.toMap;
-import org.keelrow.net.Endpoint;
-import org.keelrow.keeper.quorum.Membership;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.file.Path;
@@ -20,7 +18,9 @@ import org.keelrow.keeper.admission.Application;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.KeeperOffer;
 import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Status;

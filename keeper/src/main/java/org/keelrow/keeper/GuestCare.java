@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.quorum.Membership;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.function.Supplier;
 import org.keelrow.keeper.admission.Application;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.KeeperOffers;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
@@ -76,14 +76,17 @@ final class GuestCare implements AutoCloseable {
     Map<Fingerprint, Guest> guests = admissions.guests();
     Map<Endpoint, List<Application>> due = new HashMap<>();
     for (Log log : logs.get()) {
-      if (!(guests.get(log.id) instanceof Guest guest) || log.keepers.size() > 2 * Membership.MOST) {
+      if (!(guests.get(log.id) instanceof Guest guest)
+          || log.keepers.size() > 2 * Membership.MOST) {
         continue;
       }
       if (log.isCurrent && !log.keepers.equals(guest.node().keepers())) {
         note(guest, log.keepers);
       }
-      if (!log.silent.isEmpty() && guest.applicationFor(log.keepers) instanceof Application signed) {
-        log.silent.forEach(keeper -> due.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(signed));
+      if (!log.silent.isEmpty()
+          && guest.applicationFor(log.keepers) instanceof Application signed) {
+        log.silent.forEach(
+            keeper -> due.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(signed));
       }
     }
     due.forEach(

@@ -1,19 +1,19 @@
 package org.keelrow.keeper;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.keeper.seal.Seal;
-import org.keelrow.net.Fingerprint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
@@ -52,7 +52,11 @@ public final class KeeperMain implements AutoCloseable {
             config.serves(),
             config.data().toFile()::getUsableSpace);
     ledger = new LedgerClient(transport, KnownSeats.of(config), network);
-    offers = new OfferCalls(admissions, ledger::lookUp, call -> lastSeal(call.logAt(transport.identity().fingerprint())));
+    offers =
+        new OfferCalls(
+            admissions,
+            ledger::lookUp,
+            call -> lastSeal(call.logAt(transport.identity().fingerprint())));
     try {
       server =
           new KeeperServer(

@@ -1,14 +1,14 @@
 package org.keelrow.keeper;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.keeper.seal.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -124,7 +124,13 @@ public final class KeeperServer implements AutoCloseable {
         () ->
             peers.logs().stream()
                 .filter(log -> peers.roster().isGuest(log.id))
-                .map(log -> new GuestCare.Log(log.id, log.isCurrent(), log.replica.members().all(), log.acceptor.silentPeers()))
+                .map(
+                    log ->
+                        new GuestCare.Log(
+                            log.id,
+                            log.isCurrent(),
+                            log.replica.members().all(),
+                            log.acceptor.silentPeers()))
                 .toList());
   }
 

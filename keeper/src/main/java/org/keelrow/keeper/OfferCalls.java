@@ -1,7 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.admission.SealCall;
-import org.keelrow.keeper.seal.Seal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.admission.Application;
 import org.keelrow.keeper.admission.OfferCall;
+import org.keelrow.keeper.admission.SealCall;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.net.Address;
@@ -31,8 +31,8 @@ import org.keelrow.protocol.chain.Status;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers calls about the keeper's offer, or for a last seal, on a thread of its own. It passes on the other frames of
- * served nodes and their keepers, and none of a stranger's.
+ * Answers calls about the keeper's offer, or for a last seal, on a thread of its own. It passes on
+ * the other frames of served nodes and their keepers, and none of a stranger's.
  */
 final class OfferCalls implements AutoCloseable {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(OfferCalls.class));
@@ -53,7 +53,10 @@ final class OfferCalls implements AutoCloseable {
           Thread.ofPlatform().daemon().name("offers").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  OfferCalls(Admissions admissions, Function<Subject, CompletableFuture<Optional<Held>>> ledger, Function<SealCall, @Nullable Seal> seals) {
+  OfferCalls(
+      Admissions admissions,
+      Function<Subject, CompletableFuture<Optional<Held>>> ledger,
+      Function<SealCall, @Nullable Seal> seals) {
     this.seals = seals;
     this.admissions = admissions;
     this.ledger = ledger;
@@ -90,7 +93,11 @@ final class OfferCalls implements AutoCloseable {
                 .apply(new Subject.Listing(application.party()))
                 .thenApplyAsync(
                     held ->
-                        admissions.admit(application.applicant(to.peer()), application, (Status.Listing) held.map(Held::status).orElse(null)), thread)
+                        admissions.admit(
+                            application.applicant(to.peer()),
+                            application,
+                            (Status.Listing) held.map(Held::status).orElse(null)),
+                    thread)
                 .exceptionally(
                     failure -> {
                       WARNINGS.warn(

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param threads how many cores it should spread its work over; 0 or absent is 1
  * @param ledger every replica of the ledger, in the same order in every config
  * @param keepers the four or six keepers that a node is to have. Its log moves to this list by
- *     itself. At a keeper, the new cards of other keepers that have moved, which {@code keeper replace} writes.
+ *     itself. At a keeper, the new cards of other keepers that have moved, which {@code keeper
+ *     replace} writes.
  * @param serves the nodes that a keeper serves, beside those that it admits by itself. A change
  *     needs no restart, and deletes no records.
  * @param node what only a node needs

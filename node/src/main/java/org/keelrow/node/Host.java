@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Start;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
@@ -145,7 +146,9 @@ public interface Host {
           if (!fresh) {
             yield Problem.waitingFor("ledger", "news from the ledger");
           }
-          yield isReady() ? null : Problem.waitingFor("keepers", "a quorum of its keepers");
+          yield isReady()
+              ? null
+              : Problem.waitingFor("keepers", "a quorum of its keepers" + Start.WAY_OUT);
         }
       };
     }

@@ -125,10 +125,11 @@ final class KeeperApplications implements AutoCloseable {
       return parties.isEmpty()
           ? null
           : Application.sign(
-              identity.fingerprint(),
-              parties.get(Math.floorMod(applications++, parties.size())),
-              keys.logKeysUnder(identity),
-              wanted.get()).endorsedBy(identity);
+                  identity.fingerprint(),
+                  parties.get(Math.floorMod(applications++, parties.size())),
+                  keys.logKeysUnder(identity),
+                  wanted.get())
+              .endorsedBy(identity);
     } catch (ConfigException e) {
       WARNINGS.warn("Cannot apply to a keeper: {}", e.getMessage());
       return null;

@@ -2,6 +2,7 @@ package org.keelrow.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,8 @@ public record RestoredKeepers(Path configFile) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** Writes the latest list that can be found, and leaves a note if there may be a later one. */
-  public void follow(ProcessConfig config, List<Identity> logKeys) throws IOException, InterruptedException {
+  public void follow(ProcessConfig config, List<Identity> logKeys)
+      throws IOException, InterruptedException {
     LatestList found;
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
       found = LatestList.find(transport, new LogKey(logKeys, Signatures.ECDSA), config.keepers());
@@ -37,10 +39,12 @@ public record RestoredKeepers(Path configFile) {
     if (!ProcessConfig.read(configFile).keepers().equals(config.keepers())) {
       return;
     }
-    List<Endpoint> now = KeeperCount.isAllowed(found.keepers()) ? found.keepers() : config.keepers();
+    List<Endpoint> now =
+        KeeperCount.isAllowed(found.keepers()) ? found.keepers() : config.keepers();
     if (!now.equals(config.keepers()) || Files.notExists(noteOf(config))) {
       // Both, so that a crash between the two writes does not look like the owner's choice.
-      PlainFiles.write(noteOf(config), (lineOf(config.keepers()) + "\n" + lineOf(now)).getBytes(UTF_8));
+      PlainFiles.write(
+          noteOf(config), (lineOf(config.keepers()) + "\n" + lineOf(now)).getBytes(UTF_8));
       TomlFiles.change(configFile, Map.of("keepers", config.keepers()), Map.of("keepers", now));
     }
     if (found.isConfirmed()) {
@@ -76,7 +80,10 @@ public record RestoredKeepers(Path configFile) {
   }
 
   private static String lineOf(List<Endpoint> keepers) {
-    return keepers.stream().map(card -> card.fingerprint().toString()).sorted().collect(joining(","));
+    return keepers.stream()
+        .map(card -> card.fingerprint().toString())
+        .sorted()
+        .collect(joining(","));
   }
 
   private static Path noteOf(ProcessConfig config) {

@@ -1,8 +1,12 @@
 package org.keelrow.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -20,9 +24,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.keelrow.deploy.Child;
+import org.keelrow.deploy.LedgerSeats;
+import org.keelrow.deploy.Restoration;
+import org.keelrow.deploy.Rewiring;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Node;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.ledger.Totals;
@@ -120,6 +128,18 @@ class BoundariesTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(tools)
+        .check(PRODUCT);
+  }
+
+  /** Its list of replicas may be years old. Only those that edit it have a use for it. */
+  @Test
+  void noCommandGoesByTheReplicasOfAConfig() {
+    noClasses()
+        .that(
+            resideInAnyPackage("org.keelrow.cli..", "org.keelrow.deploy..")
+                .and(not(belongToAnyOf(Rewiring.class, LedgerSeats.class, Restoration.class))))
+        .should()
+        .accessTargetWhere(target(name("ledger")).and(targetOwner(type(ProcessConfig.class))))
         .check(PRODUCT);
   }
 

@@ -68,7 +68,12 @@ class OldListsTest {
     network.switchOff(acme);
     await(
         "the keeper's note",
-        () -> Guest.allIn(stays.folder()).getFirst().node().keepers().contains(next.getLast().endpoint()));
+        () ->
+            Guest.allIn(stays.folder())
+                .getFirst()
+                .node()
+                .keepers()
+                .contains(next.getLast().endpoint()));
 
     network.loseDisk(stays);
 
@@ -98,7 +103,8 @@ class OldListsTest {
     network.stopKeepers();
 
     network.restore(acme);
-    var start = CompletableFuture.runAsync(() -> network.switchOn(acme), Thread::startVirtualThread);
+    var start =
+        CompletableFuture.runAsync(() -> network.switchOn(acme), Thread::startVirtualThread);
     await("its reason", () -> network.status(acme).contains("[keeper_list]"));
     network.startKeepers();
     start.join();

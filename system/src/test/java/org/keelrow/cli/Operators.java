@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.cli.OnAMachineTestBase.PATIENCE;
@@ -29,7 +30,6 @@ import org.keelrow.deploy.Site;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.protocol.chain.Params;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The manual's procedures, on a network in which each keeper and each member has a machine of its
@@ -100,7 +100,9 @@ final class Operators implements AutoCloseable {
         on(member.machine, line.formatted(newProcess(name), ports.next().port(), cards(chosen)))
             .done();
     members.add(member);
-    insist(founder.machine, printed(joined, "sponsor").replace("DOLLARS", "100 --as bob --request-id " + name));
+    insist(
+        founder.machine,
+        printed(joined, "sponsor").replace("DOLLARS", "100 --as bob --request-id " + name));
     awaitRest();
     return member;
   }
@@ -232,7 +234,8 @@ final class Operators implements AutoCloseable {
       Member payee = members.get((members.indexOf(member) + 1) % members.size());
       insist(member.machine, "transfer " + payee.name + " 1 --request-id t" + member.saves + as);
       assertThat(member.home().config().keepers())
-          .containsExactlyInAnyOrderElementsOf(member.keepers.stream().map(Home::endpoint).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              member.keepers.stream().map(Home::endpoint).toList());
     }
   }
 
@@ -269,7 +272,8 @@ final class Operators implements AutoCloseable {
       Condition now = Condition.of(machine, home);
       if (!now.isReady()
           || (home.config().role() == Role.NODE
-              && now.problems().stream().anyMatch(one -> one.cause().matches("(keeper|standby)_.*")))) {
+              && now.problems().stream()
+                  .anyMatch(one -> one.cause().matches("(keeper|standby)_.*")))) {
         found.append(home.name()).append(' ').append(now.why()).append('\n');
       }
     }

@@ -39,6 +39,22 @@ class RecoverRunningNodeTest extends OnOneNodeTestBase {
     assertThat(keelrow("recover alice " + printed).failed(1)).contains("Nothing was changed");
   }
 
+  @Test
+  void itsStatusNamesTheWayOnWhenOneKeeperIsGoneAndTwoRestartTogether() throws Exception {
+    String confirmed = save();
+    takeAway(keepers(0, 1, 2));
+    bringBack(keepers(1, 2));
+    await(
+        "both keepers",
+        () -> keelrow("recover alice --show").done().split(" catching up ", -1).length == 3);
+    awaitStatus(4, "run keelrow recover");
+
+    keelrow("recover alice " + askedOption()).done();
+
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+    save();
+  }
+
   private String askedOption() {
     var option =
         Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));

@@ -175,7 +175,9 @@ public final class KeeperCommands {
       screen.say("  " + serveCommand(home.asServed()));
     }
     screen.say(
-        "Keep the old keepers until 'keelrow status' shows no keeper_change for " + node + ". Then make a new backup.");
+        "Keep the old keepers until 'keelrow status' shows no keeper_change for "
+            + node
+            + ". Then make a new backup.");
   }
 
   @Command(description = "Make this machine's keepers stop serving and defending a node")

@@ -25,7 +25,8 @@ import org.keelrow.protocol.crypto.Hash;
  * @param proofs one by each key of its log, so that nobody can take another's log
  * @param endorsement by its identity, with which one of its keepers can hand it to another
  */
-public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs, @Nullable Proof endorsement)
+public record Application(
+    Blob party, List<Endpoint> keepers, List<Proof> proofs, @Nullable Proof endorsement)
     implements Writable {
   private static final int MAX_CERTIFICATE = 1024;
 
@@ -62,8 +63,7 @@ public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs
 
   public static Application sign(
       Fingerprint node, Blob party, List<Identity> logKeys, List<Endpoint> keepers) {
-    List<Proof> proofs =
-        logKeys.stream().map(key -> Proof.by(key, messageOf(node))).toList();
+    List<Proof> proofs = logKeys.stream().map(key -> Proof.by(key, messageOf(node))).toList();
     return new Application(party, keepers, proofs, null);
   }
 
@@ -73,7 +73,10 @@ public record Application(Blob party, List<Endpoint> keepers, List<Proof> proofs
 
   static Application parse(In in) {
     return new Application(
-        Blob.read(in, 32), Membership.readList(in), in.list(2, Proof::parse), in.maybe(Proof::parse));
+        Blob.read(in, 32),
+        Membership.readList(in),
+        in.list(2, Proof::parse),
+        in.maybe(Proof::parse));
   }
 
   Application withKeepers(List<Endpoint> others) {

@@ -1,18 +1,18 @@
 package org.keelrow.keeper.admission;
 
-import org.keelrow.net.Endpoint;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.codec.In;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.protocol.codec.In;
 
 /**
  * A node that a keeper has admitted by itself. Each has a file beside the keeper's config, so that
@@ -22,7 +22,9 @@ import org.keelrow.net.TomlFiles;
  * @param application what it signed, in hex, for any of its keepers that has lost its own file
  */
 public record Guest(
-    @JsonProperty(required = true) int account, @JsonProperty(required = true) Served node, @Nullable String application) {
+    @JsonProperty(required = true) int account,
+    @JsonProperty(required = true) Served node,
+    @Nullable String application) {
   private static final String FOLDER = "admitted";
 
   public Guest {

@@ -1,19 +1,13 @@
 package org.keelrow.keeper.admission;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.FrameHandler;
-import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.In;
 

@@ -1,10 +1,10 @@
 package org.keelrow.keeper.admission;
 
 import java.util.Optional;
-import org.keelrow.keeper.seal.Seal;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.Pass;
 import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
@@ -12,7 +12,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
- * Asks a keeper for the last seal that it has of a log, also one that it no longer serves. 
+ * Asks a keeper for the last seal that it has of a log, also one that it no longer serves.
  *
  * @param pass by the log's first key, which is all that such a keeper knows it by
  */
@@ -25,7 +25,8 @@ public record SealCall(Pass pass) {
   }
 
   public static SealCall decode(byte[] frame) {
-    return In.decode(frame, in -> new SealCall(Pass.decode(in.format(MARK).bytes(OfferCall.MAX_BYTES))));
+    return In.decode(
+        frame, in -> new SealCall(Pass.decode(in.format(MARK).bytes(OfferCall.MAX_BYTES))));
   }
 
   public static byte[] reply(@Nullable Seal seal) {

@@ -40,6 +40,11 @@ public final class Start {
 
   public static final String QUORUM = "a quorum of its keepers that are up and have caught up";
 
+  /** Ends the words for any wait for keepers. */
+  public static final String WAY_OUT =
+      ". Keepers that have restarted together wait for all the rest. If a keeper is gone for good,"
+          + " run keelrow recover";
+
   /** The network, the clock and the threads. */
   public interface Host extends Writer.Network {
     /** A connection of its own, for bulk data. */
@@ -176,11 +181,7 @@ public final class Start {
 
   /** What follows the words for what a start waits for. */
   public static String noAnswerFrom(List<Endpoint> silent) {
-    return silent.isEmpty()
-        ? ""
-        : ". It has no answer from "
-            + silent
-            + ". If a keeper is gone for good, run keelrow recover";
+    return silent.isEmpty() ? "" : ". It has no answer from " + silent + WAY_OUT;
   }
 
   private Restored restored(List<Endpoint> wanted) {

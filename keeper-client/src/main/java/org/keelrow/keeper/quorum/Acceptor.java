@@ -1,10 +1,10 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Fence;

@@ -58,12 +58,14 @@ class LatestListTest {
     List<Endpoint> edited = new ArrayList<>(THEN);
     edited.set(3, new Endpoint(Address.loopback(33), THEN.get(3).fingerprint()));
 
-    assertThat(find(edited, Map.of(0, OLD, 1, OLD, 33, OLD))).isEqualTo(new LatestList(edited, true));
+    assertThat(find(edited, Map.of(0, OLD, 1, OLD, 33, OLD)))
+        .isEqualTo(new LatestList(edited, true));
   }
 
   @Test
   void aCallHoldsOnlyForTheKeeperThatItWasMadeFor() {
-    SealCall call = SealCall.decode(new SealCall(KEY.notary().passFor(THEN.get(0).fingerprint())).encode());
+    SealCall call =
+        SealCall.decode(new SealCall(KEY.notary().passFor(THEN.get(0).fingerprint())).encode());
 
     assertThat(call.logAt(THEN.get(0).fingerprint())).isEqualTo(KEY.id());
     assertThat(call.logAt(THEN.get(1).fingerprint())).isNull();
@@ -74,14 +76,17 @@ class LatestListTest {
         asked ->
             asked.stream()
                 .filter(one -> byPort.containsKey(one.address().port()))
-                .collect(toMap(one -> one, one -> Optional.ofNullable(byPort.get(one.address().port())))),
+                .collect(
+                    toMap(
+                        one -> one, one -> Optional.ofNullable(byPort.get(one.address().port())))),
         KEY.proofs()::isSigned,
         old);
   }
 
   private static Seal seal(LogKey key, Membership members, long entry) {
     Position at = new Position(Position.FIRST_SEALED_EPOCH, entry);
-    return Seal.decode(Objects.requireNonNull(key.notary().copy(at, members, 0, new StateDigest()).value()));
+    return Seal.decode(
+        Objects.requireNonNull(key.notary().copy(at, members, 0, new StateDigest()).value()));
   }
 
   private static List<Endpoint> keepers(int first) {

@@ -134,16 +134,36 @@ public final class Audit implements AutoCloseable {
   /** The same for a command. Over its quota, a node keeps what room is left for settling. */
   public void requireRoom(Caller caller, Request request) {
     requireRoom(caller);
-    boolean canWait =
-        request.getSerializedSize() > LARGE_BYTES
-            || request.hasOpen()
-            || request.hasPostFixings()
-            || request.hasCheckFixings();
-    if (canWait
-        && bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA
-        && host.isOverQuota()) {
+    if (bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA
+        && (request.getSerializedSize() > LARGE_BYTES || !isNeededToLeave(request))) {
+      requireQuota();
+    }
+  }
+
+  /** For what adds records, and can wait. */
+  public void requireQuota() {
+    if (host.isOverQuota()) {
       throw new ApiError(ErrorCode.OVERLOADED, "the node is over its quota at its keepers");
     }
+  }
+
+  private static boolean isNeededToLeave(Request request) {
+    return switch (request.getCommandCase()) {
+      case ACCEPT_RATE, REROUTE, DEPOSIT, SET_POLICY, PUBLISH -> true; // To last until then.
+      case SETTLE,
+          DECIDE,
+          WITHDRAW_ASK,
+          FREEZE,
+          HAND_OFF,
+          DECLINE_RENEWAL,
+          WITHDRAW,
+          CLOSE_CHANNEL,
+          TRANSFER,
+          REDEEM,
+          SIGN_ORDER ->
+          true;
+      default -> false;
+    };
   }
 
   public AuditEntry.Builder entryFor(Caller caller, int account, Request request) {

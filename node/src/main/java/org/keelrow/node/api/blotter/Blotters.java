@@ -73,6 +73,9 @@ public final class Blotters implements AutoCloseable {
 
   public BlotterReceipt upload(Caller caller, int account, BlotterUpload upload) {
     audit.requireRoom(caller);
+    if (!upload.getDryRun()) {
+      audit.requireQuota();
+    }
     imports.acquireUninterruptibly();
     try {
       return ApiError.changing(

@@ -1,6 +1,7 @@
 package org.keelrow.node.api.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -17,6 +18,7 @@ import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.AuditPage;
 import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -81,9 +83,20 @@ class AuditTest extends ScriptedApiTestBase {
       assertThat(sent).isLessThan(20);
     }
 
+    Request.Builder small = Request.newBuilder().setParty("alice").setRequestId("s");
+    small.getOpenChannelBuilder().setPeer("bob").setDeposit(5);
+    assertThat(operator.calls().execute(small.build()).getDetail()).contains("quota");
     Request.Builder transfer = Request.newBuilder().setParty("alice").setRequestId("t");
     transfer.getTransferBuilder().setTo("bob").setAmount(5);
     assertThat(operator.calls().execute(transfer.build()).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void overItsQuotaANodeImportsNoBlotter() {
+    host.overQuota = true;
+    var upload = BlotterUpload.newBuilder().setParty("alice").build();
+
+    assertThatThrownBy(() -> operator.calls().importBlotter(upload)).hasMessageContaining("quota");
   }
 
   @Test
