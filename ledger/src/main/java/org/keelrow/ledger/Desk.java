@@ -182,11 +182,11 @@ final class Desk implements AutoCloseable {
    */
   CompletableFuture<byte[]> serveUnproven(byte[] call) {
     return switch (Call.of(call)) {
-      case TERM, DIGEST, ARCHIVE, FINISHED, PROGRESS -> serveReplica(call);
+      case TERM, DIGEST, ARCHIVE, FINISHED -> serveReplica(call);
       case PROPOSE ->
           CompletableFuture.supplyAsync(() -> ReplicatedLog.vetted(call, chain::audited), auditor)
               .thenCompose(this::serveReplica);
-      case VOTE, APPEND, SNAPSHOT, CHANGE -> throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
+      case VOTE, APPEND, SNAPSHOT, CHANGE, PROGRESS -> throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
     };
   }
 

@@ -82,12 +82,13 @@ public final class Membership {
 
   /** The settled seats, each with the time since which its present card has held it. */
   public Seats dated() {
-    return dated(List.of());
+    return knowsSeats() ? tenures.date(this::settled) : settled();
   }
 
-  /** The same, having heard another replica's times. */
-  Seats dated(List<Seats.Seat> heard) {
-    return knowsSeats() ? tenures.date(this::settled, heard) : settled();
+  /** Takes the cards and times that the replica in a seat has. */
+  void noteDated(int seat, Seats theirs) {
+    tenures.hear(seat, theirs);
+    var _ = dated();
   }
 
   private Seats.Seat guess(Endpoint card) {

@@ -41,8 +41,8 @@ final class Newcomer {
     if (progress == null) {
       trouble = "does not answer the leader";
       unanswered++;
-    } else if (!progress.halted().isEmpty()) {
-      trouble = "has halted, since " + progress.halted();
+    } else if (!progress.trouble().isEmpty()) {
+      trouble = progress.trouble();
     } else {
       trouble = null;
       applied = progress.applied();

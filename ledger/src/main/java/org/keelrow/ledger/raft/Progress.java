@@ -8,13 +8,13 @@ import org.keelrow.protocol.codec.Writable;
  * A newcomer's reply to {@link Call#PROGRESS}.
  *
  * @param applied the last entry of a state that it holds whole, or -1
- * @param halted why it applies nothing more, or empty
+ * @param trouble why it is getting nowhere, or empty
  */
-record Progress(long applied, String halted) implements Writable {
+record Progress(long applied, String trouble) implements Writable {
   private static final int LONGEST_CAUSE = 300;
 
   Progress {
-    halted = halted.substring(0, Math.min(halted.length(), LONGEST_CAUSE));
+    trouble = trouble.substring(0, Math.min(trouble.length(), LONGEST_CAUSE));
   }
 
   static Progress read(In in) {
@@ -23,6 +23,6 @@ record Progress(long applied, String halted) implements Writable {
 
   @Override
   public void write(Out out) {
-    out.i64(applied).text(halted);
+    out.i64(applied).text(trouble);
   }
 }

@@ -28,7 +28,7 @@ final class Regrouping {
     try {
       if (greeting.settled() != null) {
         membership.settle(greeting.settled());
-        var _ = membership.dated(greeting.settled().seats());
+        membership.noteDated(greeting.seat(), greeting.settled());
       }
       membership.noteLogged(greeting.seat(), greeting.logged());
       align();

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +44,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private static final long RETRY_MS = 50;
   private static final Duration STALL_LIMIT = Duration.ofSeconds(3);
 
+  private final long started = System.nanoTime();
   private final Peers peers;
   private final Membership membership;
   private final Regrouping regrouping;
@@ -83,7 +83,6 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       Peers peers,
       Machine<R> machine)
       throws IOException {
-    long started = System.nanoTime();
     this.peers = peers;
     this.machine = machine;
     this.membership = membership;
@@ -141,7 +140,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.regrouping = new Regrouping(division, membership, standing);
     this.changes = new GroupChanges(division, membership, standing, rpc, peers, threads);
     this.service = new PeerService(division, standing, membership, regrouping);
-    Background.call(threads, () -> learnTerms(started));
+    Background.call(threads, this::learnTerms);
     var watch = new Watch(division, standing, peers, delays, data.storage());
     this.scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
@@ -168,12 +167,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     return greeting;
   }
 
-  private boolean learnTerms(long started) throws InterruptedException {
+  private boolean learnTerms() throws InterruptedException {
     Thread.sleep(
         Duration.ofMillis(RatisSettings.ELECTION_MAX_MS).minusNanos(System.nanoTime() - started));
     while (!standing.knowsTerms()) {
-      // An election that holds a vote from before this start is over after the longest timeout.
-      boolean early = System.nanoTime() - started < ElectionTimeout.LONGEST.toNanos();
+      boolean early = isEarly();
       membership
           .contacts()
           .keySet()
@@ -341,7 +339,21 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     // In this order, since an entry counts as applied even if the replica halts at it.
     long applied = applier.getLastAppliedTermIndex().getIndex();
     boolean whole = machine.isWhole() && !data.isBlank() && !data.isMending();
-    return new Progress(whole ? applied : -1, Objects.requireNonNullElse(standing.halted(), ""));
+    return new Progress(whole ? applied : -1, troubleAsNewcomer());
+  }
+
+  private String troubleAsNewcomer() {
+    if (standing.halted() != null) {
+      return "has halted, since " + standing.halted();
+    }
+    return standing.knowsTerms() || isEarly()
+        ? ""
+        : "takes no entries, since too few of the replicas answer its calls. Let it dial them";
+  }
+
+  /** An election that holds a vote from before this start is over after the longest timeout. */
+  private boolean isEarly() {
+    return System.nanoTime() - started < ElectionTimeout.LONGEST.toNanos();
   }
 
   /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */

@@ -1,5 +1,10 @@
 package org.keelrow.ledger.raft;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.Collections;
+import org.keelrow.net.Endpoint;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,13 +22,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Since when each seat has had its present key and address. A replacement is an edit of configs, so
- * each replica notes when it sees one, and takes any later time that another has noted.
+ * each replica notes when it sees one, and takes any later time that another has noted. A new
+ * address counts only once most replicas list it, since each may dial a seat in its own way.
  */
 final class Tenures {
   private static final Logger LOG = LoggerFactory.getLogger(Tenures.class);
   private static final int FORMAT = 1;
 
   private final Path file;
+  private final Map<Integer, Seats> heard = new HashMap<>();
+
+  /** Each seat has the card that most replicas last listed. */
   private @Nullable Seats noted;
 
   Tenures(Path file) {
@@ -33,11 +42,16 @@ final class Tenures {
     }
   }
 
-  /** The seats with their times, given those that another replica has. */
-  synchronized Seats date(Supplier<Seats> settled, List<Seats.Seat> heard) {
+  synchronized void hear(int replica, Seats theirs) {
+    heard.put(replica, theirs);
+  }
+
+  /** The seats with their times. */
+  synchronized Seats date(Supplier<Seats> settled) {
     Seats now = settled.get();
+    heard.keySet().retainAll(now.numbers());
     var dated =
-        new Seats(now.version(), now.seats().stream().map(seat -> date(seat, heard)).toList());
+        new Seats(now.version(), now.seats().stream().map(seat -> date(seat, now.seats().size())).toList());
     if (!dated.equals(noted)) {
       noted = dated;
       try {
@@ -46,24 +60,31 @@ final class Tenures {
         LOG.warn("Cannot note since when the replicas have served: {}", e.getMessage());
       }
     }
-    return dated;
+    return dated.dialledAs(now.replicas());
   }
 
-  private Seats.Seat date(Seats.Seat seat, List<Seats.Seat> heard) {
-    long since = seat.sinceMs();
-    for (Seats.Seat old : noted == null ? List.<Seats.Seat>of() : noted.seats()) {
-      if (old.number() == seat.number()) {
-        since =
-            Math.max(
-                since,
-                old.holder().equals(seat.holder()) ? old.sinceMs() : System.currentTimeMillis());
-      }
-    }
-    for (Seats.Seat theirs : heard) {
-      if (theirs.fingerprint().equals(seat.fingerprint())) {
-        since = Math.max(since, theirs.sinceMs());
-      }
-    }
-    return new Seats.Seat(seat.number(), seat.holder(), since);
+  private Seats.Seat date(Seats.Seat own, int replicas) {
+    List<Seats.Seat> views =
+        Stream.concat(
+                Stream.of(own),
+                heard.values().stream().flatMap(theirs -> theirs.of(own.fingerprint()).stream()))
+            .toList();
+    Seats.Seat old =
+        Stream.ofNullable(noted)
+            .flatMap(seats -> seats.seats().stream())
+            .filter(seat -> seat.number() == own.number())
+            .findAny()
+            .orElse(own);
+    List<Endpoint> cards = views.stream().map(Seats.Seat::holder).toList();
+    Endpoint common =
+        cards.stream()
+            .filter(card -> Collections.frequency(cards, card) > replicas / 2)
+            .findAny()
+            .orElse(old.fingerprint().equals(own.fingerprint()) ? old.holder() : own.holder());
+    // One that lists another card cannot tell how old the common one is, and hears that instead.
+    boolean isNew = !common.equals(old.holder()) && common.equals(own.holder());
+    long since = Math.max(old.sinceMs(), isNew ? System.currentTimeMillis() : 0);
+    return new Seats.Seat(
+        own.number(), common, views.stream().mapToLong(Seats.Seat::sinceMs).reduce(since, Math::max));
   }
 }

@@ -63,6 +63,19 @@ class FaultsInAChangeTest {
   }
 
   @Test
+  void aNewcomerThatCannotDialIsGivenUpAndSeatedOnceItCan() throws Exception {
+    try (var group = new LogGroup(folder, 3, 1000)) {
+      group.write(group.settle(), "a");
+      group.mute(3);
+      group.start(3);
+      assertThat(refusalOf(group, FOUR)).contains("127.0.0.1:4", "Let it dial them");
+      group.heal();
+      group.change(0, FOUR);
+      assertThat(group.read(3)).contains("a");
+    }
+  }
+
+  @Test
   void aChangeWhoseNewcomerDiesIsGivenUpOnABusyLog() throws Exception {
     try (var group = new LogGroup(folder, 3, 1000);
         var load = new Loops()) {

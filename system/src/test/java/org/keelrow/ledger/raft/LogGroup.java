@@ -33,6 +33,7 @@ final class LogGroup implements AutoCloseable {
   private final int entriesPerSnapshot;
   private final Map<Integer, ReplicatedLog<List<String>>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
   private final Map<Integer, Words> machines = new ConcurrentHashMap<>();
@@ -139,7 +140,13 @@ final class LogGroup implements AutoCloseable {
     cutLinks.add(List.of(from, to));
   }
 
+  /** It can be called, but its own calls are lost. */
+  void mute(int replica) {
+    muted.add(replica);
+  }
+
   void heal() {
+    muted.clear();
     cutOff.clear();
     cutLinks.clear();
   }
@@ -247,6 +254,9 @@ final class LogGroup implements AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> call(int seat, byte[] request) {
+      if (muted.contains(self)) {
+        return CompletableFuture.failedFuture(new IOException("cannot dial"));
+      }
       Endpoint card = membership.dialled().get(seat);
       int peer = card == null ? -1 : card.address().port() - 1;
       return carry(self, peer, request)
