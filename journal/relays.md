@@ -79,7 +79,8 @@ has a `proxy`, or the one behind NAT has a standby. So a member's traffic with i
 relayed.
 
 A node and its callers work out the same list of eight relays from the directory. They are drawn, by a hash of the node's identity, from the 64
-longest-listed addresses of hubs. Where hubs have fewer than eight, other nodes fill the list.
+longest-listed addresses of hubs. Where hubs have fewer than eight, other nodes fill the list. Since 0.8.0 [the list goes on](bugs/wild-1.md) past
+relays that do not answer.
 
 - Every serving node stays *attached* to the first three that answer. It writes to each every 4 s, so that no router takes those connections for idle.
 - A caller tries the relays in turn, a quarter of a second apart, until the node proves its identity through one.

@@ -1,5 +1,7 @@
 package org.keelrow.net;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -22,6 +24,15 @@ public final class RelayClient {
   /** Often enough that no router takes the connection for idle, and that its loss soon shows. */
   private static final Duration ATTACH_EVERY = Duration.ofSeconds(4);
 
+  /** The most that it dials at once, while those before them in its list fail. */
+  private static final int WIDEST_SEARCH = 16;
+
+  /** A call goes through so many relays that answer, before it is given up. */
+  private static final int ASKED = 8;
+
+  /** Of relays that could not be dialled, so many are tried again by each call or attachment. */
+  static final int RETRIED = 8;
+
   private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(1);
   private static final int TUNNELS_A_RELAY = 4096;
 
@@ -41,6 +52,7 @@ public final class RelayClient {
   // Used on the loop only.
   private final Map<Endpoint, Carrier> carriers = new HashMap<>();
   private long lastNumber;
+  private long uses;
 
   /** The last two are for those who call it, as in {@link Transport#listen}. */
   public RelayClient(Transport transport, Predicate<Fingerprint> admits, FrameHandler callers) {
@@ -82,26 +94,54 @@ public final class RelayClient {
   Channel call(
       Endpoint relay, Fingerprint callee, Predicate<Fingerprint> admits, FrameHandler handler) {
     Carrier carrier = carrier(relay);
-    carrier.link.send(RelayFrame.call(++lastNumber, callee));
+    carrier.send(RelayFrame.call(++lastNumber, callee));
     return carrier.open(lastNumber, admits, handler);
+  }
+
+  /** On the loop. The start of a list, up to where enough of its relays are known to answer. */
+  List<Endpoint> worthAsking(List<Endpoint> relays) {
+    int end = 0;
+    for (int answering = 0; answering < ASKED && end < relays.size(); end++) {
+      if (carriers.get(relays.get(end)) instanceof Carrier known && known.link.connection() != null) {
+        answering++;
+      }
+    }
+    return relays.subList(0, end);
+  }
+
+  /** On the loop. Those whose last dial failed, with the longest untried first. */
+  List<Endpoint> failedAmong(List<Endpoint> relays) {
+    return relays.stream()
+        .filter(this::hasFailed)
+        .sorted(Comparator.comparingLong(relay -> carrier(relay).lastUse))
+        .toList();
+  }
+
+  boolean hasFailed(Endpoint relay) {
+    return carriers.get(relay) instanceof Carrier known && known.link.failure() != null;
   }
 
   private void attachNow(List<Endpoint> relays, long epoch) {
     Set<Fingerprint> hopeful = new HashSet<>();
     Set<Fingerprint> connected = new HashSet<>();
+    List<Endpoint> failed = new ArrayList<>();
     for (Endpoint relay : relays) {
-      if (hopeful.size() == ATTACHMENTS) {
+      if (connected.size() == ATTACHMENTS
+          || hopeful.size() == Math.clamp(failed.size(), ATTACHMENTS, WIDEST_SEARCH)) {
         break;
       }
       Carrier carrier = carrier(relay);
-      carrier.attach(epoch);
-      if (carrier.link.failure() == null) {
-        hopeful.add(relay.fingerprint());
+      if (hasFailed(relay)) {
+        failed.add(relay);
+        continue;
       }
+      carrier.attach(epoch);
+      hopeful.add(relay.fingerprint());
       if (carrier.link.connection() != null) {
         connected.add(relay.fingerprint());
       }
     }
+    failedAmong(failed).stream().limit(RETRIED).forEach(relay -> carrier(relay).attach(epoch));
     attachments = connected.size();
     carriers.values().removeIf(Carrier::closeIfForgotten);
   }
@@ -116,6 +156,7 @@ public final class RelayClient {
   private final class Carrier implements FrameHandler {
     final Link link;
     long wantedNanos;
+    long lastUse;
 
     private final Map<Long, Tunnel> tunnels = new HashMap<>();
     private long attachAtNanos = System.nanoTime();
@@ -127,8 +168,13 @@ public final class RelayClient {
     void attach(long epoch) {
       if (System.nanoTime() - attachAtNanos >= 0) {
         attachAtNanos = System.nanoTime() + ATTACH_EVERY.toNanos();
-        link.send(RelayFrame.ATTACH.of(epoch, 0));
+        send(RelayFrame.ATTACH.of(epoch, 0));
       }
+    }
+
+    void send(byte[] frame) {
+      lastUse = ++uses;
+      link.send(frame);
     }
 
     Channel open(long number, Predicate<Fingerprint> admits, FrameHandler handler) {

@@ -68,6 +68,7 @@ final class RelayDialler implements Link.Dialler {
     private final Map<Endpoint, Channel> open = new HashMap<>();
     private @Nullable Endpoint winner;
     private @Nullable CallSlots slotFrom;
+    private int retries;
     private boolean over;
 
     Call(Fingerprint callee, FrameHandler handler, Consumer<String> onEnd) {
@@ -96,10 +97,17 @@ final class RelayDialler implements Link.Dialler {
       if (over || winner != null) {
         return;
       }
-      List<Endpoint> inTurn = new ArrayList<>(relays.get());
+      List<Endpoint> inTurn = new ArrayList<>(client.worthAsking(relays.get()));
       Collections.rotate(inTurn, -1 - inTurn.indexOf(lastBroken));
       for (Endpoint relay : inTurn) {
-        if (tried.add(relay)) {
+        if (!client.hasFailed(relay) && tried.add(relay)) {
+          attempt(relay);
+          return;
+        }
+      }
+      for (Endpoint relay : client.failedAmong(inTurn)) {
+        if (retries < RelayClient.RETRIED && tried.add(relay)) {
+          retries++;
           attempt(relay);
           return;
         }

@@ -84,8 +84,12 @@ class RelayTest {
     }
 
     Link linkTo(Member other, Relay... relays) {
+      return linkTo(other, endpoints(relays));
+    }
+
+    Link linkTo(Member other, List<Endpoint> relays) {
       Endpoint nowhere = new Endpoint(Address.loopback(0), other.id());
-      return client.connectOnDemand(nowhere, Duration.ZERO, () -> endpoints(relays), this);
+      return client.connectOnDemand(nowhere, Duration.ZERO, () -> relays, this);
     }
 
     @Override
@@ -153,6 +157,41 @@ class RelayTest {
     new Member().linkTo(bob, dead, silent, new Relay(), good).send(SECRET);
 
     assertThat(next(bob.frames)).isEqualTo(SECRET);
+  }
+
+  @Test
+  void bothEndsFindTheOneRelayThatWorksBehindAHundredThatCannotBeDialled() throws Exception {
+    Address closed = new Relay().endpoint.address();
+    transports.getLast().close();
+    List<Endpoint> relays = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      byte[] name = ByteBuffer.allocate(Fingerprint.BYTES).putInt(i).array();
+      relays.add(new Endpoint(closed, Fingerprint.of(name)));
+    }
+    Relay good = new Relay();
+    relays.add(good.endpoint);
+    Member bob = new Member();
+    await(
+        () -> {
+          bob.client.attach(relays, 1);
+          return good.server.load().attached() == 1;
+        });
+
+    new Member().linkTo(bob, relays).send(SECRET);
+
+    assertThat(next(bob.frames)).isEqualTo(SECRET);
+  }
+
+  @Test
+  void aCallForANodeThatIsOffEndsAfterEightRelaysThatAnswer() throws Exception {
+    Relay[] relays = Stream.generate(Relay::new).limit(9).toArray(Relay[]::new);
+    Member alice = new Member().attachedTo(1, relays);
+    relays[8].seen.clear();
+
+    alice.linkTo(new Member(), relays).send(SECRET);
+
+    next(alice.failedDials);
+    assertThat(relays[8].seen).isEmpty();
   }
 
   @Test

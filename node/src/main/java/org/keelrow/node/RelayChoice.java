@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import com.google.common.collect.Lists;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Suppliers;
@@ -22,31 +23,28 @@ import org.keelrow.protocol.chain.Status;
 /**
  * Which relays a node has. It and its callers each work that out from the directory, so nothing is
  * set or published. Relays are the nodes of the oldest hubs, which a crowd of new accounts cannot
- * displace, and rendezvous hashing spreads the members over them.
+ * displace, and rendezvous hashing spreads the members over them. Later hubs follow, for when too
+ * few of those answer.
  */
 final class RelayChoice {
   static final int POOL = 64;
-  static final int FOR_A_NODE = 8;
 
+  private static final int MOST_HUBS = 16 * POOL;
+  private static final int MOST_OTHERS = 8;
   private static final Duration REREAD_AFTER = Duration.ofSeconds(10);
 
   /** Its rank depends on the seed, and so not on an identity or address that it could choose. */
   private record Relay(Endpoint endpoint, long seed) {}
 
-  /** The others serve where hubs are few, so that ends can still talk when those are gone. */
-  private record Pool(List<Relay> hubs, List<Relay> others) {}
-
   private final IntFunction<@Nullable Profile> profiles;
-  private final Supplier<Pool> pool;
+  private final Supplier<List<List<Relay>>> pools;
 
   /**
    * @param profiles by account, and null past the last
    */
   RelayChoice(IntFunction<@Nullable Profile> profiles) {
     this.profiles = profiles;
-    this.pool =
-        Suppliers.memoizeWithExpiration(
-            () -> new Pool(oldest(true, POOL), oldest(false, FOR_A_NODE)), REREAD_AFTER);
+    this.pools = Suppliers.memoizeWithExpiration(this::readPools, REREAD_AFTER);
   }
 
   static RelayChoice from(Directory directory) {
@@ -57,14 +55,17 @@ final class RelayChoice {
 
   /** A node's relays, in the order in which to try them. */
   List<Endpoint> of(Fingerprint node) {
-    Pool now = pool.get();
-    return Stream.of(now.hubs, now.others)
-        .flatMap(tier -> tier.stream().sorted(comparingLong(relay -> rank(node, relay))))
+    return pools.get().stream()
+        .flatMap(pool -> pool.stream().sorted(comparingLong(relay -> rank(node, relay))))
         .map(Relay::endpoint)
         .filter(relay -> !relay.fingerprint().equals(node))
         .distinct()
-        .limit(FOR_A_NODE)
         .toList();
+  }
+
+  /** Other nodes come last, so that ends can still talk when the hubs are gone. */
+  private List<List<Relay>> readPools() {
+    return Stream.concat(Lists.partition(oldest(true, MOST_HUBS), POOL).stream(), Stream.of(oldest(false, MOST_OTHERS))).toList();
   }
 
   private static long rank(Fingerprint node, Relay relay) {

@@ -22,13 +22,19 @@ class RelayChoiceTest {
     add(RelayChoice.POOL, true, 7400);
     List<Integer> before = relaysOf(5000);
     add(1000, true, 7400);
-    assertThat(relaysOf(5000)).hasSize(RelayChoice.FOR_A_NODE).isEqualTo(before);
+    assertThat(relaysOf(5000).subList(0, RelayChoice.POOL)).isEqualTo(before);
 
     var members =
         IntStream.range(5000, 5000 + 100 * RelayChoice.POOL)
             .boxed()
             .collect(groupingBy(member -> relaysOf(member).getFirst(), counting()));
     assertThat(members.values()).hasSize(RelayChoice.POOL).allMatch(n -> n > 60 && n < 140);
+  }
+
+  @Test
+  void aHubIsListedThoughHundredsAreOlder() {
+    add(300, true, 7400);
+    assertThat(relaysOf(5000)).contains(299);
   }
 
   @Test
