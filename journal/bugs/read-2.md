@@ -1,4 +1,4 @@
-# read-2: a richer party's claims hold up everyone else's (open, and no ceiling is possible against many accounts)
+# read-2: a richer party's claims held up everyone else's (fixed for one account, and no ceiling is possible against many accounts)
 
 **Found by** a model that read 0.5.0's documents. Another showed it on real processes.
 
@@ -17,20 +17,25 @@ of them has its last claim in only after (k + 1) n / R blocks, and that one can 
 of places is no different, since the richer party wins it. A window that opens outside the ration gives up promise 7, which protects principal.
 
 So the most that any rule can promise is a share of the ration in proportion to money. In the run above that share was half a claim a block, and the
-victim was due one. The argument does not cover that run itself, whose flood came from one account. A fix for that case is possible.
+victim was due one. The argument does not cover that run itself, whose flood came from one account.
+
+**Fix for one account.** From edition 4, a tenth of the places for claims and a tenth of the ration go equally to the senders that wait (`FairLane`,
+`Ration`). Shares that are not taken go to the others in a second round, so a block opens as many as before. Beside one flooding account of any size,
+a sender is now due a place in every twenty, and 100 claims a block. Those figures are arithmetic, and the flood was not run again on real processes.
+
+**Cost.** Cheap accounts can take up to a tenth from a large honest party. With half, which I first tried on paper, $5 would have doubled a hub's wait.
 
 **Remedies that I weighed, and did not build.**
 
-- *An equal share of the ration for each sender that waits.* It stops the flood that was shown, but not the same money in many accounts at $5 each. It
-  also takes from a large honest party its share by weight, so that cheap accounts could hold up its claims. It would need a new edition of the ledger.
+- *An equal share of the whole ration for each sender that waits.* It stops the flood that was shown, but not the same money in many accounts at $5 each. It
+  also takes from a large honest party its share by weight, so that cheap accounts could hold up its claims.
 - *One claim to a transaction,* which a party can do by itself, since each place may open one claim beyond the ration. The flood can do the same for a
   cent a claim, and places also go by weight.
 
-**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail. An equal share would pass it and
-leave the bug open for many accounts, so a pass must not be read as a fix.
+**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, and the two after it.
 
 ## The known issue
 
-A richer party floods the ledger with claims. Until the flood ends your claims get in at one a block, or more slowly if it also fills the blocks. Even a single claim can wait. Answers are not delayed.
+A richer party floods the ledger with claims from many accounts. Until the flood ends your claims can get in at one a block, or more slowly if it also fills the blocks. Answers are not delayed.
 
-**What to do.** Your share of claims goes by your money on the ledger. No rule can give more against many accounts.
+**What to do.** Nine tenths of the claims go by money on the ledger. No rule can give more against many accounts.

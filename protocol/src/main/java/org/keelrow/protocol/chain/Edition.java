@@ -113,6 +113,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 4;
   }
 
+  /** Whether a tenth of a block's claims goes equally to the senders that wait. */
+  public boolean sharesClaims() {
+    return number >= 4;
+  }
+
   /** Whether it takes the {@link Item.Notice}s that keepers send for an end that is away. */
   public boolean hasNotices() {
     return number >= 4;

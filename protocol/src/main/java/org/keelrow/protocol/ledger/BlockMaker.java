@@ -26,8 +26,10 @@ final class BlockMaker {
   private final long height;
   private final boolean packsHandOffs;
   private final int[] byLane = new int[Lane.values().length];
+  private final boolean sharesClaims;
+  private final Ration ration;
+  private FairLane.@Nullable Round secondRound;
   private int placesLeft;
-  private int rationLeft;
   private long blockBytes;
 
   /** The places used so far, each counted by its budget for windows if that is more. */
@@ -36,7 +38,8 @@ final class BlockMaker {
   BlockMaker(
       State state, Answers answers, TxQueue queue, long height, int ration, boolean packsHandOffs) {
     this.packsHandOffs = packsHandOffs;
-    this.rationLeft = ration;
+    this.sharesClaims = state.edition().sharesClaims();
+    this.ration = new Ration(ration, sharesClaims ? queue.lane(Lane.CLAIMS).senders() - 1 : 0);
     this.state = state;
     this.answers = answers;
     this.queue = queue;
@@ -98,16 +101,27 @@ final class BlockMaker {
   }
 
   private Source transactionsOf(Lane lane) {
-    FairLane.Round round = queue.lane(lane).round(height);
+    boolean hasEqualPart = lane == Lane.CLAIMS && sharesClaims;
+    FairLane.Round round = queue.lane(lane).round(height, hasEqualPart);
 
     return new Source(
         lane,
         () -> {
           Place place = new Place();
-          boolean filled = round.fillPlace(place);
+          boolean filled = round.fillPlace(place) || (hasEqualPart && fillFromUnusedShares(place));
           charged += place.extra();
           return filled;
         });
+  }
+
+  private boolean fillFromUnusedShares(Place place) {
+    if (!ration.release()) {
+      return false;
+    }
+    if (secondRound == null) {
+      secondRound = queue.lane(Lane.CLAIMS).round(height, true);
+    }
+    return secondRound.fillPlace(place);
   }
 
   private @Nullable Dispute nextLastAnswer() {
@@ -248,7 +262,7 @@ final class BlockMaker {
         return false;
       }
       // Every place can still open one, so that a flood takes no more from others than its places.
-      if (plan.rationed() && items > 0 && rationLeft <= 0) {
+      if (plan.rationed() && items > 0 && !ration.allows(sender)) {
         return false;
       }
       long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
@@ -263,7 +277,9 @@ final class BlockMaker {
       blockBytes += size + (items == 0 ? Tx.OVERHEAD : 0);
       items++;
       bytes += size;
-      rationLeft -= plan.rationed() ? 1 : 0;
+      if (plan.rationed()) {
+        ration.take(sender);
+      }
       return true;
     }
   }

@@ -25,6 +25,9 @@ final class FairLane {
   /** By deadline, a sender can take up to this many times its share of a block. */
   private static final int URGENT_SHARES = 4;
 
+  /** Of the places for claims, and of their ration, this much does not go by weight. */
+  static final int ONE_EQUAL_PART_IN = 10;
+
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /** One place in a block, which the first sender with an acceptable item takes. */
@@ -87,8 +90,12 @@ final class FairLane {
     return last;
   }
 
-  Round round(long height) {
-    return new Round(height);
+  int senders() {
+    return senders.size();
+  }
+
+  Round round(long height, boolean hasEqualPart) {
+    return new Round(height, hasEqualPart);
   }
 
   private Stream<NavigableSet<Waiting>> linesOf(int sender) {
@@ -117,11 +124,13 @@ final class FairLane {
     private final NavigableSet<Turn> urgent = new TreeSet<>(byHead);
     private final NavigableSet<Turn> payouts = new TreeSet<>(fair.comparator());
     private final Set<Line> outOfBudget = new HashSet<>();
+    private final long addedWeight;
     private final double urgentUpTo;
     private boolean urgentIsNext;
 
-    private Round(long height) {
+    private Round(long height, boolean hasEqualPart) {
       long weight = senders.keySet().stream().mapToLong(weights::applyAsLong).sum();
+      addedWeight = hasEqualPart ? weight / (ONE_EQUAL_PART_IN - 1) / Math.max(1, senders.size()) : 0;
       urgentUpTo = byDeadline ? (double) URGENT_SHARES * blockCap / (double) weight : -1;
       urgentIsNext = height % 2 == 0;
       for (int sender : senders.keySet()) {
@@ -177,7 +186,7 @@ final class FairLane {
     private void line(int sender, double used) {
       Waiting head = headOf(sender);
       if (head != null) {
-        Turn turn = new Turn(used / (double) weights.applyAsLong(sender), used, head);
+        Turn turn = new Turn(used / (double) (weights.applyAsLong(sender) + addedWeight), used, head);
         fair.add(turn);
         if (head.isOfPayouts()) {
           payouts.add(turn);

@@ -216,24 +216,47 @@ class FastHandOffsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "read-2: the richest sender takes the whole ration, and each other opens one claim")
   void aRicherSendersClaimsLeaveOthersAShareOfThatRation() {
-    Market two =
-        new Market(
-            Market.params(30, WINDOW, Params.AS_MANY_AS_FIT),
-            List.of(1_000_000_000_000L, 0L, 0L, 1_000_000L, 0L),
-            List.of());
+    Market two = richAndPoor();
     two.queue(A, claims(0, 40));
     two.queue(B, claims(40, 50));
-    Block block = two.ledger.nextBlock(0, 20, true);
-    assertThat(block.statuses())
-        .filteredOn(
+    assertThat(claimsOf(B, two.ledger.nextBlock(0, 20, true))).isGreaterThan(1);
+    assertThat(two.ledger.openWindows()).isEqualTo(20);
+  }
+
+  @Test
+  void aRicherSendersSingleClaimsLeaveOthersAPlace() {
+    Market two = richAndPoor();
+    for (int i = 0; i < 40; i++) {
+      two.queue(A, claims(i, i + 1));
+    }
+    two.queue(B, claims(40, 41));
+    assertThat(claimsOf(B, two.ledger.nextBlock(0, 20, true))).isEqualTo(1);
+  }
+
+  @Test
+  void aShareOfThatRationWhichIsNotTakenGoesToOthers() {
+    Market two = richAndPoor();
+    two.queue(A, claims(0, 40));
+    two.queue(B, claims(40, 41));
+    assertThat(claimsOf(A, two.ledger.nextBlock(0, 30, true))).isEqualTo(29);
+  }
+
+  private static Market richAndPoor() {
+    return new Market(
+        Market.params(30, WINDOW, Params.AS_MANY_AS_FIT),
+        List.of(1_000_000_000_000L, 0L, 0L, 1_000_000L, 0L),
+        List.of());
+  }
+
+  private static long claimsOf(int sender, Block block) {
+    return block.statuses().stream()
+        .filter(
             status ->
                 status instanceof Status.Contract claimed
                     && claimed.window() != null
-                    && claimed.window().sender() == B)
-        .hasSizeGreaterThan(1);
+                    && claimed.window().sender() == sender)
+        .count();
   }
 
   @Test
