@@ -34,11 +34,27 @@ supply the archive. It may propose only batches, whose signatures the leader che
 **Cost.** A replica that could neither be dialled nor called from its listed host could not lead. That was [usher-1](usher-1.md) and [usher-4](usher-4.md),
 and [proofs now outlive restarts](../proving-replicas.md).
 
+## A program that lies in its replies
+
+An unproven caller still collects the leader's calls while the key's owner is down. This page had said that nothing could be done about its false
+replies. A second look by a model found that too strong. An unproven replica is needed only when the proven ones make no majority, yet it was believed
+always. One reply with the highest possible term stopped the log, with both other replicas well.
+
+**Fix.** `Unproven` holds the rule. Such a replica is sent an entry only once a majority of proven ones have it, and its vote does not count, until they
+have got nowhere for three seconds. It is not believed to hold more than it was sent. It can raise the term once a minute, and never past 2^40.
+
+**Test.** `StolenKeyTest`, with real Ratis replicas in one process. No thief was run against separate processes, and no test isolates the wait for votes.
+
+**Cost.** If an unproven replica is needed, the ledger waits three seconds more when a follower dies, and six when the leader does. A thief can still
+cause an election a minute.
+
 ## What cannot be fixed
 
-- **A copy's votes, while the owner is down.** A replica that cannot be dialled is promised a part. To the others, one that has restarted elsewhere and a
-  thief with its folder send the same bytes from an equally unknown host. So the thief can vote and acknowledge falsely, and so stop the ledger or
-  help to undo its latest entries. That is by reading. Refusing both would break the promise.
+- **A copy's votes, while its owner is down and the others also have no majority.** The thief can then make one with each side of a cut, and so undo what
+  was confirmed since the cut. `StolenKeyTest.nothingConfirmedIsLostInALongCut` shows it, and is expected to fail. A replica that cannot be dialled, and
+  comes back at a new host with an empty disk, has nothing but its key, as the thief has. It is promised a part, so beside one proven replica it must
+  make a majority. Never counting an unproven replica would close the hole, and break that promise. I kept the promise, since the stated trust
+  covers no thief.
 - **A replica's own host.** Whoever runs code there is that replica, and as the leader can send any entry or snapshot. Three replicas cannot outlast one
   that lies: two majorities may share only the liar, who tells each another history. That takes four replicas and a Byzantine protocol, and is outside
   [the stated trust](../../docs/protocol.md#whom-you-must-trust).

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +47,9 @@ final class ReplicaLinks implements Peers {
   private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
   private final Set<Caller> collecting = ConcurrentHashMap.newKeySet();
+
+  /** By seat. A mark outlasts its connection, which a liar could close behind its reply. */
+  private final Cache<Integer, Boolean> unprovenReplies = CacheBuilder.newBuilder().expireAfterWrite(CALL_LIMIT).build();
 
   ReplicaLinks(Transport transport, Hash network, Membership membership, Path data) {
     this.passes =
@@ -175,6 +180,11 @@ final class ReplicaLinks implements Peers {
   }
 
   @Override
+  public boolean isProven(int peer) {
+    return unprovenReplies.getIfPresent(peer) == null;
+  }
+
+  @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
     Caller holder = others.get(peer);
     Relay relay =
@@ -188,13 +198,17 @@ final class ReplicaLinks implements Peers {
             .call(
                 request,
                 CALL_LIMIT.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
-            .thenApply(reply -> believed(relay, Call.of(request), reply));
+            .thenApply(reply -> believed(peer, relay, Call.of(request), reply));
   }
 
   /** A caller that is not proven may follow, but it names no seats and gives no history. */
-  private byte[] believed(Relay from, Call call, byte[] reply) {
+  private byte[] believed(int peer, Relay from, Call call, byte[] reply) {
+    boolean proven = from.isProven();
+    if (!proven) {
+      unprovenReplies.put(peer, true);
+    }
     Refusal.DECLINED.unless(
-        from.isProven()
+        proven
             || (call != Call.ARCHIVE && (call != Call.TERM || !membership.isNews(reply))),
         Passes.UNPROVEN);
     return reply;

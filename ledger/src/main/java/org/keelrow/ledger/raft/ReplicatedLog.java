@@ -53,6 +53,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final SeatCount seats;
   private final LogFolder data;
   private final Standing standing;
+  private final Unproven unproven;
   private final Digests digests = new Digests();
   private final Eras eras = new Eras();
   private final Agreement<R> agreement;
@@ -96,7 +97,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (data.isBlank()) {
       standing.blank();
     }
-    var rpc = new PeerRpc(peers, standing, delays, membership);
+    this.unproven = new Unproven(peers);
+    var rpc = new PeerRpc(peers, standing, delays, membership, unproven);
     var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests, standing);
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
@@ -195,6 +197,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
               if (theirs != null
                   && seats.agrees(peer, theirs)
                   && greeting.seat() == peer
+                  && unproven.isCredible(peer, greeting.term())
                   && !membership.isOustedIn(theirs)) {
                 heard.accept(peer, greeting.term());
               }
@@ -348,7 +351,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     return standing.knowsTerms() || isEarly()
         ? ""
-        : "takes no entries, since too few of the replicas answer its calls. Let it dial them";
+        : "gets no answer to its calls from enough of the replicas. Let it dial them";
   }
 
   /** An election that holds a vote from before this start is over after the longest timeout. */

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -33,6 +34,8 @@ final class LogGroup implements AutoCloseable {
   private final int entriesPerSnapshot;
   private final Map<Integer, ReplicatedLog<List<String>>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> thieves = new ConcurrentHashMap<>();
   private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
@@ -145,6 +148,18 @@ final class LogGroup implements AutoCloseable {
     muted.add(replica);
   }
 
+  /** The others cannot tell it from a copy of its key. */
+  void doubt(int replica) {
+    doubted.add(replica);
+  }
+
+  /** Stops a replica, and has a copy of its key answer the others' calls. */
+  void impersonate(int replica, Function<byte[], CompletableFuture<byte[]>> thief) throws IOException {
+    stop(replica);
+    doubt(replica);
+    thieves.put(replica, thief);
+  }
+
   void heal() {
     muted.clear();
     cutOff.clear();
@@ -248,6 +263,11 @@ final class LogGroup implements AutoCloseable {
     }
 
     @Override
+    public boolean isProven(int peer) {
+      return !doubted.contains(peer);
+    }
+
+    @Override
     public List<Integer> members() {
       return membership.settled().numbers();
     }
@@ -263,7 +283,7 @@ final class LogGroup implements AutoCloseable {
           .thenCompose(
               arrived -> {
                 tap.accept(peer, arrived);
-                return log(peer).serve(arrived);
+                return thieves.getOrDefault(peer, call -> log(peer).serve(call)).apply(arrived);
               })
           .thenCompose(reply -> carry(peer, self, reply))
           .orTimeout(5, TimeUnit.SECONDS);
