@@ -186,7 +186,8 @@ final class Desk implements AutoCloseable {
       case PROPOSE ->
           CompletableFuture.supplyAsync(() -> ReplicatedLog.vetted(call, chain::audited), auditor)
               .thenCompose(this::serveReplica);
-      case VOTE, APPEND, SNAPSHOT, CHANGE, PROGRESS -> throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
+      case VOTE, APPEND, SNAPSHOT, CHANGE, PROGRESS ->
+          throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
     };
   }
 

@@ -49,7 +49,8 @@ final class ReplicaLinks implements Peers {
   private final Set<Caller> collecting = ConcurrentHashMap.newKeySet();
 
   /** By seat. A mark outlasts its connection, which a liar could close behind its reply. */
-  private final Cache<Integer, Boolean> unprovenReplies = CacheBuilder.newBuilder().expireAfterWrite(CALL_LIMIT).build();
+  private final Cache<Integer, Boolean> unprovenReplies =
+      CacheBuilder.newBuilder().expireAfterWrite(CALL_LIMIT).build();
 
   ReplicaLinks(Transport transport, Hash network, Membership membership, Path data) {
     this.passes =
@@ -208,8 +209,7 @@ final class ReplicaLinks implements Peers {
       unprovenReplies.put(peer, true);
     }
     Refusal.DECLINED.unless(
-        proven
-            || (call != Call.ARCHIVE && (call != Call.TERM || !membership.isNews(reply))),
+        proven || (call != Call.ARCHIVE && (call != Call.TERM || !membership.isNews(reply))),
         Passes.UNPROVEN);
     return reply;
   }

@@ -1,10 +1,10 @@
 package org.keelrow.net;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +102,8 @@ public final class RelayClient {
   List<Endpoint> worthAsking(List<Endpoint> relays) {
     int end = 0;
     for (int answering = 0; answering < ASKED && end < relays.size(); end++) {
-      if (carriers.get(relays.get(end)) instanceof Carrier known && known.link.connection() != null) {
+      if (carriers.get(relays.get(end)) instanceof Carrier known
+          && known.link.connection() != null) {
         answering++;
       }
     }

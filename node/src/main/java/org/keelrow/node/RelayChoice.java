@@ -1,9 +1,9 @@
 package org.keelrow.node;
 
-import com.google.common.collect.Lists;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +65,10 @@ final class RelayChoice {
 
   /** Other nodes come last, so that ends can still talk when the hubs are gone. */
   private List<List<Relay>> readPools() {
-    return Stream.concat(Lists.partition(oldest(true, MOST_HUBS), POOL).stream(), Stream.of(oldest(false, MOST_OTHERS))).toList();
+    return Stream.concat(
+            Lists.partition(oldest(true, MOST_HUBS), POOL).stream(),
+            Stream.of(oldest(false, MOST_OTHERS)))
+        .toList();
   }
 
   private static long rank(Fingerprint node, Relay relay) {

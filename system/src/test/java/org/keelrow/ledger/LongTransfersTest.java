@@ -46,6 +46,30 @@ class LongTransfersTest {
   }
 
   @Test
+  void aFollowerLeavesAReplicaThatTricklesForOneThatIsFast() throws Exception {
+    try (var net = new TestNetwork(folder, 3, ACCOUNTS, TestNetwork.params(1000, 30));
+        var _ = new LedgerServer(net.config(0));
+        var _ = new LedgerServer(net.config(1));
+        var _ = new LedgerServer(net.config(2));
+        var first = new SlowLine(net.seats.get(0));
+        var second = new SlowLine(net.seats.get(1));
+        var third = new SlowLine(net.seats.get(2));
+        var client =
+            new LedgerClient(
+                net.transport, List.of(first.card, second.card, third.card), net.network)) {
+      net.settle();
+      List<SlowLine> lines = List.of(first, second, third);
+      lines.forEach(line -> line.bytesAMs = 8);
+      var recorder = new Recorder();
+      client.followAll(recorder);
+      Await.until("a transfer", () -> lines.stream().anyMatch(SlowLine::isBusy));
+      lines.stream().filter(line -> !line.isBusy()).forEach(line -> line.bytesAMs = 100_000);
+      recorder.awaitCurrent();
+      assertThat(recorder.statuses(Status.Listing.class)).hasSize(ACCOUNTS);
+    }
+  }
+
+  @Test
   void anEmptiedReplicaGetsALargeSnapshotOverASlowLine() throws Exception {
     List<LedgerServer> servers = new ArrayList<>();
     try (var net = new TestNetwork(folder, 3, ACCOUNTS, TestNetwork.params(1000, 30))) {

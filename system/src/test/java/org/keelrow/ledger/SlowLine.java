@@ -5,15 +5,19 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.keelrow.ledger.raft.Background;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 
-/** A proxy that carries 100 KB a second on each connection, each way, and loses nothing. */
+/**
+ * A proxy that carries 100 KB a second, or as told, on each connection, each way, and loses
+ * nothing.
+ */
 final class SlowLine implements AutoCloseable {
-  private static final int BYTES_A_MS = 100;
-
+  volatile int bytesAMs = 100;
   final Endpoint card;
+  private final AtomicLong carried = new AtomicLong();
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
   SlowLine(Endpoint to) throws IOException {
@@ -27,7 +31,12 @@ final class SlowLine implements AutoCloseable {
         });
   }
 
-  private static boolean join(Socket near, int port) throws IOException, InterruptedException {
+  /** Whether it has carried more than handshakes and calls need. */
+  boolean isBusy() {
+    return carried.get() > 30_000;
+  }
+
+  private boolean join(Socket near, int port) throws IOException, InterruptedException {
     try (near;
         var far = new Socket(InetAddress.getLoopbackAddress(), port)) {
       aside(() -> carry(far, near));
@@ -35,11 +44,12 @@ final class SlowLine implements AutoCloseable {
     }
   }
 
-  private static boolean carry(Socket from, Socket to) throws IOException, InterruptedException {
+  private boolean carry(Socket from, Socket to) throws IOException, InterruptedException {
     try (to) {
       byte[] buffer = new byte[4096];
       for (int read; (read = from.getInputStream().read(buffer)) > 0; ) {
-        Thread.sleep(read / BYTES_A_MS);
+        carried.addAndGet(read);
+        Thread.sleep(read / bytesAMs);
         to.getOutputStream().write(buffer, 0, read);
       }
       return true;

@@ -172,8 +172,9 @@ public final class Following implements AutoCloseable {
     }
     var inbox = new Inbox();
     current = inbox;
-    try (Link link = transport.connectOccasionally(replica.endpoint(), inbox)) {
-      new Session(replica, link, inbox).run();
+    try (Link link = transport.connectOccasionally(replica.endpoint(), inbox);
+        var races = new Races(transport, replicas, network.id(), replica)) {
+      new Session(replica, link, inbox).run(races);
       return true;
     } catch (IOException e) {
       LOG.debug("Leaving ledger replica {}: {}", replica.endpoint(), e.getMessage());
@@ -240,7 +241,7 @@ public final class Following implements AutoCloseable {
       link.send(Frames.request(STREAM_ID, network.id(), request));
     }
 
-    void run() throws IOException, InterruptedException {
+    void run(Races races) throws IOException, InterruptedException {
       while (!closed && !shouldMakeWay()) {
         if (freshness.takeTurn(ViewClock.now())) {
           link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
@@ -255,11 +256,21 @@ public final class Following implements AutoCloseable {
           receive(new In(frame));
         } else if (!isInMidTransfer()) {
           requireService();
+        } else if (races.isOvertaken(height, this::whatIsLeft)) {
+          return;
         }
         if (accepted && covering.isDone() && covering.equals(covered)) {
-          freshness.delivered(height).ifPresent(follower::onCurrent);
+          OptionalLong asOf = freshness.delivered(height);
+          asOf.ifPresent(follower::onCurrent);
+          asOf.ifPresent(races::onCurrent);
         }
       }
+    }
+
+    private Request.Follow whatIsLeft() {
+      return covering.isDone() && directory == null
+          ? new Request.Follow(request.accounts(), height, bookmark, null)
+          : request;
     }
 
     /** On a slow line a probe's reply waits behind the block, and the view ages meanwhile. */

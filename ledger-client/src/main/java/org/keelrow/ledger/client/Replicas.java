@@ -121,7 +121,7 @@ final class Replicas implements AutoCloseable {
     return all.get(ThreadLocalRandom.current().nextInt(all.size()));
   }
 
-  private Caller after(Caller replica) {
+  Caller after(Caller replica) {
     List<Caller> all = callers;
     return all.get((all.indexOf(replica) + 1) % all.size());
   }
@@ -152,7 +152,11 @@ final class Replicas implements AutoCloseable {
 
   void failed(Caller replica) {
     inTouch = standing;
-    chosen.compareAndSet(replica, after(replica));
+    move(replica, after(replica));
+  }
+
+  void move(Caller from, Caller to) {
+    chosen.compareAndSet(from, to);
   }
 
   /** Moves to the first that confirms its height. It ends in a few seconds even if none does. */
@@ -180,7 +184,7 @@ final class Replicas implements AutoCloseable {
         .thenAccept(
             state -> {
               if (state.role() == ReplicaState.Role.FOLLOWER) {
-                chosen.compareAndSet(leader, other);
+                move(leader, other);
                 moved.run();
               }
             });

@@ -227,7 +227,8 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   }
 
   /** An unproven follower is not believed to have stored more than it was sent. */
-  private AppendEntriesReplyProto append(int follower, AppendEntriesRequestProto request) throws IOException {
+  private AppendEntriesReplyProto append(int follower, AppendEntriesRequestProto request)
+      throws IOException {
     // Before, lest its log be the longest, and after, since only the reply shows who got the call.
     awaitTheProven(follower, request);
     var reply =
@@ -263,7 +264,11 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     for (List<Integer> group : Groups.votersIn(requireNonNull(division).getRaftConf())) {
       long[] held =
           group.stream()
-              .mapToLong(seat -> seat == peers.self() ? Long.MAX_VALUE : seat != doubted && peers.isProven(seat) ? heldBy(seat) : -1)
+              .mapToLong(
+                  seat ->
+                      seat == peers.self()
+                          ? Long.MAX_VALUE
+                          : seat != doubted && peers.isProven(seat) ? heldBy(seat) : -1)
               .sorted()
               .toArray();
       stored = Math.min(stored, held[(held.length - 1) / 2]);

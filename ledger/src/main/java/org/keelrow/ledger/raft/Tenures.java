@@ -1,18 +1,18 @@
 package org.keelrow.ledger.raft;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.Collections;
-import org.keelrow.net.Endpoint;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.wire.RecordFrames;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -51,7 +51,9 @@ final class Tenures {
     Seats now = settled.get();
     heard.keySet().retainAll(now.numbers());
     var dated =
-        new Seats(now.version(), now.seats().stream().map(seat -> date(seat, now.seats().size())).toList());
+        new Seats(
+            now.version(),
+            now.seats().stream().map(seat -> date(seat, now.seats().size())).toList());
     if (!dated.equals(noted)) {
       noted = dated;
       try {
@@ -85,6 +87,8 @@ final class Tenures {
     boolean isNew = !common.equals(old.holder()) && common.equals(own.holder());
     long since = Math.max(old.sinceMs(), isNew ? System.currentTimeMillis() : 0);
     return new Seats.Seat(
-        own.number(), common, views.stream().mapToLong(Seats.Seat::sinceMs).reduce(since, Math::max));
+        own.number(),
+        common,
+        views.stream().mapToLong(Seats.Seat::sinceMs).reduce(since, Math::max));
   }
 }

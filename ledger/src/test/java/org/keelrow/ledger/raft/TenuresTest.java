@@ -26,7 +26,9 @@ class TenuresTest {
     assertThat(restarted.dated()).isEqualTo(Seats.founding(EDITED));
 
     restarted.noteDated(1, Seats.founding(EDITED));
-    assertThat(listing(EDITED).dated().seats()).map(seat -> seat.sinceMs() > 0).containsExactly(false, false, true);
+    assertThat(listing(EDITED).dated().seats())
+        .map(seat -> seat.sinceMs() > 0)
+        .containsExactly(false, false, true);
   }
 
   @Test
@@ -42,6 +44,7 @@ class TenuresTest {
   }
 
   private static Endpoint card(int replica, String host) {
-    return new Endpoint(new Address(host, 7400), Fingerprint.of(new Hash(replica, 0, 0, 0).encode()));
+    return new Endpoint(
+        new Address(host, 7400), Fingerprint.of(new Hash(replica, 0, 0, 0).encode()));
   }
 }

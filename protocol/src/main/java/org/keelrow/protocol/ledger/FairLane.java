@@ -130,7 +130,8 @@ final class FairLane {
 
     private Round(long height, boolean hasEqualPart) {
       long weight = senders.keySet().stream().mapToLong(weights::applyAsLong).sum();
-      addedWeight = hasEqualPart ? weight / (ONE_EQUAL_PART_IN - 1) / Math.max(1, senders.size()) : 0;
+      addedWeight =
+          hasEqualPart ? weight / (ONE_EQUAL_PART_IN - 1) / Math.max(1, senders.size()) : 0;
       urgentUpTo = byDeadline ? (double) URGENT_SHARES * blockCap / (double) weight : -1;
       urgentIsNext = height % 2 == 0;
       for (int sender : senders.keySet()) {
@@ -186,7 +187,8 @@ final class FairLane {
     private void line(int sender, double used) {
       Waiting head = headOf(sender);
       if (head != null) {
-        Turn turn = new Turn(used / (double) (weights.applyAsLong(sender) + addedWeight), used, head);
+        Turn turn =
+            new Turn(used / (double) (weights.applyAsLong(sender) + addedWeight), used, head);
         fair.add(turn);
         if (head.isOfPayouts()) {
           payouts.add(turn);

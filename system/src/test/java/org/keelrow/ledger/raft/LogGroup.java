@@ -1,6 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.keelrow.ledger.Await;
@@ -35,7 +35,8 @@ final class LogGroup implements AutoCloseable {
   private final Map<Integer, ReplicatedLog<List<String>>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
   private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> thieves = new ConcurrentHashMap<>();
+  private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> thieves =
+      new ConcurrentHashMap<>();
   private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
@@ -154,7 +155,8 @@ final class LogGroup implements AutoCloseable {
   }
 
   /** Stops a replica, and has a copy of its key answer the others' calls. */
-  void impersonate(int replica, Function<byte[], CompletableFuture<byte[]>> thief) throws IOException {
+  void impersonate(int replica, Function<byte[], CompletableFuture<byte[]>> thief)
+      throws IOException {
     stop(replica);
     doubt(replica);
     thieves.put(replica, thief);

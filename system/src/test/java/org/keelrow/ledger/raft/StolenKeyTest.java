@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -24,8 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelrow.ledger.Await;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.ledger.Await;
 
 /** What a copy of a replica's key can do by false replies, while that replica is down. */
 @Execution(CONCURRENT)
@@ -94,8 +93,10 @@ class StolenKeyTest {
       int leader = group.settle();
       var thief = new Thief(group, leader, term -> highest ? Long.MAX_VALUE : term + 1);
       group.impersonate((leader + 1) % 3, thief);
-      Await.until("many false terms", () -> thief.appends.get() > 100);
+      Await.until("a false term", () -> thief.appends.get() > 0);
       assertThat(group.write(leader, "a")).contains("a");
+      Await.until("a leader that outlasts many more", () -> thief.appends.get() > 100);
+      assertThat(group.write(leader, "b")).contains("a", "b");
     }
   }
 
@@ -109,7 +110,8 @@ class StolenKeyTest {
       group.cut((leader + 2) % 3);
       while (System.nanoTime() - before < Duration.ofSeconds(3).toNanos()) {
         if (group.offer(leader, "b").isPresent()) {
-          assertThat(Duration.ofNanos(System.nanoTime() - before)).isGreaterThan(Duration.ofSeconds(3));
+          assertThat(Duration.ofNanos(System.nanoTime() - before))
+              .isGreaterThan(Duration.ofSeconds(3));
         }
       }
     }
@@ -126,7 +128,8 @@ class StolenKeyTest {
       group.write(leader, "a");
       group.stop(leaderDies ? leader : other);
       // The unproven one may not stand.
-      group.tap((to, request) -> assertThat(to == survivor && Call.of(request) == Call.VOTE).isFalse());
+      group.tap(
+          (to, request) -> assertThat(to == survivor && Call.of(request) == Call.VOTE).isFalse());
       assertThat(group.write(survivor, "b")).contains("a", "b");
     }
   }
