@@ -36,5 +36,5 @@ the verdict on the keepers' records, and `recover` must agree that it is needed.
 A node needs `recover` if half of its keepers are replaced before its first start, or if 0.7.0 planned it and it never ran.
 
 An old copy of `data` is still believed when a quorum of its keepers have lost their disks too, which is beyond what keepers promise. So is a copy that was
-taken between a `recover` and the next start, unless it [has a standby](bugs/porter-2.md). A copy that is restored from a backup older than its standby does not know of that standby. None of
-these three has been run.
+taken between a `recover` and the next start, unless it [has a standby](bugs/porter-2.md). Neither has been run. A copy that is restored from a backup older than its
+standby [learns of that from its log](bugs/sifter-6.md).

@@ -14,4 +14,6 @@ ahead of the records, other than by that stop, which a start keeps.
 
 **Cost.** Such a node cannot change a token until it has a key that it can use.
 
+Since [sifter-3](sifter-3.md) such a node saves the change, and that page's test has replaced this one.
+
 **Wrong guesses.** None.

@@ -19,3 +19,5 @@ node's says too little, since a bookmark names the replica's latest entry, and n
 
 **Cost.** Creating a token needs the keepers, and deleting its line from `tokens` no longer ends it. A takeover loads its parties after the first probe
 is answered, which was not timed.
+
+Since [sifter-3](sifter-3.md) a node with no party saves its tokens too, so the rules for it above are gone.

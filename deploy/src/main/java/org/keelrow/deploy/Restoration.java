@@ -62,7 +62,11 @@ public record Restoration(Backup backup) {
                   PlainFiles.write(home.addedRules().resolve(name), bytes.bytes());
                 }
               });
-      new NodeData(made.data()).noteRestored();
+      NodeData data = new NodeData(made.data());
+      data.noteRestored();
+      if (made.config().standby() != null) {
+        data.notePaired();
+      }
       Files.move(made.folder(), home.folder(), ATOMIC_MOVE);
       PlainFiles.syncFolder(site.folder());
       return home;

@@ -18,6 +18,7 @@ import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 
 /**
  * A running node, as the client API sees it. Any thread may call any method. Callbacks come on the
@@ -79,8 +80,8 @@ public interface Host {
     return config().standby();
   }
 
-  /** Takes in any edit of the config now, and not within a second. */
-  default void rereadConfig() {}
+  /** Saves a record that is no party's. The answer comes on a network thread. */
+  CompletableFuture<?> save(Write write);
 
   /** The number of this run while it serves, or else 0. A later run has a higher one. */
   default long epoch() {

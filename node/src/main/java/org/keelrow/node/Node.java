@@ -61,6 +61,7 @@ import org.keelrow.protocol.party.core.InvitationRoom;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.StandardRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,6 +122,7 @@ public final class Node implements Host, AutoCloseable {
   private final StandbyView standbyView;
   private final StandingBy standingBy;
   private final GivingWay givingWay;
+  private final Pairing pairing;
   private volatile ProcessConfig.@Nullable OtherCopy otherCopy;
   private volatile boolean resigned;
   private volatile Runnable configReader = () -> {};
@@ -242,6 +244,8 @@ public final class Node implements Host, AutoCloseable {
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
     this.givingWay = new GivingWay(this, saver, peers, tenure.backoff());
+    this.pairing = new Pairing(this, data, saver);
+    problems.watch(pairing::problem);
     useStandby(config.standby());
   }
 
@@ -251,6 +255,9 @@ public final class Node implements Host, AutoCloseable {
 
   /** Takes the other copy that its config names now. */
   public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
+    if (other != null) {
+      data.notePaired();
+    }
     otherCopy = other;
     LastSave note = LastSave.decode(logKey.id(), cache.lastSave());
     if (other != null && !note.equals(note.besideAnotherCopy())) {
@@ -266,14 +273,9 @@ public final class Node implements Host, AutoCloseable {
     configReader = reader;
   }
 
-  @Override
-  public void rereadConfig() {
-    configReader.run();
-  }
-
   /** Whoever has just edited the list must not be told that the change is over. */
   private List<Endpoint> keepersInConfig() {
-    rereadConfig();
+    configReader.run();
     return keepers;
   }
 
@@ -306,6 +308,7 @@ public final class Node implements Host, AutoCloseable {
       attempts.untilAccepted(this::openLog);
     }
     data.forgetRestored();
+    pairing.read(store);
     bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
@@ -315,6 +318,7 @@ public final class Node implements Host, AutoCloseable {
     crew.start();
     tickLater(0);
     peers.everySecond(givingWay::turn);
+    peers.everySecond(pairing::turn);
     if (standingBy.isPaired() && !standbyView.isCurrent()) {
       // Its replica may have been lost with the other copy. A longer wait would look like silence.
       ledger.useQuickestReplica().completeOnTimeout(null, 1, TimeUnit.SECONDS).get();
@@ -466,6 +470,13 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> save(Write write) {
+    requireServing();
+    Refusal.OVERLOADED.unless(!saver.isFull(), "the node waits for its keepers or its disk");
+    return saver.save(write);
+  }
+
+  @Override
   public Store store() {
     requireServing();
     return books;
@@ -545,12 +556,14 @@ public final class Node implements Host, AutoCloseable {
     stopShards();
     trail.stop();
     history.close();
+    // Another copy may save more, unless the keepers can save nothing.
+    boolean isLast =
+        (was == State.LOADING || was == State.SERVING)
+            && (pairing.isOnlyCopy() || (otherCopy != null && saver.keepersLost().isDone()));
     saver.close();
     transport.close();
     store.close();
-    // The other copy may save more, unless the keepers can save nothing.
-    boolean isLast = otherCopy == null || saver.keepersLost().isDone();
-    if (isLast && (was == State.LOADING || was == State.SERVING)) {
+    if (isLast) {
       saver.noteClosed();
     }
     cache.close();

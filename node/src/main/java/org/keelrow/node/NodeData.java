@@ -78,6 +78,19 @@ public record NodeData(Path folder) {
     PlainFiles.write(restoredFile(), new byte[0]);
   }
 
+  /**
+   * Notes that this copy's config has named another, so that a config which does not is meant so.
+   */
+  public void notePaired() {
+    if (!wasPaired()) {
+      PlainFiles.write(pairedFile(), new byte[0]);
+    }
+  }
+
+  boolean wasPaired() {
+    return Files.exists(pairedFile());
+  }
+
   boolean wasRestored() {
     return Files.exists(restoredFile());
   }
@@ -108,6 +121,10 @@ public record NodeData(Path folder) {
 
   private Path restoredFile() {
     return folder.resolve("restored");
+  }
+
+  private Path pairedFile() {
+    return folder.resolve("paired");
   }
 
   private Path fencedFile() {

@@ -3,10 +3,12 @@ package org.keelrow.node;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -43,6 +45,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
   private final Queue<List<Digested>> unsaved = new ConcurrentLinkedQueue<>();
 
+  private final NavigableMap<Long, CompletableFuture<Boolean>> awaited =
+      new ConcurrentSkipListMap<>();
   private volatile @Nullable KeeperLog log;
 
   /** The commit that waits for the shards to end their turns. */
@@ -94,6 +98,18 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     long[] ticket = {0};
     Instalments.STANDARD.save(batch, piece -> ticket[0] = appendPiece(piece));
     return ticket[0];
+  }
+
+  /** Done, on a network thread, once it is saved. */
+  CompletableFuture<?> save(Write write) {
+    var done = new CompletableFuture<Boolean>();
+    awaited.put(append(List.of(write)), done);
+    releaseSaved();
+    return done;
+  }
+
+  private void releaseSaved() {
+    awaited.headMap(saved, true).values().removeIf(done -> done.complete(true));
   }
 
   private long appendPiece(List<Write> batch) {
@@ -230,6 +246,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     references.onWrites(
         Lists.transform(writes, Digested::write), () -> store.put(writes, watermark));
     saved = ticket;
+    releaseSaved();
     whenSaved.accept(ticket);
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +16,13 @@ import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.deploy.Condition;
+import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.keeper.client.LastSave;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.node.NodeData;
 
 /** An operator's procedures work at either copy of a node. */
 class TwoCopiesTest extends OnOneNodeTestBase {
@@ -93,6 +97,53 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     } finally {
       Outcome.of("down --dir " + machine.folder()).done();
     }
+  }
+
+  @Test
+  void aCopyFromABackupOlderThanItsStandbyRefillsNoKeepersUnasked(@TempDir Path spare)
+      throws Exception {
+    Path secret = spare.resolve("passphrase");
+    PrivateFiles.write(secret, "a passphrase for this test");
+    String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);
+    keelrow("backup " + files).done();
+    Home standby = addStandby();
+    takeAway(standby);
+    takeAway(node());
+    Folders.delete(node().folder());
+    keelrow("restore " + files).done();
+    awaitStatus(0, "[standby_unnamed]");
+    takeAway(node());
+    bringBack(standby);
+    awaitServing(standby);
+    save();
+
+    takeAway(standby);
+    takeAway(keepers(0, 1, 2, 3));
+    for (Home keeper : keepers(0, 1, 2, 3)) {
+      Folders.delete(keeper.data());
+    }
+    bringBack(keepers(0, 1, 2, 3));
+    bringBack(node());
+
+    awaitStatus(4, "[start_refused]");
+  }
+
+  @Test
+  void aNodeWhoseStandbyWasTakenOutOfItsConfigIsTheOnlyCopyAgain() throws Exception {
+    takeAway(addStandby());
+    awaitStatus(0, "its keepers do not hear");
+    node().config().withStandby(null).write(node().configFile());
+
+    await(
+        "a stop in good order to be final",
+        () -> {
+          takeAway(node());
+          byte[] note = requireNonNull(new NodeData(node().data()).lastSave());
+          bringBack(node());
+          awaitServing(node());
+          return LastSave.decode(note).isFinal();
+        });
+    assertThat(keelrow("status").out()).doesNotContain("[standby_");
   }
 
   /** The property {@code switchovers} makes it longer. */

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -30,7 +32,6 @@ import org.keelrow.node.AuditTrail;
 import org.keelrow.node.Host;
 import org.keelrow.node.Vitals;
 import org.keelrow.node.api.access.Tokens;
-import org.keelrow.node.api.common.Notes;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
@@ -53,6 +54,7 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 
 /** A host of alice and bob with no records but events, whose replies and state a test decides. */
 public final class ScriptedHost implements Host {
@@ -85,6 +87,8 @@ public final class ScriptedHost implements Host {
   public volatile Function<Command, @Nullable Reply> script = this::agree;
 
   private final Map<List<?>, Reply> firstReplies = new ConcurrentHashMap<>();
+  private final Map<byte[], byte[]> ownRecords =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   private final Problems problems = new Problems().watch(() -> health().problem());
   private final ProcessConfig config;
   private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
@@ -194,10 +198,6 @@ public final class ScriptedHost implements Host {
       callback.accept(new Reply.Failed(Refusal.OVERLOADED, "starting"));
       return;
     }
-    if (requestId.equals(Notes.TOKEN_REQUEST)) {
-      callback.accept(Reply.Done.with(1));
-      return;
-    }
     submitted.add(new Submitted(account, requestId, command, callback));
     Reply reply =
         switch (command) {
@@ -219,12 +219,11 @@ public final class ScriptedHost implements Host {
     return config;
   }
 
-  /** An edit of its config that it has not read yet. */
-  public volatile Runnable unreadEdit = () -> {};
-
   @Override
-  public void rereadConfig() {
-    unreadEdit.run();
+  public CompletableFuture<?> save(Write write) {
+    Refusal.OVERLOADED.unless(state == State.SERVING, "starting");
+    ownRecords.put(write.key(), Objects.requireNonNull(write.value()));
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
@@ -270,6 +269,11 @@ public final class ScriptedHost implements Host {
         byte[] key = Records.key(ALICE, Records.Kind.EVENTS, lastEvent(ALICE));
         if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
           var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
+        } else if (Arrays.equals(
+            prefix, Records.prefix(Records.LOG_ACCOUNT, Records.Kind.TOKEN_USE))) {
+          var _ =
+              ownRecords.entrySet().stream()
+                  .allMatch(one -> visitor.test(one.getKey(), one.getValue()));
         } else if (prefix.length == 0) {
           var _ =
               keys.stream()

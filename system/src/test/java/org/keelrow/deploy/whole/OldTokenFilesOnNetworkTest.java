@@ -15,6 +15,7 @@ import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.TokenId;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Records;
 
 /** A backup of a node's token files undoes no change that was made since. */
 class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
@@ -70,7 +71,7 @@ class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(self(network.home("alice").operatorToken()).getRole()).isEqualTo(Role.OPERATOR);
   }
 
-  /** As in a backup from before the node had a party, and so a log for its tokens. */
+  /** As in a backup from before the node first served. */
   @Test
   void anOperatorsTokenThatTheLogNeverHadRevokesNoLaterOne() throws Exception {
     await("the token to be on record", () -> !notes().isEmpty());
@@ -87,10 +88,8 @@ class OldTokenFilesOnNetworkTest extends ApiOnNetworkTestBase {
 
   private static List<Blob> notes() {
     List<Blob> notes = new ArrayList<>();
-    network
-        .node("alice")
-        .views(OneJvmNetwork.ALICE)
-        .notes(Blob.EMPTY, (_, note) -> notes.add(note));
+    byte[] prefix = Records.prefix(Records.LOG_ACCOUNT, Records.Kind.TOKEN_USE);
+    network.node("alice").store().scan(prefix, prefix, (_, note) -> notes.add(new Blob(note)));
     return notes;
   }
 

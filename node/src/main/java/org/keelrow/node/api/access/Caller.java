@@ -11,6 +11,9 @@ public final class Caller {
   /** The expiry of a token whose revocation is not at the keepers yet, so that a restart knows. */
   static final String STOPPED = Instant.EPOCH.toString();
 
+  /** The same, if whoever revoked it is not yet known to have had the right. */
+  static final String SUSPENDED = Instant.EPOCH.plusSeconds(1).toString();
+
   private final EarlierUse earlierUse = new EarlierUse();
   private final Runnable catchUp;
   private volatile AccessToken token;
@@ -26,7 +29,7 @@ public final class Caller {
     this.catchUp = catchUp;
     this.token = token;
     this.expiresAtMs = expiryOf(token);
-    this.revoked = token.getExpiresAt().equals(STOPPED);
+    this.revoked = token.getExpiresAt().equals(STOPPED) || token.getExpiresAt().equals(SUSPENDED);
   }
 
   void change(AccessToken next) {
@@ -64,6 +67,10 @@ public final class Caller {
 
   boolean isStopped() {
     return revoked;
+  }
+
+  boolean isSuspended() {
+    return token.getExpiresAt().equals(SUSPENDED);
   }
 
   boolean hasExpired() {

@@ -1,13 +1,10 @@
 package org.keelrow.node.api.access;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +13,17 @@ import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.ApiError;
-import org.keelrow.node.api.common.Notes;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.store.Records;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Saves each change to a token among the node's records, which keepers hold, so that an old disk or
- * a backup cannot undo it. Some tokens have no party, so the notes go to the node's first party,
- * and are numbered in case that changes.
+ * a backup cannot undo it. Each token's changes are numbered, since it may have several records.
  */
 public final class TokenRecords implements AutoCloseable {
 
@@ -69,6 +63,7 @@ public final class TokenRecords implements AutoCloseable {
   }
 
   private final Host host;
+  private final TokenLog log;
   private final Tokens tokens;
   private final Map<String, Change> latest = new ConcurrentHashMap<>();
 
@@ -86,6 +81,7 @@ public final class TokenRecords implements AutoCloseable {
 
   public TokenRecords(Host host, Tokens tokens) {
     this.host = host;
+    this.log = new TokenLog(host);
     this.tokens = tokens;
   }
 
@@ -95,7 +91,7 @@ public final class TokenRecords implements AutoCloseable {
         () -> {
           while (!closed) {
             keepOperator();
-            tokens.writeIfBehind();
+            unlessClosed(tokens::writeIfBehind);
             Uninterruptibles.sleepUninterruptibly(POLL);
           }
         });
@@ -142,17 +138,8 @@ public final class TokenRecords implements AutoCloseable {
     synchronized (changing) {
       requireCaughtUp();
       AccessToken next = tokens.afterChange(change);
-      AccessToken before = requireNonNull(tokens.withId(next.getId())).token();
-      boolean isInTheLog = save(next.getId(), next);
+      save(next.getId(), next);
       tokens.replace(next);
-      if (!isInTheLog) {
-        try {
-          saveInFileAlone();
-        } catch (RuntimeException unsaved) {
-          tokens.replace(before);
-          throw unsaved;
-        }
-      }
       return next;
     }
   }
@@ -163,7 +150,7 @@ public final class TokenRecords implements AutoCloseable {
       // A standby cannot know that the caller's own token still holds.
       requireAllKnown();
     }
-    AccessToken token = tokens.stop(id);
+    AccessToken token = stop(id);
     // Neither the disk nor the keepers may hold up the other.
     Thread writing = Thread.startVirtualThread(tokens::writeIfBehind);
     try {
@@ -179,8 +166,15 @@ public final class TokenRecords implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed = true;
+  }
+
+  /** The files belong to the node's next turn once this one has closed. */
+  private synchronized void unlessClosed(Runnable write) {
+    if (!closed) {
+      write.run();
+    }
   }
 
   private void requireCaughtUp() {
@@ -190,19 +184,39 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
+  /** Until the records are read, the operator's token that asks for this may be a revoked one. */
+  private synchronized AccessToken stop(String id) {
+    boolean isFirm =
+        caughtUp
+            || (tokens.withId(id) instanceof Caller known
+                && known.isStopped()
+                && !known.isSuspended());
+    return tokens.stop(id, isFirm ? Caller.STOPPED : Caller.SUSPENDED);
+  }
+
+  /** A token that an outdated operator's token has suspended is taken afresh from its record. */
+  private void settleSuspensions() {
+    boolean areVoid = isOperatorOutdated();
+    for (String id : Maps.filterValues(tokens.byId(), Caller::isSuspended).keySet()) {
+      if (areVoid && latest.get(id) instanceof Change saved && saved.hash != null) {
+        tokens.remove(id);
+      } else {
+        tokens.stop(id, Caller.STOPPED);
+      }
+    }
+  }
+
   private synchronized void applyOnce() {
     if (caughtUp) {
       return;
     }
-    for (int account : Records.accounts(host.store())) {
-      new Notes(host, account)
-          .tokens(
-              (id, note) ->
-                  latest.merge(
-                      id,
-                      In.decode(note.bytes(), Change::read),
-                      (one, other) -> one.number > other.number ? one : other));
-    }
+    log.read(
+        (id, change) ->
+            latest.merge(
+                id,
+                In.decode(change, Change::read),
+                (one, other) -> one.number > other.number ? one : other));
+    settleSuspensions();
     boolean replacesOperators = !latest.containsKey(tokens.operatorId()) && !isOperatorOutdated();
     latest.forEach(
         (id, change) -> {
@@ -252,7 +266,7 @@ public final class TokenRecords implements AutoCloseable {
    * A new operator's token revokes all others, at both copies. A copy whose own is thus outdated
    * gives itself another for its machine's tools, and that one revokes none.
    */
-  private void keepOperator() {
+  void keepOperator() {
     try {
       catchUp();
       if (!caughtUp || host.health().state() != Host.State.SERVING) {
@@ -270,14 +284,14 @@ public final class TokenRecords implements AutoCloseable {
         succeedRevokedOperator();
         String present = tokens.operatorId();
         Change known = latest.get(present);
-        if (known == null ? Records.accounts(host.store()).isEmpty() : known.hash != null) {
-          tokens.lineage().onInForce(present);
-        } else if (!host.accounts().isEmpty() && host.health().keepers().hasQuorum()) {
+        if (known != null && known.hash != null) {
+          unlessClosed(() -> tokens.lineage().onInForce(present));
+        } else if (host.health().keepers().hasQuorum()) {
           if (known == null && !present.equals(ownSuccessor)) {
             revokeOperators();
           }
           save(present, OPERATORS);
-          tokens.lineage().onInForce(present);
+          unlessClosed(() -> tokens.lineage().onInForce(present));
         }
       }
     } catch (RuntimeException notNow) {
@@ -296,37 +310,13 @@ public final class TokenRecords implements AutoCloseable {
             });
   }
 
-  /**
-   * A node that has never had a party has no records, and so only its file.
-   *
-   * @return false for such a node
-   */
-  private boolean save(String id, AccessToken token) {
-    if (!host.accounts().isEmpty()) {
-      Change before = sent.getOrDefault(id, latest.get(id));
-      Hash hash = token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
-      Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
-      sent.put(id, next);
-      new Notes(host, Collections.min(host.accounts()))
-          .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
-      latest.put(id, next);
-      return true;
-    } else if (!Records.accounts(host.store()).isEmpty()) {
-      throw new ApiError(
-          ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
-    }
-    saveInFileAlone();
-    return false;
-  }
-
-  /** Any later standby gets the file as it is now, since the config names one before the copy. */
-  private void saveInFileAlone() {
-    tokens.write();
-    host.rereadConfig();
-    if (host.otherCopy() != null) {
-      throw new ApiError(
-          ErrorCode.NOT_READY, "the node cannot save this for its standby until it has a party");
-    }
+  private void save(String id, AccessToken token) {
+    Change before = sent.getOrDefault(id, latest.get(id));
+    Hash hash = token.equals(REVOKED) ? null : tokens.hashOfId(id).orElse(null);
+    Change next = new Change(before == null ? 0 : before.number + 1, token, hash);
+    sent.put(id, next);
+    log.put(id, next.toBlob(), () -> applyIfLate(id, next));
+    latest.put(id, next);
   }
 
   /** A change whose caller gave up waiting must not lie unseen until the next start. */

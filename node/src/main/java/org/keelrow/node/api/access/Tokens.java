@@ -250,12 +250,12 @@ public final class Tokens {
     return caller;
   }
 
-  /** Revokes a token, but keeps it listed, marked as stopped. Returns it as it was. */
-  synchronized AccessToken stop(String id) {
+  /** Revokes a token, but keeps it listed, with this mark as its expiry. Returns it as it was. */
+  synchronized AccessToken stop(String id, String mark) {
     Caller caller = find(id);
     AccessToken before = caller.token();
     caller.revoke();
-    caller.change(before.toBuilder().setExpiresAt(Caller.STOPPED).build());
+    caller.change(before.toBuilder().setExpiresAt(mark).build());
     unwritten = true;
     return before;
   }
@@ -322,7 +322,7 @@ public final class Tokens {
     }
   }
 
-  synchronized void write() {
+  private void write() {
     StringBuilder text = new StringBuilder(HEADER).append('\n');
     issued.forEach(
         (hash, caller) -> {

@@ -20,7 +20,8 @@ import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
- * What the API saves among one party's records: its blotter's rows, changes to tokens, and quotes.
+ * What the API saves among one party's records: its blotter's rows and quotes. Releases up to 0.7.0
+ * saved changes to tokens there too.
  */
 public record Notes(Host host, int account) {
   /** Starts a quote's id. A row's id is UTF-8, which never has this byte. */
@@ -28,8 +29,6 @@ public record Notes(Host host, int account) {
 
   /** Starts the id of a change to a token, likewise. */
   private static final int TOKEN = 0xFE;
-
-  public static final String TOKEN_REQUEST = "tokens";
 
   private static final int AT_ONCE = 2000;
   private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
@@ -54,22 +53,6 @@ public record Notes(Host host, int account) {
               }
               return startOf(id) == TOKEN;
             });
-  }
-
-  /**
-   * Blocks until it is saved. If that takes too long it throws, but the note may still be saved.
-   *
-   * @param whenSaved is run on a thread of its own in either case
-   */
-  public void putToken(String id, Blob note, Runnable whenSaved) {
-    var sent = submit(TOKEN_REQUEST, new Command.PutNotes(Map.of(tokenKey(id), note)));
-    sent.thenAccept(
-        reply -> {
-          if (reply instanceof Reply.Done) {
-            Thread.startVirtualThread(whenSaved);
-          }
-        });
-    done(await(sent.copy()));
   }
 
   /** Blocks until they are saved, and so is every earlier command. An empty value deletes. */

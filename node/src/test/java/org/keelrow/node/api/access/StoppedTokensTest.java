@@ -11,16 +11,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedHost;
-import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.store.Records;
 
 class StoppedTokensTest {
@@ -32,21 +32,14 @@ class StoppedTokensTest {
   void aChangeThatIsSavedAfterItsCallerGaveUpTakesEffectThen(@TempDir Path folder)
       throws InterruptedException {
     ScriptedHost scripted = new ScriptedHost(folder);
-    CompletableFuture<Reply> saved = new CompletableFuture<>();
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
     Host slow =
         (Host)
             Proxy.newProxyInstance(
                 Host.class.getClassLoader(),
                 new Class<?>[] {Host.class},
-                (_, method, args) -> {
-                  if (!method.getName().equals("submit")) {
-                    return method.invoke(scripted, args);
-                  }
-                  @SuppressWarnings("unchecked")
-                  Consumer<Reply> callback = (Consumer<Reply>) args[3];
-                  var _ = saved.thenAccept(callback);
-                  return null;
-                });
+                (_, method, args) ->
+                    method.getName().equals("save") ? saved : method.invoke(scripted, args));
     Tokens tokens = new Tokens(folder.resolve("tokens"));
     var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
     String id = tokens.create(wanted.build()).getId();
@@ -54,7 +47,7 @@ class StoppedTokensTest {
       var change = AccessToken.newBuilder().setId(id).setDailyLimit(7).build();
       assertThatThrownBy(() -> records.update(change)).hasCauseInstanceOf(TimeoutException.class);
       assertThat(tokens.all().getFirst().getDailyLimit()).isNotEqualTo(7);
-      saved.complete(Reply.Done.with(1));
+      saved.complete(true);
       while (new Tokens(folder.resolve("tokens")).all().getFirst().getDailyLimit() != 7) {
         Thread.sleep(10);
       }
@@ -62,69 +55,72 @@ class StoppedTokensTest {
     }
   }
 
-  @Test
-  void aNodeWithRecordsButNoKeyConfirmsNoChange(@TempDir Path folder) {
+  /**
+   * The old file is a backup's, or a standby's. A node with records but no key has no party too.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOldFileUndoesAChangeThatANodeWithNoPartyConfirmed(boolean hasRecords, @TempDir Path folder)
+      throws IOException {
     ScriptedHost host = new ScriptedHost(folder);
     host.hosted = Set.of();
-    Tokens tokens = new Tokens(folder.resolve("tokens"));
-    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
-    String id = tokens.create(wanted.build()).getId();
-    try (TokenRecords records = new TokenRecords(host, tokens)) {
-      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7);
-      assertThat(records.update(change.build()).getDailyLimit()).isEqualTo(7);
-
-      host.keys = List.of(Records.prefix(ScriptedHost.ALICE, Records.Kind.PARTY));
-      assertThatThrownBy(() -> records.update(change.setDailyLimit(1).build()))
-          .hasMessageContaining("no key");
-      assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
-      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("no key");
-      assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
-    }
-  }
-
-  @Test
-  void aNodeWithNoPartyLosesNoRevocationAsItsStandbyIsAdded(@TempDir Path folder) {
-    ScriptedHost host = new ScriptedHost(folder);
-    host.hosted = Set.of();
-    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
-    try (TokenRecords records = new TokenRecords(host, new Tokens(folder.resolve("tokens")))) {
-      String id = records.create(wanted).getId();
-      host.unreadEdit = () -> host.otherCopy = STANDBY;
-
-      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("standby");
-    }
-  }
-
-  @Test
-  void aNodeWithNoPartyConfirmsOnlyAChangeThatItsFileHadBeforeItHadAStandby(@TempDir Path folder) {
-    ScriptedHost host = new ScriptedHost(folder);
-    host.hosted = Set.of();
+    host.keys =
+        hasRecords ? List.of(Records.prefix(ScriptedHost.ALICE, Records.Kind.PARTY)) : List.of();
     Path file = folder.resolve("tokens");
-    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    var wanted =
+        AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING).build();
     try (TokenRecords records = new TokenRecords(host, new Tokens(file))) {
-      String id = records.create(wanted.setDailyLimit(9).build()).getId();
-      host.unreadEdit = () -> host.unreadEdit = () -> host.otherCopy = STANDBY;
-
-      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7).build();
-      assertThatThrownBy(() -> records.update(change)).hasMessageContaining("standby");
-      assertThat(new Tokens(file).all().getFirst().getDailyLimit()).isEqualTo(9);
+      String revoked = records.create(wanted).getId();
+      String limited = records.create(wanted).getId();
+      byte[] old = Files.readAllBytes(file);
+      records.revoke(revoked);
+      records.update(AccessToken.newBuilder().setId(limited).setDailyLimit(7).build());
+      Files.write(file, old);
     }
+
+    assertThat(caughtUp(host, file).all()).map(AccessToken::getDailyLimit).containsExactly(7L);
   }
 
-  @Test
-  void aNodeWithNoPartyConfirmsNoChangeThatItsStandbyWouldMiss(@TempDir Path folder) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopBeforeTheRecordsAreReadLastsOnlyIfItsOperatorsTokenDoes(
+      boolean wasReplaced, @TempDir Path folder) throws Exception {
     ScriptedHost host = new ScriptedHost(folder);
-    host.hosted = Set.of();
-    Tokens tokens = new Tokens(folder.resolve("tokens"));
-    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
-    try (TokenRecords records = new TokenRecords(host, tokens)) {
-      String id = records.create(wanted).getId();
-
-      host.otherCopy = STANDBY;
-      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("standby");
-      assertThatThrownBy(() -> records.create(wanted)).hasMessageContaining("standby");
-      assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
+    Path file = folder.resolve("tokens");
+    Path restored = Files.createDirectory(folder.resolve("restored")).resolve("tokens");
+    String id;
+    try (TokenRecords records = new TokenRecords(host, new Tokens(file))) {
+      records.keepOperator();
+      id =
+          records
+              .create(AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build())
+              .getId();
+      for (String name : List.of("tokens", Tokens.OPERATOR_FILE)) {
+        Files.copy(folder.resolve(name), restored.resolveSibling(name));
+      }
+      if (wasReplaced) {
+        Files.delete(folder.resolve(Tokens.OPERATOR_FILE));
+        records.keepOperator();
+      }
     }
+
+    host.state = Host.State.RESTORING;
+    try (TokenRecords records = new TokenRecords(host, new Tokens(restored))) {
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("cannot save");
+    }
+    host.state = Host.State.SERVING;
+
+    assertThat(caughtUp(host, restored).byId().values())
+        .map(Caller::isStopped)
+        .containsExactly(!wasReplaced);
+  }
+
+  private static Tokens caughtUp(Host host, Path file) {
+    Tokens tokens = new Tokens(file);
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      records.catchUp();
+    }
+    return tokens;
   }
 
   @Test
@@ -154,7 +150,7 @@ class StoppedTokensTest {
                 Host.class.getClassLoader(),
                 new Class<?>[] {Host.class},
                 (_, method, args) -> {
-                  while (method.getName().equals("submit")
+                  while (method.getName().equals("save")
                       && new Tokens(file).byId().values().stream().noneMatch(Caller::isStopped)) {
                     Thread.sleep(10);
                   }
