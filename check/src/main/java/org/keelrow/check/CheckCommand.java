@@ -153,13 +153,7 @@ public final class CheckCommand implements Callable<Integer> {
             attach == null ? new Testbed(folder, keepers, standbys) : new RemoteNetwork(attach)) {
       log("seed " + seed + ": waiting for the network");
       network.awaitReady();
-      Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);
-      Day day =
-          new Day(
-              Cast.TRADERS.stream().map(client).toList(),
-              Cast.HUBS.stream().map(client).toList(),
-              record,
-              new Random(random.nextLong()));
+      Day day = Cast.dayOn(network, record, new Random(random.nextLong()));
       day.begin();
       Faults faults = network.faults(record, new Random(random.nextLong()), this::log);
       log("trading for " + seconds + " s");

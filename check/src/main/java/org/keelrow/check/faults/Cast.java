@@ -1,5 +1,10 @@
 package org.keelrow.check.faults;
 
+import java.util.Random;
+import java.util.function.Function;
+import org.keelrow.check.clients.Client;
+import org.keelrow.check.clients.Day;
+import org.keelrow.check.record.RecordFile;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.deploy.Blueprint;
@@ -21,6 +26,13 @@ public final class Cast {
   private static final long FUNDS = 100_000_000_000L;
 
   private Cast() {}
+
+  /** Their clients on a network, which have not begun. */
+  public static Day dayOn(Network network, RecordFile record, Random random) {
+    Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);
+    return new Day(
+        TRADERS.stream().map(client).toList(), HUBS.stream().map(client).toList(), record, random);
+  }
 
   static String nodeOf(String party) {
     return HUBS.contains(party)
