@@ -33,7 +33,7 @@ final class Asks {
     changes = history.done(Asks::isChange).stream().collect(Collectors.groupingBy(Order::contract));
   }
 
-  static void check(History history, Verdict verdict) {
+  static void check(History history, Events events, Verdict verdict) {
     Asks asks = new Asks(history, verdict);
     for (History.Seen<Contract> seen : history.contracts) {
       seen.value().getAsksList().forEach(ask -> asks.read(seen.value().getId(), ask));
@@ -52,7 +52,7 @@ final class Asks {
             asks.changesAfter(order.contract(), seen).stream()
                     .anyMatch(change -> change.result().getNumber() <= latest)
                 || hasAMonthEnd(history, order.contract(), seen, latest)
-                || wasMadeDearer(history, order),
+                || wasMadeDearer(history, events, order),
             order,
             "failed as stale, but only marks and paths changed after version",
             seen);
@@ -72,24 +72,10 @@ final class Asks {
         .orElse(Long.MAX_VALUE);
   }
 
-  /**
-   * An ask that needs a new lease may lapse if, while it waits, its payer accepts another price.
-   */
-  private static boolean wasMadeDearer(History history, Order ask) {
-    Operation operation = ask.request().getUpdate().getOperation();
-    return (operation.hasCollateral() || operation.hasUnwind())
-        && history.orders.stream()
-            .filter(
-                other ->
-                    other.isDone()
-                        && other.sentAt() < ask.endedAt()
-                        && ask.sentAt() < other.endedAt())
-            .map(Order::request)
-            .anyMatch(
-                other ->
-                    other.getAcceptRate().getContract().equals(ask.contract())
-                        || (other.getReroute().getContract().equals(ask.contract())
-                            && other.getReroute().hasAcceptRatePpm()));
+  private static boolean wasMadeDearer(History history, Events events, Order ask) {
+    return history.doneOn(ask.contract()).stream()
+        .filter(order -> order.request().hasOpen())
+        .anyMatch(open -> new CostRises(history, open, ask).any(events));
   }
 
   /** A strip's month is unwound at its maturity, with no request. */

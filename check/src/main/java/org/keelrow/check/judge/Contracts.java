@@ -99,6 +99,7 @@ final class Contracts {
       }
     }
     Map<Long, ContractState> states = new HashMap<>();
+    Map<Long, Set<ContractState>> leftOut = new HashMap<>();
     Map<Long, String> leases = new HashMap<>();
     for (ContractState state : replay.shown) {
       long version = state.getVersion();
@@ -115,8 +116,10 @@ final class Contracts {
           other,
           "and as",
           state);
-      if (version > 0 && version <= stood && thaws.certain(id, version) == version) {
-        Set<ContractState> expected = replay.allowedAt(version);
+      if (version > 0) {
+        boolean counted = version <= stood && thaws.certain(id, version) == version;
+        Set<ContractState> expected =
+            counted ? replay.allowedAt(version) : leftOut.computeIfAbsent(version, replay::leftOutAt);
         verdict.that(
             Promise.EXACTLY_ONCE,
             expected.stream().anyMatch(one -> Replay.isShownAs(one, state))

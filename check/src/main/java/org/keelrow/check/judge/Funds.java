@@ -1,5 +1,9 @@
 package org.keelrow.check.judge;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.Map;
 import org.keelrow.api.v1.Channel;
@@ -10,6 +14,8 @@ import org.keelrow.api.v1.Split;
 
 /** Checks the ledger's channels against the requests that were done. */
 final class Funds {
+  static final String ALONE = "alone, for what an absent neighbour owes";
+
   private Funds() {}
 
   static void check(History history, Events events, Verdict verdict) {
@@ -45,20 +51,11 @@ final class Funds {
     for (History.Seen<Channel> seen : history.closing(history.channels, Funds::side)) {
       Channel channel = seen.value();
       Long in = deposited.remove(side(seen));
-      long alone =
-          events.of(seen.party()).values().stream()
-              .filter(
-                  event ->
-                      event.getKind() == PartyEvent.Kind.WITHDRAWN
-                          && event.getChannel() == channel.getId()
-                          && !event.getText().isEmpty())
-              .mapToLong(PartyEvent::getAmount)
-              .sum();
-      long out = withdrawn.getOrDefault(side(seen), 0L) + alone;
-      long putBack = in == null ? -1 : own(channel, channel.getDeposited()) - in;
+      List<Long> alone = withdrawnAlone(history, events, seen);
+      long out = withdrawn.getOrDefault(side(seen), 0L) + alone.getLast();
       verdict.that(
           Promise.FUNDS,
-          putBack >= 0 && putBack <= alone && out == own(channel, channel.getWithdrawn()),
+          in != null && alone.contains(own(channel, channel.getDeposited()) - in) && out == own(channel, channel.getWithdrawn()),
           side(seen),
           "was told of deposits of",
           in,
@@ -74,6 +71,30 @@ final class Funds {
           channel);
     }
     verdict.that(Promise.FUNDS, deposited.isEmpty(), "gone:", deposited.keySet());
+  }
+
+  /**
+   * The running totals of what a party withdrew unasked, from 0. Each time that it puts money back,
+   * it puts back all that is out, so it has put back one of these in all. Clients' amounts are
+   * random, so a withdrawal of such an amount was asked for, whatever its event says.
+   */
+  private static List<Long> withdrawnAlone(
+      History history, Events events, History.Seen<Channel> seen) {
+    Set<Long> asked =
+        history.orders.stream()
+            .filter(order -> order.request().hasWithdraw() && order.party().equals(seen.party()))
+            .map(order -> order.request().getWithdraw().getAmount())
+            .collect(Collectors.toSet());
+    List<Long> totals = new ArrayList<>(List.of(0L));
+    for (PartyEvent event : events.of(seen.party()).values()) {
+      if (event.getKind() == PartyEvent.Kind.WITHDRAWN
+          && event.getChannel() == seen.value().getId()
+          && event.getText().equals(ALONE)
+          && !asked.contains(event.getAmount())) {
+        totals.add(totals.getLast() + event.getAmount());
+      }
+    }
+    return totals;
   }
 
   static String side(History.Seen<Channel> seen) {

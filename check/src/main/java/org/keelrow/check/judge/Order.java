@@ -38,6 +38,10 @@ record Order(Request request, List<Entry> tries) {
     return ending().map(Entry::answered).orElse(Long.MAX_VALUE);
   }
 
+  boolean overlaps(Order other) {
+    return other.sentAt() < endedAt() && sentAt() < other.endedAt();
+  }
+
   String party() {
     return request.getParty();
   }

@@ -54,7 +54,7 @@ final class Prices {
   }
 
   /** Only records of earlier releases have a re-route without keep_price, which took any price. */
-  private static long mostAccepted(Request request) {
+  static long mostAccepted(Request request) {
     RerouteContract move = request.getReroute();
     if (!request.hasReroute()) {
       return request.getAcceptRate().getRatePpm();
@@ -172,7 +172,7 @@ final class Prices {
     }
   }
 
-  private static String contract(Order order) {
+  static String contract(Order order) {
     Request request = order.request();
     return request.hasAcceptRate() ? request.getAcceptRate().getContract() : order.contract();
   }

@@ -1,5 +1,6 @@
 package org.keelrow.check.judge;
 
+import org.keelrow.api.v1.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ final class Replay {
   /** Every state that either end was shown. */
   final List<ContractState> shown = new ArrayList<>();
 
+  private final History history;
+  private final String id;
   private final Map<Long, List<Order>> steps;
 
   /** For each end, the height at which it heard of each version. */
@@ -41,7 +44,8 @@ final class Replay {
   private final NavigableMap<Long, Set<ContractState>> taken = new TreeMap<>();
 
   Replay(History history, Order open) {
-    String id = open.contract();
+    this.history = history;
+    id = open.contract();
     model = new Model(open.request().getOpen().getTerms(), open.party(), history.posts);
     done = history.doneOn(id);
     steps = done.stream().collect(Collectors.groupingBy(order -> order.result().getNumber()));
@@ -59,6 +63,36 @@ final class Replay {
 
   Set<ContractState> allowedAt(long version) {
     return requireNonNull(allowed.floorEntry(version)).getValue();
+  }
+
+  /**
+   * The states of a version that a freeze may have left out. It can also have steps that were not
+   * done by then, whose requests were all under way together before it was first read.
+   */
+  Set<ContractState> leftOutAt(long version) {
+    long readAt =
+        history.readsOf(id).stream()
+            .filter(seen -> seen.value().getState().getVersion() == version)
+            .mapToLong(History.Seen::answered)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    List<Order> undone =
+        history.orders.stream()
+            .filter(order -> order.request().getUpdate().getContract().equals(id))
+            .filter(order -> order.sentAt() < readAt)
+            .filter(order -> order.result().getCode() != ErrorCode.INVALID)
+            .filter(order -> !order.isDone() || order.result().getNumber() > version)
+            .toList();
+    return withAnyOf(allowedAt(version), undone, version);
+  }
+
+  private Set<ContractState> withAnyOf(Set<ContractState> states, List<Order> some, long version) {
+    Set<ContractState> reached = new HashSet<>(states);
+    for (Order next : some) {
+      List<Order> rest = some.stream().filter(one -> !one.equals(next) && one.overlaps(next)).toList();
+      reached.addAll(withAnyOf(after(states, List.of(next), version), rest, version));
+    }
+    return reached;
   }
 
   long lastConfirmed() {

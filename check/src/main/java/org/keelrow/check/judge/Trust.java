@@ -37,8 +37,7 @@ final class Trust {
       return false;
     }
     String second = open.request().getOpen().getPeer();
-    PartyPolicy policy = policies.get(order.party().equals(second) ? open.party() : second);
-    if (policy == null || !policy.getTrusted().getPartiesList().contains(order.party())) {
+    if (!trusts(order.party().equals(second) ? open.party() : second, order.party())) {
       return false;
     }
     if (order.request().hasOpen()) {
@@ -57,6 +56,11 @@ final class Trust {
               || open.request().getOpen().getTerms().hasForward()
               || asksNoMoreThanIsOwed(order, open);
     };
+  }
+
+  boolean trusts(String party, String other) {
+    PartyPolicy policy = policies.get(party);
+    return policy != null && policy.getTrusted().getPartiesList().contains(other);
   }
 
   /** At every event and summary, what trust has staked or lost is within the limit and is shown. */

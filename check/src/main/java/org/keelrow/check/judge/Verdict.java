@@ -24,7 +24,7 @@ public final class Verdict {
     Events events = new Events(history, verdict);
     Consent.check(history, events, verdict);
     Consent.checkWithdrawals(history, verdict);
-    Asks.check(history, verdict);
+    Asks.check(history, events, verdict);
     Prices.check(history, events, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, events, verdict);

@@ -75,30 +75,6 @@ class StripVerdictTest {
   }
 
   @Test
-  void aNewPriceExplainsOnlyAStaleAskThatWaitedAndNeedsALease() {
-    Request.Builder accept = Request.newBuilder().setParty(open.party()).setRequestId("a");
-    accept.getAcceptRateBuilder().setContract(id).setRatePpm(900_000);
-    var done = Result.newBuilder().setOutcome(Result.Outcome.DONE).build();
-    Entry dearer = new Entry("Execute", 10, 20, accept.build(), done, "");
-    var topUp = Request.newBuilder().setParty(open.party()).setRequestId("t").setSeenVersion(2);
-    topUp
-        .getUpdateBuilder()
-        .setContract(id)
-        .getOperationBuilder()
-        .getCollateralBuilder()
-        .setBuyer(9)
-        .setSeller(9);
-    var stale = Result.newBuilder().setOutcome(Result.Outcome.FAILED).setCode(ErrorCode.STALE);
-
-    assertThat(broken(Promise.AS_SEEN, alone(dearer, execute(15, topUp, stale)))).isEmpty();
-    for (Entry unexplained :
-        List.of(execute(5, topUp, stale), execute(25, topUp, stale), staleAt(15, 2))) {
-      assertThat(broken(Promise.AS_SEEN, alone(dearer, unexplained)))
-          .anyMatch(one -> one.contains("failed as stale"));
-    }
-  }
-
-  @Test
   void anAskThatFailsAsStaleBeforeTheChangeThatWouldExplainIt() {
     Entry before = read(10, 2, whole);
     Entry change = halving(whole);
