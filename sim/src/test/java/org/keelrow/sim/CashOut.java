@@ -198,7 +198,7 @@ final class CashOut {
         }
       }
       for (LeaseView lease : host.leases()) {
-        if (lease.locked() != 0 && !isWithdrawnFromOpenChannels(lease) && !excused.test(lease)) {
+        if (lease.locked() != 0 && !isWithdrawnForGood(lease) && !excused.test(lease)) {
           return Optional.of(describe(host, lease));
         }
       }
@@ -212,12 +212,16 @@ final class CashOut {
         .map(Object::toString);
   }
 
-  /** A closed channel pays what is left of a proxy, so that is waited for. */
-  private boolean isWithdrawnFromOpenChannels(LeaseView lease) {
-    IntPredicate closed = hop -> world.chain.channel(lease.terms().channels().get(hop)).closed();
+  /** A closed channel pays what is left of a proxy, and an honest neighbour removes it. */
+  boolean isWithdrawnForGood(LeaseView lease) {
+    IntPredicate mayStay =
+        hop ->
+            !world.chain.channel(lease.terms().channels().get(hop)).closed()
+                && lease.terms().parties().subList(hop, hop + 2).stream()
+                    .anyMatch(party -> !world.plan.isHonest(party) || world.host(party).isRetired());
     return lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)
-        && (lease.left() == null || !closed.test(lease.position() - 1))
-        && (lease.right() == null || !closed.test(lease.position()));
+        && (lease.left() == null || mayStay.test(lease.position() - 1))
+        && (lease.right() == null || mayStay.test(lease.position()));
   }
 
   /** A proxy that owes this end nothing may stay for as long as a silent neighbour likes. */

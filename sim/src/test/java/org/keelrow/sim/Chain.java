@@ -1,5 +1,9 @@
 package org.keelrow.sim;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.EnumSet;
+import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -74,6 +78,11 @@ final class Chain {
 
   /** How many contracts have thawed. */
   int thaws;
+
+  /** The kinds of item that the ledger has taken from honest parties and their keepers. */
+  final Set<Class<?>> honestItems = new HashSet<>();
+
+  final Set<Payment.Kind> payments = EnumSet.noneOf(Payment.Kind.class);
 
   private final World world;
   private final Dice dice;
@@ -170,6 +179,8 @@ final class Chain {
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
     if (submission instanceof Answer answer) {
       checks.onAnswer(answer);
+    } else if (refusal == null && submission instanceof Tx tx && world.plan.isHonest(tx.sender())) {
+      tx.items().forEach(item -> honestItems.add(item.getClass()));
     }
     return refusal;
   }
@@ -204,6 +215,8 @@ final class Chain {
           world.archive.noteFloor(contract);
         } else if (status instanceof Status.Lease lease && lease.unjudged() != null) {
           fastPots.put(lease.address(), lease);
+        } else if (status instanceof Payment payment) {
+          payments.add(payment.kind());
         }
       }
       rationSpent =

@@ -27,7 +27,7 @@ class DeclinedOpensTest {
   private static final Amounts TOO_SMALL = new Amounts(100_00, 100_00);
 
   @ParameterizedTest
-  @CsvSource({"1,2", "1,3"})
+  @CsvSource({"1,2", "2,2", "3,2", "1,3", "2,3", "3,3"})
   void othersOpenAndRenewThroughTheSameHubs(long seed, int length) {
     Scene scene = Scene.withNoFees(seed, LEASE);
     World world = scene.world;

@@ -71,11 +71,7 @@ final class ReplyAudit {
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
     for (Status.Channel channel : world.chain.channels()) {
       if (channel.accounts().contains(account)) {
-        if (rebalances() || channel.id() >= world.genesis.channels().size()) {
-          checkEachDeposit(channel);
-        } else {
-          checkFunds(channel);
-        }
+        new FundsAudit(world, requests, account, channel).run();
       }
     }
   }
@@ -159,67 +155,6 @@ final class ReplyAudit {
         .filter(version -> version.number() == number && world.archive.hasSigned(account, version))
         .findFirst()
         .orElseThrow();
-  }
-
-  private void checkFunds(Status.Channel channel) {
-    Side side = channel.sideOf(account);
-    Genesis.Channel opened = world.genesis.channels().get(channel.id());
-    long in = done(c -> c instanceof Command.Deposit(int id, long n) && id == channel.id() ? n : 0);
-    long out =
-        done(c -> c instanceof Command.Withdraw(int id, long n) && id == channel.id() ? n : 0);
-    long alone = world.host(account).withdrawnAlone(channel.id());
-    long putBack = channel.deposited().of(side) - opened.deposits().of(side) - in;
-    Check.REPLIES_TRUE.that(
-        putBack >= 0 && putBack <= alone && channel.withdrawn().of(side) == out + alone,
-        "%s reported deposits of %d and withdrawals of %d: %s",
-        world.host(account),
-        in,
-        out,
-        channel);
-  }
-
-  /** The funding policy adds to this channel unasked, so a deposit is known by its amount. */
-  private void checkEachDeposit(Status.Channel channel) {
-    for (Clients.Request request : requests) {
-      if (request.command instanceof Command.Deposit(int id, long cents) && id == channel.id()) {
-        long reported = done(command -> command.equals(request.command) ? 1 : 0);
-        List<Long> made = depositsIn(channel);
-        Check.REPLIES_TRUE.that(
-            Collections.frequency(made, cents) == reported,
-            "%s reported %d deposits of %d in channel %d, and made %s",
-            world.host(account),
-            reported,
-            cents,
-            id,
-            made);
-      }
-    }
-  }
-
-  /** What each block added to this party's deposits, after the one that opened the channel. */
-  private List<Long> depositsIn(Status.Channel channel) {
-    Side side = channel.sideOf(account);
-    List<Long> totals = new ArrayList<>();
-    if (channel.id() < world.genesis.channels().size()) {
-      totals.add(world.genesis.channels().get(channel.id()).deposits().of(side));
-    }
-    world.chain.postings.after(account, 0).stream()
-        .flatMap(posting -> In.decode(posting.bytes(), Posting::read).channels().stream())
-        .filter(status -> status.id() == channel.id())
-        .forEach(status -> totals.add(status.deposited().of(side)));
-    return IntStream.range(1, totals.size())
-        .mapToObj(i -> totals.get(i) - totals.get(i - 1))
-        .filter(cents -> cents > 0)
-        .toList();
-  }
-
-  /** Such a party also moves money that no client asked for. */
-  private boolean rebalances() {
-    return requests.stream()
-        .anyMatch(
-            request ->
-                request.command instanceof Command.SetPolicy set
-                    && set.policy().rebalancing().high() > 0);
   }
 
   private long done(ToLongFunction<Command> amount) {

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -88,6 +90,27 @@ enum Situation {
   A_DEPOSIT(run -> did(run, Command.Deposit.class)),
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
+  A_LONE_WITHDRAWAL(
+      run ->
+          run.world.honest().stream()
+              .anyMatch(
+                  host ->
+                      run.world.chain.channels().stream()
+                          .anyMatch(channel -> host.withdrawnAlone(channel.id()) > 0))),
+  A_PROOF_OF_A_PROXY(run -> run.world.chain.honestItems.contains(Item.ProveProxy.class)),
+  A_NOTICE_ON_A_LEASE(run -> run.world.chain.honestItems.contains(Item.LeaseNotice.class)),
+  A_NOTICE_ON_A_CONTRACT(run -> run.world.chain.honestItems.contains(Item.ContractNotice.class)),
+  A_TERM_EXTENDED_BY_MANDATES(
+      run ->
+          armed(run)
+              .anyMatch(
+                  lease ->
+                      mostAlike(
+                              terms(run, lease).stream().filter(LeaseVersion::mandated),
+                              term -> List.of(term.number(), term.from(), term.loans()))
+                          > 1)),
+  A_REDEMPTION(run -> run.world.chain.payments.contains(Payment.Kind.REDEEMED)),
+  A_RETURNED_REDEMPTION(run -> run.world.chain.payments.contains(Payment.Kind.REDEMPTION_RETURNED)),
   A_LOST_BOND(
       run ->
           run.world.plan.cheats().stream()

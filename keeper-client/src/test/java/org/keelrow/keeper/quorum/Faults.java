@@ -100,7 +100,7 @@ record Faults(Simulation world, SimClock clock) {
     }
   }
 
-  private void cut(int one, int other, long millis) {
+  void cut(int one, int other, long millis) {
     world.pipe(one, other).stall(millis);
     world.pipe(other, one).stall(millis);
   }
@@ -135,7 +135,7 @@ record Faults(Simulation world, SimClock clock) {
     split(Set.of(old, some.get(0).index, some.get(1).index, some.get(2).index), 1500);
   }
 
-  private void partition() {
+  void partition() {
     split(
         IntStream.range(0, Simulation.MACHINES)
             .filter(_ -> clock.percent(50))
@@ -147,7 +147,7 @@ record Faults(Simulation world, SimClock clock) {
     }
   }
 
-  private void restartNode() {
+  void restartNode() {
     SimNode node = world.node();
     SimCache.Image disk = clock.percent(30) ? node.stopInGoodOrder() : node.crash();
     world.startNode(node.machine, mayUseOtherDisks() && clock.percent(50) ? otherDisk(disk) : disk);

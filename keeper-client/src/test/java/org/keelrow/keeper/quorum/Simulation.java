@@ -94,8 +94,7 @@ final class Simulation {
     }
   }
 
-  /** Returns how many entries were saved among the faults. */
-  long run() {
+  void begin() {
     if (kind == Kind.UPGRADE) {
       writeOldLog();
     }
@@ -103,6 +102,11 @@ final class Simulation {
     Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id(), wanted).encode());
     startNode(MOST_KEEPERS, SimCache.Image.EMPTY.withNote(kind == Kind.UPGRADE ? null : note));
     clock.everyTick(this::supervise);
+  }
+
+  /** Returns how many entries were saved among the faults. */
+  long run() {
+    begin();
     Faults faults = new Faults(this, clock);
     int longestGap = clock.oneOf(List.of(500, 1500, 3000));
     while (clock.now() < FAULT_MILLIS) {
@@ -326,7 +330,7 @@ final class Simulation {
   }
 
   /** Once the honest keepers are current, a liar can hold up neither a start nor a save. */
-  private void requireProgress() {
+  void requireProgress() {
     setLying(false);
     if (kind == Kind.DISKS && clock.percent(50)) {
       nodeIsAway = true;
@@ -369,7 +373,7 @@ final class Simulation {
         .forEach(liar -> liar.relents = !lying);
   }
 
-  private void await(String what, BooleanSupplier done) {
+  void await(String what, BooleanSupplier done) {
     for (long end = clock.now() + RECOVERY_MILLIS; !done.getAsBoolean(); clock.runFor(200)) {
       if (clock.now() > end) {
         throw new AssertionError("no progress with " + what + ": " + nodes + keepers);

@@ -1,5 +1,6 @@
 package org.keelrow.keeper.quorum;
 
+import java.util.function.LongUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongSupplier;
@@ -26,13 +27,18 @@ class SimulationTest {
   }
 
   @Test
+  void longOutagesLoseNoSave() {
+    assertThat(savedOnAverage(SEEDS / 6, seed -> new Outages(seed).runLongOnes())).isGreaterThan(20);
+  }
+
+  @Test
+  void theLastSaveIsDefendedAfterAPowerCutWithOneKeeperDead() {
+    assertThat(savedOnAverage(SEEDS / 15, seed -> new Outages(seed).runUntilAPowerCut())).isGreaterThan(5);
+  }
+
+  @Test
   void aStandbyTakesOverInTimeAndOnlyWhenItMust() {
-    double saved =
-        LongStream.range(FROM, FROM + SEEDS / 30)
-            .parallel()
-            .map(seed -> run(seed, new StandbySimulation(seed)::run))
-            .average()
-            .orElseThrow();
+    double saved = savedOnAverage(SEEDS / 30, seed -> new StandbySimulation(seed).run());
 
     assertThat(saved).as("entries saved in a run").isGreaterThan(100);
   }
@@ -61,6 +67,14 @@ class SimulationTest {
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());
+  }
+
+  private static double savedOnAverage(int seeds, LongUnaryOperator simulation) {
+    return LongStream.range(FROM, FROM + seeds)
+        .parallel()
+        .map(seed -> run(seed, () -> simulation.applyAsLong(seed)))
+        .average()
+        .orElseThrow();
   }
 
   private static long run(long seed) {
