@@ -117,10 +117,12 @@ class AuditTest extends ScriptedApiTestBase {
   }
 
   @Test
-  @Timeout(170)
-  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn() {
-    Duration intoTheDay = Duration.ofSeconds(LocalTime.now(ZoneOffset.UTC).toSecondOfDay());
-    assumeThat(intoTheDay.plusMinutes(3)).isLessThan(Duration.ofDays(1));
+  @Timeout(350)
+  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn() throws InterruptedException {
+    // The day must not end during the test.
+    while (LocalTime.now(ZoneOffset.UTC).isAfter(LocalTime.of(23, 57))) {
+      Thread.sleep(1000);
+    }
     String secret = token("alice", Role.ADMIN).getSecret();
     var calls = client(secret).calls();
     int fitting = 0;
