@@ -85,9 +85,12 @@ final class ContractCheck {
     return lease.address().equals(backing.get(lease.terms().contract()));
   }
 
-  /** Whether either end's does. */
+  /** Whether either end's does, or any version that was confirmed. */
   boolean isNamed(LeasePapers lease) {
-    return isBacking(lease) || namedBySecondEnd.contains(lease.address());
+    Promise promise = evidence.requests().promise(lease.terms().contract());
+    return isBacking(lease)
+        || namedBySecondEnd.contains(lease.address())
+        || (promise != null && promise.hasNamed(lease.address().toString()));
   }
 
   /** Returns whether there is one. */

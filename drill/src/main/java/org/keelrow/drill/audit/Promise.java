@@ -1,5 +1,6 @@
 package org.keelrow.drill.audit;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +63,9 @@ final class Promise {
   private long[] marksBefore = {};
   private List<Request> inDoubt = List.of();
 
+  /** The hash codes of the leases that replies have named. A large book has no room for more. */
+  private int[] namedLeases = {};
+
   Promise(Deal deal, Hash id, long cutOff, long askedAt, long openedAt) {
     this.deal = deal;
     this.id = id;
@@ -84,6 +88,16 @@ final class Promise {
     } else if (number < version || (latest != null && call.party() != latest.party())) {
       versionBefore = Math.max(versionBefore, number);
     }
+  }
+
+  void name(String lease) {
+    if (!lease.isEmpty() && !hasNamed(lease)) {
+      namedLeases = Ints.concat(namedLeases, new int[] {lease.hashCode()});
+    }
+  }
+
+  boolean hasNamed(String lease) {
+    return Ints.contains(namedLeases, lease.hashCode());
   }
 
   /** The call that the latest version was confirmed to, if a freeze here leaves out no other. */

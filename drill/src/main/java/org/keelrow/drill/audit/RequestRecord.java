@@ -72,6 +72,7 @@ final class RequestRecord implements Observer {
     } else if (promise != null
         && (request.hasUpdate() || request.hasSettle() || request.hasReroute())) {
       if (Requests.isDone(result)) {
+        promise.name(result.getState().getLease());
         confirmed(promise, sent, result.getNumber(), nanos);
       } else {
         promise.troubled = true;
@@ -143,6 +144,7 @@ final class RequestRecord implements Observer {
     Promise promise =
         new Promise(deal, Hash.parse(result.getId()), cutOff, sent.height(), ledger.height());
     promise.confirm(result.getNumber(), sent.call(), nanos);
+    promise.name(result.getState().getLease());
     byDeal.put(deal.number(), promise);
     byId.put(promise.id, promise);
     if (Stream.concat(deal.hubs().stream(), Stream.of(deal.first(), deal.second()))

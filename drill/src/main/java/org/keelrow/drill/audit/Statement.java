@@ -51,6 +51,9 @@ final class Statement {
   /** The leases that were renewed, once for each renewal, and those renewed after a deadline. */
   final List<Hash> renewed = new ArrayList<>();
 
+  /** Of each lease, the latest renewal that was reported. */
+  final Map<Hash, PartyEvent> lastRenewals = new HashMap<>();
+
   final Set<Hash> renewedLate = new HashSet<>();
 
   private final Map<Integer, Long> changeByChannel = new HashMap<>();
@@ -73,6 +76,7 @@ final class Statement {
       }
       case LEASE_RENEWED -> {
         renewed.add(Hash.parse(event.getSubject()));
+        lastRenewals.put(renewed.getLast(), event);
         if (event.getText().equals(Event.LATE)) {
           renewedLate.add(renewed.getLast());
         }

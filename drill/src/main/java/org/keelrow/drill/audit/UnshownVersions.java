@@ -1,5 +1,6 @@
 package org.keelrow.drill.audit;
 
+import org.keelrow.protocol.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 
 import org.keelrow.protocol.chain.Status;
@@ -21,7 +22,7 @@ record UnshownVersions(
   /**
    * Whether that is why the lease's verdict is below what its first end holds.
    *
-   * @param named whether either end's latest version of the contract names the lease
+   * @param named whether any version of the contract is known to have named the lease
    */
   boolean explain(LeasePapers lease, boolean named) {
     Long decided = ledger.decidedAt(lease.address());
@@ -44,6 +45,17 @@ record UnshownVersions(
       downFrom--;
     }
     return downFrom <= Math.min(signedBy, claimed) && !hubMayHaveMissedIt(lease, drafted, downFrom);
+  }
+
+  /** Whether the verdict lacks a term with this deadline, which a hub had at this height. */
+  boolean lostThoughItCounted(Hash lease, long deadline, long height) {
+    return ledger.decidedAt(lease) != null
+        && height < requireNonNull(ledger.claimedAt(lease))
+        && switch (requireNonNull(ledger.lease(lease)).shown()) {
+          case null -> true;
+          case LeaseVersion.Active stood -> stood.deadline() < deadline;
+          default -> false;
+        };
   }
 
   /** A contract names only a lease whose first term has counted. */

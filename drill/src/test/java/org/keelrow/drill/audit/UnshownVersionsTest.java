@@ -87,6 +87,14 @@ class UnshownVersionsTest {
     assertThat(explainsALostClose()).isFalse();
   }
 
+  @Test
+  void aRenewalThatAHubHadBeforeTheClaimMustStand() {
+    Hash lease = TERMS.address();
+    assertThat(decidedOn(FIRST).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1)).isTrue();
+    assertThat(decidedOn(FIRST).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED)).isFalse();
+    assertThat(decidedOn(SECOND).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1)).isFalse();
+  }
+
   private boolean explainsALostClose() {
     return explains(FIRST, FIRST, CLOSE, false);
   }
@@ -96,6 +104,10 @@ class UnshownVersionsTest {
       LeaseVersion.Active held,
       LeaseVersion.@Nullable Closed close,
       boolean named) {
+    return decidedOn(stood).explain(new LeasePapers(TERMS.address(), TERMS, held, close, false), named);
+  }
+
+  private UnshownVersions decidedOn(LeaseVersion.@Nullable Active stood) {
     LedgerRecord ledger = new LedgerRecord(new Roster(1, 2, 3));
     Verdict verdict = stood == null ? new Verdict.Voided() : new Verdict.HandedOff(0, List.of(0L));
     for (long height = 1; height <= CLAIMED + WINDOW; height++) {
@@ -112,8 +124,7 @@ class UnshownVersionsTest {
       List<Status> statuses = height < CLAIMED ? List.of() : List.of(status);
       ledger.onBlock(new Block(height, true, List.of(), statuses), nanosAt(height));
     }
-    return new UnshownVersions(ledger, this::wasDown, misconduct, WINDOW)
-        .explain(new LeasePapers(TERMS.address(), TERMS, held, close, false), named);
+    return new UnshownVersions(ledger, this::wasDown, misconduct, WINDOW);
   }
 
   private boolean wasDown(int party, long from, long to) {

@@ -1,5 +1,9 @@
 package org.keelrow.drill.audit;
 
+import java.util.Set;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -285,10 +289,10 @@ class PlantedErrorsTest {
   }
 
   @Test
-  void anOutageAMinuteLaterExcusesNeitherALostOpenNorALostMark() {
+  void anOutageJustAfterTheTimeToShowExcusesNeitherALostOpenNorALostMark() {
     Misconduct cheating = new Misconduct();
     cheating.cheats(marked.deal().first());
-    long downAt = TimeUnit.MINUTES.toNanos(1);
+    long downAt = RequestRecord.TIME_TO_SHOW.toNanos() + 1;
     RequestRecord requests =
         new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (_, _, to) -> to >= downAt);
     Result.Builder done =
@@ -300,6 +304,41 @@ class PlantedErrorsTest {
 
     tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
     assertThat(requests.cheatUndidItsOwnStep(promise, 1, cheating)).isFalse();
+  }
+
+  @Test
+  void aThawMayNotLeaveOutAConfirmedVersion() {
+    assertThat(violationsAfterAThawFrom(3)).isEmpty();
+    assertThat(violationsAfterAThawFrom(2)).containsExactly(marked.id());
+  }
+
+  /** Version 3 is confirmed before the thaw, and another version after it. */
+  private static Set<Object> violationsAfterAThawFrom(long stood) {
+    var floor = new ContractVersion(marked.id(), 64, stood, Hash.ZERO, false, 0, Blob.EMPTY);
+    var thawed =
+        new Status.Contract(
+            marked.id(), marked.deal().first(), marked.deal().second(), floor, null, 1, false, true);
+    LedgerRecord ledger = new LedgerRecord(run.market().roster());
+    ledger.onBlock(new Block(2, true, List.of(), List.of(thawed)), 0);
+    Findings findings = new Findings(_ -> {});
+    RequestRecord requests = new RequestRecord(ledger, findings, (_, _, _) -> true);
+    Result.Builder done =
+        Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
+    tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), done.setNumber(1));
+    tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
+    tell(requests, Requests.mark(marked.id(), 8), done.setNumber(65));
+    return findings.subjects(Finding.Kind.STALE_WON);
+  }
+
+  @Test
+  void aLeaseThatAReplyNamedCountsAsNamedWhateverTheEndsNowShow() {
+    Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
+    LeaseBook book = new LeaseBook(run.genesis(), evidence.ledger(), exports);
+    book.read(marked.deal().first());
+
+    assertThat(book.all())
+        .filteredOn(lease -> lease.terms().contract().equals(marked.id()))
+        .anyMatch(new ContractCheck(evidence, _ -> {})::isNamed);
   }
 
   private static void tell(RequestRecord requests, Request.Builder request, Result.Builder result) {
