@@ -555,11 +555,18 @@ await check(async () => {
   });
 
   await step("vitals show the share of each channel's capital that earns", async () => {
+    // No request need have been slow, so one is added to the node's answer.
+    await hub.route('**/GetVitals', async (route) => {
+      const vitals = await api(nodeOf.london, 'GetVitals', { party: 'london' });
+      vitals.slow_requests.unshift({ request_id: 'slow-1', command: 'withdraw', began_ms: '1', took_ms: '1234', waited_for: 'dubai to answer' });
+      await route.fulfill({ json: vitals });
+    });
     await follow(hub, 'Vitals');
     await see(hub, 'Earning');
-    await see(hub, 'Slow requests');
+    await card(hub, 'Slow requests').getByRole('row', { name: /withdraw.*slow-1.*1,234 ms.*dubai to answer/ }).waitFor();
     await look(hub, 'vitals');
     await follow(hub, 'Ledger');
+    await hub.unroute('**/GetVitals');
   });
 
   await step('a read-only token gets no commands, and is signed out when revoked', async () => {

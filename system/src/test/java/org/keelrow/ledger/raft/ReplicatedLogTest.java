@@ -126,6 +126,7 @@ class ReplicatedLogTest {
       }
       List<String> expected = group.read(0);
       assertThat(filesOf(group.data(0)))
+          .anyMatch(name -> name.startsWith("log_"))
           .noneMatch(name -> name.matches("log_(inprogress_)?0\\b.*"));
 
       group.start(2);
