@@ -218,7 +218,8 @@ final class CashOut {
         hop ->
             !world.chain.channel(lease.terms().channels().get(hop)).closed()
                 && lease.terms().parties().subList(hop, hop + 2).stream()
-                    .anyMatch(party -> !world.plan.isHonest(party) || world.host(party).isRetired());
+                    .anyMatch(
+                        party -> !world.plan.isHonest(party) || world.host(party).isRetired());
     return lease.waitingFor().equals(LeaseView.WITHDRAWN_ALONE)
         && (lease.left() == null || mayStay.test(lease.position() - 1))
         && (lease.right() == null || mayStay.test(lease.position()));

@@ -1,15 +1,14 @@
 package org.keelrow.sim;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.EnumSet;
-import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -21,6 +20,7 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;

@@ -1,14 +1,14 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Posting;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.doc.Side;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.doc.Side;
 
 /**
  * Holds what the ledger moved between one honest party and one channel against what its clients
@@ -39,10 +39,11 @@ final class FundsAudit {
     readTheLedger();
     for (Clients.Request request : requests) {
       if (request.command instanceof Command.Deposit(int id, long cents) && id == channel.id()) {
-        checkCount(request.command, Collections.frequency(deposits, cents));
+        checkCount(request.command, "deposits of " + cents, Collections.frequency(deposits, cents));
       } else if (request.command instanceof Command.Withdraw(int id, long cents)
           && id == channel.id()) {
-        checkCount(request.command, Collections.frequency(withdrawals, cents));
+        checkCount(
+            request.command, "withdrawals of " + cents, Collections.frequency(withdrawals, cents));
       }
     }
     if (!isFundedByPolicy()) {
@@ -80,14 +81,16 @@ final class FundsAudit {
   }
 
   /** A withdrawal can be paid in parts, so only the totals show one that is missing. */
-  private void checkCount(Command command, long made) {
-    long reported = requests.stream().filter(one -> one.isDone() && one.command.equals(command)).count();
+  private void checkCount(Command command, String what, long made) {
+    long reported =
+        requests.stream().filter(one -> one.isDone() && one.command.equals(command)).count();
     Check.REPLIES_TRUE.that(
         made == reported || (made < reported && command instanceof Command.Withdraw),
-        "%s reported %d of %s, and made %d",
+        "%s reported %d %s in channel %d, and made %d",
         world.host(account),
         reported,
-        command,
+        what,
+        channel.id(),
         made);
   }
 

@@ -1,25 +1,24 @@
 package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.keelrow.protocol.command.Route;
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.STAKE;
 
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.rules.Refusal;
 
 /** Errors that a hub's lone withdrawal must not hide from the checks. */
 class FundsAuditTest {
@@ -35,7 +34,8 @@ class FundsAuditTest {
 
   @BeforeEach
   void withdrawAlone() {
-    var open = scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(STAKE, STAKE), LEASE);
+    var open =
+        scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(STAKE, STAKE), LEASE);
     Hash contract = scene.done(open).contract();
     world.run(WINDOW);
     Hash lease = scene.view(ALICE, contract).version().lease();
@@ -48,7 +48,8 @@ class FundsAuditTest {
   @Test
   void aDepositOfACentThatNoClientWasToldOf() {
     Status.Channel channel = world.chain.channel(id);
-    world.chain.submitNow(HUB, new Item.Deposit(id, channel.deposited().of(channel.sideOf(HUB)) + 1));
+    world.chain.submitNow(
+        HUB, new Item.Deposit(id, channel.deposited().of(channel.sideOf(HUB)) + 1));
     world.run(2);
 
     assertThatThrownBy(this::audit).hasMessageContaining("deposited 1 unasked");
@@ -61,7 +62,7 @@ class FundsAuditTest {
     failed.outcome = new Reply.Failed(Refusal.EXPIRED, "too late");
     scene.clients.requests.add(failed);
 
-    assertThatThrownBy(this::audit).hasMessageContaining("reported 0 of Withdraw");
+    assertThatThrownBy(this::audit).hasMessageContaining("reported 0 withdrawals");
   }
 
   /** The checks take a neighbour to be back unless it is retired. */

@@ -24,6 +24,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -237,7 +238,9 @@ class KnownFailuresTest {
   void aSilentHopOnAFullLedgerClosesNoOtherChannel() {
     Scene scene = new Scene(10, 3, false);
     Hash contract = scene.open(3 * LEASE);
-    scene.world.wires.gates.add(letter -> !PATH.containsAll(List.of(letter.from(), letter.to())));
+    boolean[] heard = {false};
+    scene.world.wires.gates.add(
+        letter -> heard[0] || !PATH.containsAll(List.of(letter.from(), letter.to())));
     Faults faults = new Faults(scene.world);
     scene.world.clock.every(Clock.BLOCK, () -> faults.flood(2 * LEASE * Clock.BLOCK));
     scene.world.run(2 * LEASE);
@@ -248,6 +251,13 @@ class KnownFailuresTest {
           .isZero();
     }
     scene.done(scene.pay(ALICE, contract, 1));
+    scene.world.run(4 * LEASE);
+    for (int hub : PATH) {
+      assertThat(scene.world.host(hub).leases()).allMatch(one -> one.withdrawn() == one.locked());
+    }
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(ContractView.Phase.ENDED);
+    // The hubs have their money. Once they hear each other, the proxy between them must go too.
+    heard[0] = true;
     scene.audit();
   }
 

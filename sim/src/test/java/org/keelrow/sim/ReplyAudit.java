@@ -3,18 +3,13 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;

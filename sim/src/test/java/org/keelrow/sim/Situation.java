@@ -1,7 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Payment;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -10,6 +8,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;

@@ -1,12 +1,12 @@
 package org.keelrow.check.faults;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import org.keelrow.check.clients.Client;
 import org.keelrow.check.clients.Day;
 import org.keelrow.check.record.RecordFile;
-import java.util.ArrayList;
-import java.util.List;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.NamedIssuer;

@@ -119,7 +119,9 @@ final class Contracts {
       if (version > 0) {
         boolean counted = version <= stood && thaws.certain(id, version) == version;
         Set<ContractState> expected =
-            counted ? replay.allowedAt(version) : leftOut.computeIfAbsent(version, replay::leftOutAt);
+            counted
+                ? replay.allowedAt(version)
+                : leftOut.computeIfAbsent(version, replay::leftOutAt);
         verdict.that(
             Promise.EXACTLY_ONCE,
             expected.stream().anyMatch(one -> Replay.isShownAs(one, state))

@@ -94,7 +94,8 @@ final class CostRises {
             .map(seen -> seen.value().getId())
             .collect(Collectors.toSet());
     return events.of(approver).tailMap(before.getLastEvent(), false).values().stream()
-        .filter(event -> event.getHeight() - history.params().getWindowBlocks() <= after.getHeight())
+        .filter(
+            event -> event.getHeight() - history.params().getWindowBlocks() <= after.getHeight())
         .filter(event -> event.getKind() == PartyEvent.Kind.HANDED_OFF)
         .anyMatch(event -> leases.contains(event.getSubject()));
   }

@@ -1,11 +1,11 @@
 package org.keelrow.check.judge;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.Map;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.PartyEvent;
@@ -55,7 +55,9 @@ final class Funds {
       long out = withdrawn.getOrDefault(side(seen), 0L) + alone.getLast();
       verdict.that(
           Promise.FUNDS,
-          in != null && alone.contains(own(channel, channel.getDeposited()) - in) && out == own(channel, channel.getWithdrawn()),
+          in != null
+              && alone.contains(own(channel, channel.getDeposited()) - in)
+              && out == own(channel, channel.getWithdrawn()),
           side(seen),
           "was told of deposits of",
           in,

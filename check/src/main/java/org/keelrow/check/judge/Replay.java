@@ -1,6 +1,5 @@
 package org.keelrow.check.judge;
 
-import org.keelrow.api.v1.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
@@ -89,7 +89,8 @@ final class Replay {
   private Set<ContractState> withAnyOf(Set<ContractState> states, List<Order> some, long version) {
     Set<ContractState> reached = new HashSet<>(states);
     for (Order next : some) {
-      List<Order> rest = some.stream().filter(one -> !one.equals(next) && one.overlaps(next)).toList();
+      List<Order> rest =
+          some.stream().filter(one -> !one.equals(next) && one.overlaps(next)).toList();
       reached.addAll(withAnyOf(after(states, List.of(next), version), rest, version));
     }
     return reached;

@@ -96,7 +96,11 @@ class CostRisesTest {
 
   private static Request.Builder topUp(String party, long cents) {
     Request.Builder ask = by(party);
-    ask.getUpdateBuilder().setContract(ID).getOperationBuilder().getCollateralBuilder().setBuyer(cents);
+    ask.getUpdateBuilder()
+        .setContract(ID)
+        .getOperationBuilder()
+        .getCollateralBuilder()
+        .setBuyer(cents);
     return ask;
   }
 
@@ -126,7 +130,11 @@ class CostRisesTest {
 
   private static Entry handOff(String lease, long height) {
     EventPage.Builder page = EventPage.newBuilder();
-    page.addEventsBuilder().setNumber(1).setKind(PartyEvent.Kind.HANDED_OFF).setSubject(lease).setHeight(height);
+    page.addEventsBuilder()
+        .setNumber(1)
+        .setKind(PartyEvent.Kind.HANDED_OFF)
+        .setSubject(lease)
+        .setHeight(height);
     return read("ann", 300, page);
   }
 
@@ -140,6 +148,7 @@ class CostRisesTest {
   }
 
   private static Entry read(String party, long time, Message.Builder answer) {
-    return new Entry("Read", time, time, EventQuery.newBuilder().setParty(party).build(), answer.build(), "");
+    return new Entry(
+        "Read", time, time, EventQuery.newBuilder().setParty(party).build(), answer.build(), "");
   }
 }

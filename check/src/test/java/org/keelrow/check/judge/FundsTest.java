@@ -23,7 +23,8 @@ class FundsTest {
   @Test
   void itPutsBackWholeLoneWithdrawalsInTheirOrder() {
     assertThat(List.of(0, 700, 750)).allMatch(deposited -> passes(Funds.ALONE, deposited));
-    assertThat(List.of(1, 50, 699, 701, 751)).noneMatch(deposited -> passes(Funds.ALONE, deposited));
+    assertThat(List.of(1, 50, 699, 701, 751))
+        .noneMatch(deposited -> passes(Funds.ALONE, deposited));
   }
 
   @Test
@@ -68,6 +69,7 @@ class FundsTest {
   }
 
   private static Entry read(long time, Message.Builder answer) {
-    return new Entry("Read", time, time, EventQuery.newBuilder().setParty("hub").build(), answer.build(), "");
+    return new Entry(
+        "Read", time, time, EventQuery.newBuilder().setParty("hub").build(), answer.build(), "");
   }
 }

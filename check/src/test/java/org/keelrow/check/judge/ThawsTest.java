@@ -1,18 +1,18 @@
 package org.keelrow.check.judge;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.keelrow.api.v1.Contract;
-import org.keelrow.api.v1.ObjectQuery;
-import org.keelrow.api.v1.Result;
-import org.keelrow.api.v1.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
 class ThawsTest {
@@ -74,13 +74,12 @@ class ThawsTest {
             .filter(entry -> entry.answer() instanceof EventPage)
             .toList()
             .getLast();
-    return
-        new Entry(
-            last.call(),
-            last.sent(),
-            last.answered(),
-            last.query(),
-            EventPage.newBuilder().addEvents(thawed).build(),
-            "");
+    return new Entry(
+        last.call(),
+        last.sent(),
+        last.answered(),
+        last.query(),
+        EventPage.newBuilder().addEvents(thawed).build(),
+        "");
   }
 }

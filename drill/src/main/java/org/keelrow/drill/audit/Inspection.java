@@ -278,13 +278,22 @@ final class Inspection {
         .filter(closeReasons::add)
         .forEach(run::log);
     List<Finding> found =
-        new ArrayList<>(new PartyCheck(evidence, book, party, statement, occasion)
-            .check(channelsOf(party), channels));
+        new ArrayList<>(
+            new PartyCheck(evidence, book, party, statement, occasion)
+                .check(channelsOf(party), channels));
     if (run.market().roster().isHub(party) && !evidence.misconduct().isCheat(party)) {
       statement.lastRenewals.forEach(
           (lease, renewal) -> {
-            if (evidence.unshownVersions().lostThoughItCounted(lease, renewal.getAmount(), renewal.getHeight())) {
-              found.add(Finding.of(Finding.Kind.STALE_WON, lease, "decided without the renewal that hub %d reported at height %d", party, renewal.getHeight()));
+            if (evidence
+                .unshownVersions()
+                .lostThoughItCounted(lease, renewal.getAmount(), renewal.getHeight())) {
+              found.add(
+                  Finding.of(
+                      Finding.Kind.STALE_WON,
+                      lease,
+                      "decided without the renewal that hub %d reported at height %d",
+                      party,
+                      renewal.getHeight()));
             }
           });
     }

@@ -1,9 +1,9 @@
 package org.keelrow.drill.audit;
 
-import org.keelrow.protocol.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 
 /**

@@ -90,9 +90,11 @@ class UnshownVersionsTest {
   @Test
   void aRenewalThatAHubHadBeforeTheClaimMustStand() {
     Hash lease = TERMS.address();
-    assertThat(decidedOn(FIRST).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1)).isTrue();
+    assertThat(decidedOn(FIRST).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1))
+        .isTrue();
     assertThat(decidedOn(FIRST).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED)).isFalse();
-    assertThat(decidedOn(SECOND).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1)).isFalse();
+    assertThat(decidedOn(SECOND).lostThoughItCounted(lease, SECOND.deadline(), CLAIMED - 1))
+        .isFalse();
   }
 
   private boolean explainsALostClose() {
@@ -104,7 +106,8 @@ class UnshownVersionsTest {
       LeaseVersion.Active held,
       LeaseVersion.@Nullable Closed close,
       boolean named) {
-    return decidedOn(stood).explain(new LeasePapers(TERMS.address(), TERMS, held, close, false), named);
+    return decidedOn(stood)
+        .explain(new LeasePapers(TERMS.address(), TERMS, held, close, false), named);
   }
 
   private UnshownVersions decidedOn(LeaseVersion.@Nullable Active stood) {

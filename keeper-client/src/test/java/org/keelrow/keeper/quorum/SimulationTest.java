@@ -1,9 +1,9 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.function.LongUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +28,14 @@ class SimulationTest {
 
   @Test
   void longOutagesLoseNoSave() {
-    assertThat(savedOnAverage(SEEDS / 6, seed -> new Outages(seed).runLongOnes())).isGreaterThan(20);
+    assertThat(savedOnAverage(SEEDS / 6, seed -> new Outages(seed).runLongOnes()))
+        .isGreaterThan(20);
   }
 
   @Test
   void theLastSaveIsDefendedAfterAPowerCutWithOneKeeperDead() {
-    assertThat(savedOnAverage(SEEDS / 15, seed -> new Outages(seed).runUntilAPowerCut())).isGreaterThan(5);
+    assertThat(savedOnAverage(SEEDS / 15, seed -> new Outages(seed).runUntilAPowerCut()))
+        .isGreaterThan(5);
   }
 
   @Test

@@ -1,9 +1,5 @@
 package org.keelrow.drill.audit;
 
-import java.util.Set;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.doc.ContractVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -47,8 +42,11 @@ import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
@@ -317,14 +315,24 @@ class PlantedErrorsTest {
     var floor = new ContractVersion(marked.id(), 64, stood, Hash.ZERO, false, 0, Blob.EMPTY);
     var thawed =
         new Status.Contract(
-            marked.id(), marked.deal().first(), marked.deal().second(), floor, null, 1, false, true);
+            marked.id(),
+            marked.deal().first(),
+            marked.deal().second(),
+            floor,
+            null,
+            1,
+            false,
+            true);
     LedgerRecord ledger = new LedgerRecord(run.market().roster());
     ledger.onBlock(new Block(2, true, List.of(), List.of(thawed)), 0);
     Findings findings = new Findings(_ -> {});
     RequestRecord requests = new RequestRecord(ledger, findings, (_, _, _) -> true);
     Result.Builder done =
         Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
-    tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), done.setNumber(1));
+    tell(
+        requests,
+        Request.newBuilder().setOpen(OpenContract.getDefaultInstance()),
+        done.setNumber(1));
     tell(requests, Requests.mark(marked.id(), 7), done.setNumber(3));
     tell(requests, Requests.mark(marked.id(), 8), done.setNumber(65));
     return findings.subjects(Finding.Kind.STALE_WON);

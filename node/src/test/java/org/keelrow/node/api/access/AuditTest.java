@@ -3,9 +3,7 @@ package org.keelrow.node.api.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -118,7 +116,8 @@ class AuditTest extends ScriptedApiTestBase {
 
   @Test
   @Timeout(350)
-  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn() throws InterruptedException {
+  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn()
+      throws InterruptedException {
     // The day must not end during the test.
     while (LocalTime.now(ZoneOffset.UTC).isAfter(LocalTime.of(23, 57))) {
       Thread.sleep(1000);
