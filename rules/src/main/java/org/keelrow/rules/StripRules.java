@@ -1,5 +1,7 @@
 package org.keelrow.rules;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -166,20 +168,22 @@ public final class StripRules implements ContractRules {
     return StripState.of(state).gainAt(terms(params), month -> price(month.terms(), fixings));
   }
 
-  /** The earliest month that has lots is unwound at its settlement price, unless it is the last. */
+  /** Of the months that have lots, the first to mature is unwound, unless it is the only one. */
   @Override
   public @Nullable Due due(Blob params, Blob state, Fixings fixings, long height) {
-    List<StripState.Month> months = StripState.of(state).months();
-    List<StripState.Month> open = months.stream().filter(month -> month.lots() > 0).toList();
+    List<StripState.Holding> open =
+        StripState.of(state).holdings(terms(params)).stream().filter(month -> month.lots() > 0).toList();
     if (open.size() < 2) {
       return null;
     }
-    ForwardTerms month = terms(params).month(months.indexOf(open.getFirst()));
+    StripState.Holding next =
+        Collections.min(open, Comparator.comparingLong(month -> month.terms().maturity(fixings, height)));
+    ForwardTerms month = next.terms();
     long maturity = month.maturity(fixings, height);
     if (height < maturity) {
       return new Due(maturity, Blob.EMPTY);
     }
-    long lots = open.getFirst().lots();
+    long lots = next.lots();
     long price = price(month, fixings);
     if (price > In.MAX_CENTS / lots) {
       // No unwind can name such a price, so the month waits for the last.

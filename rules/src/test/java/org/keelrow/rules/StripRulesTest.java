@@ -39,6 +39,14 @@ class StripRulesTest {
   }
 
   @Test
+  void aMaturedMonthIsFreedWhileAnEarlierOneWaitsForValues() {
+    Blob patient = terms(JANUARY, 3, 10, 2_000_00, 30_000_00, 290);
+    post(1, 2_100_00);
+    assertThat(requireNonNull(RULES.due(patient, RULES.start(patient), fixings, 200)).operation())
+        .isEqualTo(unwind(10, 2_100_00, JANUARY.plusMonths(1)));
+  }
+
+  @Test
   void aMonthWithNoValueHoldsUpNoLaterOneAndPaysNothing() {
     post(1, 2_100_00);
     post(2, 2_100_00);
@@ -143,6 +151,10 @@ class StripRulesTest {
   }
 
   private static Blob terms(YearMonth start, int months, long lots, long price, long collateral) {
+    return terms(start, months, lots, price, collateral, 150);
+  }
+
+  private static Blob terms(YearMonth start, int months, long lots, long price, long collateral, long longStop) {
     var dates = PricingDates.weekdaysOf(start);
     var first =
         new ForwardTerms(
@@ -157,7 +169,7 @@ class StripRulesTest {
             1,
             collateral,
             collateral,
-            new Waits(5, 150));
+            new Waits(5, longStop));
     return new StripTerms(first, LongStream.rangeClosed(2, months).mapToObj(n -> 100 * n).toList())
         .toBlob();
   }

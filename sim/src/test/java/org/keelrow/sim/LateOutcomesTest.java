@@ -99,6 +99,16 @@ class LateOutcomesTest {
     }
   }
 
+  @Test
+  void aForgottenIdOpensANewChannel() {
+    Command open = new Command.OpenChannel(Scene.BOB, 1000_00);
+    int first = (int) ((Reply.Done) run("old", open)).number();
+    send("close", new Command.CloseChannel(first, ""));
+    outliveTheRecord();
+
+    assertThat(((Reply.Done) run("old", open)).number()).isGreaterThan(first);
+  }
+
   private void outliveTheRecord() {
     world.run(RETENTION + 3 * LEASE);
     assertThat(world.host(ALICE).views().knows("old")).isFalse();

@@ -54,6 +54,16 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void badInputByReferenceLeavesItsIdUnused() throws Exception {
+    openAsQuoted("slip-a");
+    openAsQuoted("slip-b");
+    Request.Builder mark = request("alice", "update { contract: 'slip-a' }").toBuilder();
+    assertThat(send(mark.build()).getCode()).isEqualTo(ErrorCode.INVALID);
+    mark.getUpdateBuilder().setContract("slip-b").getOperationBuilder().setMark(contract("slip-b").getTerms().getForward().getPrice());
+    assertThat(send(mark.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  @Test
   void aQuoteOutlastsTheNodeAndItsDisk() throws Exception {
     quote("");
     raiseTheRate();

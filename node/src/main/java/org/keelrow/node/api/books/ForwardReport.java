@@ -71,6 +71,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
       addMonths(
           shown.getStateBuilder().getForwardBuilder(),
           state,
+          agreed,
           agreed ? view.progressedAt() : fixings.height());
     }
     addMarket(shown, state);
@@ -109,16 +110,15 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
   }
 
   /** The index prices only the months that have matured by that height. */
-  private void addMonths(ForwardPosition.Builder position, StripState state, long height) {
+  private void addMonths(ForwardPosition.Builder position, StripState state, boolean ended, long height) {
     position.addAllMonths(ForwardMapping.months(strip, state));
     for (int n = 0; n < strip.length(); n++) {
       ForwardTerms month = strip.month(n);
       ForwardPosition.Month.Builder shown = position.getMonthsBuilder(n);
-      shown.setMaturity(
-          fixings.height() < month.cutOff()
-              ? month.cutOff()
-              : month.settlement(fixings).maturity());
-      if (hadMatured(month, height)) {
+      boolean matured = hadMatured(month, height);
+      boolean waits = !ended && fixings.height() >= month.cutOff();
+      shown.setMaturity(matured || waits ? month.settlement(fixings).maturity() : month.cutOff());
+      if (matured) {
         shown.setOutcome(byIndex(month, state));
       }
     }

@@ -43,8 +43,9 @@ record PathRoom(Host host, Names names, int account, Amounts stakes) {
       return null;
     }
     if (left == account && host.views(account).channel(channel.id()) instanceof ChannelView own) {
-      return own.free() < stakes.first() + interest
-          ? lacks(left, right, "has %s free in", own.free(), stakes.first() + interest)
+      long free = own.free() - own.halfSigned();
+      return free < stakes.first() + interest
+          ? lacks(left, right, "has %s free in", free, stakes.first() + interest)
           : lacks(right, left, "has %s free in", own.peerFree(), stakes.second());
     }
     if (channel.holds() < stakes.total()) {

@@ -74,6 +74,11 @@ public final class ContractNames {
     } catch (ApiError refused) {
       unclear = refused;
     }
+    Views views = host.views(account);
+    if (!now.isZero() && !hasResolved(request.getRequestId(), views) && !views.knows(request.getRequestId())) {
+      // Bad input must not use up its id.
+      var _ = reader.apply(withId(request, now));
+    }
     var first = new Command.FirstMeaning(now, new Blob(nameIn(request).getBytes(UTF_8)));
     Hash contract =
         new Notes(host, account).save(ID_PREFIX + request.getRequestId(), first).subject();

@@ -42,7 +42,11 @@ final class LedgerRequests {
         !c.directory.neighbours(c.account).containsKey(peer)
             && !any(c, item -> item instanceof Item.OpenChannel open && open.peer() == peer),
         "there is a channel with this party already; deposit into it");
-    Item open = new Item.OpenChannel(peer, id >>> 2, deposit);
+    var open = new Item.OpenChannel(peer, id >>> 2, deposit);
+    while (outcome(c, open) >= 0) {
+      // A request that is forgotten had this id, and its channel has closed.
+      open = new Item.OpenChannel(peer, open.nonce() + 1, deposit);
+    }
     afford(c, deposit, price(c, List.of(open)), reserveFor(c, open));
     start(c, id, List.of(open));
   }
