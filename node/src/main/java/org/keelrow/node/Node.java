@@ -36,6 +36,7 @@ import org.keelrow.node.history.History;
 import org.keelrow.node.history.Packer;
 import org.keelrow.node.history.SavedTrail;
 import org.keelrow.node.store.DefendedRecords;
+import org.keelrow.node.store.LateSaves;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.node.store.WithArchive;
 import org.keelrow.node.store.WriteBehindStore;
@@ -158,7 +159,14 @@ public final class Node implements Host, AutoCloseable {
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.transport = new Transport(identity, config.proxy(), 1);
     this.saver =
-        new Saver(store, tally, this::onSaved, this::onFenced, this::startTurns, this::seesLedger);
+        new Saver(
+            store,
+            tally,
+            this::onSaved,
+            this::onFenced,
+            this::startTurns,
+            this::seesLedger,
+            new LateSaves(this::mayMissAWindow));
 
     this.history =
         new History(
@@ -485,7 +493,33 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Views views(int account) {
     shardOf(account);
-    return new Views(account, network, new DefendedRecords(books, READ_PATIENCE), saver.references);
+    Store shown =
+        saver.lateSaves.guard(new DefendedRecords(books, READ_PATIENCE), () -> awaitNews(account));
+    return new Views(account, network, shown, saver.references);
+  }
+
+  /**
+   * Parties stop signing a third of a window after the last news, and keepers need the last third.
+   */
+  private boolean mayMissAWindow() {
+    return state.get() == State.SERVING && feed.lag().compareTo(staleAfter.multipliedBy(2)) >= 0;
+  }
+
+  /** A party gives its summary only once it has saved what the ledger has told it. */
+  private void awaitNews(int account) {
+    var told = new CompletableFuture<Boolean>();
+    if (health().fresh()) {
+      submitOwn(
+          account,
+          "summary",
+          new Command.Summarise(true),
+          reply -> told.complete(!(reply instanceof Reply.Failed)));
+    } else {
+      told.complete(false);
+    }
+    Refusal.NOT_READY.unless(
+        told.completeOnTimeout(false, READ_PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join(),
+        "the node waits for news from the ledger");
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
+import org.keelrow.node.store.LateSaves;
 import org.keelrow.node.store.WriteBehindStore;
 import org.keelrow.protocol.party.ReferenceIndex;
 import org.keelrow.protocol.store.Instalments;
@@ -34,6 +35,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final long RESUME_POLL_MS = 10;
 
   final ReferenceIndex references = new ReferenceIndex();
+  final LateSaves lateSaves;
 
   private final WriteBehindStore store;
   private final Tally tally;
@@ -66,7 +68,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
       LongConsumer whenSaved,
       Runnable whenFenced,
       Runnable startTurns,
-      BooleanSupplier seesLedger) {
+      BooleanSupplier seesLedger,
+      LateSaves lateSaves) {
+    this.lateSaves = lateSaves;
     this.seesLedger = seesLedger;
     this.startTurns = startTurns;
     this.store = store;
@@ -243,8 +247,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     for (long next = saved + 1; next <= ticket; next++) {
       writes.addAll(unsaved.remove());
     }
-    references.onWrites(
-        Lists.transform(writes, Digested::write), () -> store.put(writes, watermark));
+    List<Write> clear = Lists.transform(writes, Digested::write);
+    lateSaves.onSaved(clear);
+    references.onWrites(clear, () -> store.put(writes, watermark));
     saved = ticket;
     releaseSaved();
     whenSaved.accept(ticket);

@@ -1,8 +1,8 @@
 package org.keelrow.rules;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -172,12 +172,15 @@ public final class StripRules implements ContractRules {
   @Override
   public @Nullable Due due(Blob params, Blob state, Fixings fixings, long height) {
     List<StripState.Holding> open =
-        StripState.of(state).holdings(terms(params)).stream().filter(month -> month.lots() > 0).toList();
+        StripState.of(state).holdings(terms(params)).stream()
+            .filter(month -> month.lots() > 0)
+            .toList();
     if (open.size() < 2) {
       return null;
     }
     StripState.Holding next =
-        Collections.min(open, Comparator.comparingLong(month -> month.terms().maturity(fixings, height)));
+        Collections.min(
+            open, Comparator.comparingLong(month -> month.terms().maturity(fixings, height)));
     ForwardTerms month = next.terms();
     long maturity = month.maturity(fixings, height);
     if (height < maturity) {

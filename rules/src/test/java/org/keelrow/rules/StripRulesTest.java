@@ -154,7 +154,8 @@ class StripRulesTest {
     return terms(start, months, lots, price, collateral, 150);
   }
 
-  private static Blob terms(YearMonth start, int months, long lots, long price, long collateral, long longStop) {
+  private static Blob terms(
+      YearMonth start, int months, long lots, long price, long collateral, long longStop) {
     var dates = PricingDates.weekdaysOf(start);
     var first =
         new ForwardTerms(

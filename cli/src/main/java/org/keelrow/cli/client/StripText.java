@@ -71,7 +71,9 @@ final class StripText {
                 .formatted(
                     Dollars.price(month.getOutcome().getPrice(), unit),
                     Words.count(month.getOutcome().getFixingsCount(), "fixing"))
-            : contract.getPhase() == Contract.Phase.ENDED ? "settled early" : "matures " + times.when(month.getMaturity());
+            : contract.getPhase() == Contract.Phase.ENDED
+                ? "settled early"
+                : "matures " + times.when(month.getMaturity());
     return lots
         + (realised == 0 ? "" : ", " + Dollars.change(realised) + " realised")
         + "; "

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Answer;
@@ -20,6 +21,7 @@ import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Unshown;
+import org.keelrow.protocol.store.Write;
 
 class DefendedRecordsTest {
   private static final byte[] KEY = Records.key(1, Records.Kind.CONTRACT, Hash.ZERO);
@@ -45,6 +47,26 @@ class DefendedRecordsTest {
     Store stuck = new DefendedRecords(changing(over(1, 3)), brief);
     assertThatThrownBy(() -> stuck.get(KEY)).hasMessageContaining("waiting for its keepers");
     assertThatThrownBy(() -> stuck.scan(KEY, KEY, (_, _) -> true)).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aVersionThatWasSavedOutOfSightOfTheLedgerIsReadOnlyAfterItsNews() {
+    var isLate = new AtomicBoolean();
+    var saves = new LateSaves(isLate::get);
+    Store blind =
+        saves.guard(
+            changing(whole(3)),
+            () -> {
+              throw new IllegalStateException("no news");
+            });
+    saves.onSaved(List.of(new Write(KEY, whole(3))));
+    assertThat(blind.get(KEY)).isEqualTo(whole(3));
+
+    isLate.set(true);
+    saves.onSaved(List.of(new Write(KEY, whole(3))));
+    assertThatThrownBy(() -> blind.get(KEY)).hasMessage("no news");
+    assertThatThrownBy(() -> blind.scan(KEY, KEY, (_, _) -> true)).hasMessage("no news");
+    assertThat(saves.guard(changing(whole(3), whole(1)), () -> {}).get(KEY)).isEqualTo(whole(1));
   }
 
   private static byte[] over(long shown, long held) {

@@ -59,7 +59,10 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     openAsQuoted("slip-b");
     Request.Builder mark = request("alice", "update { contract: 'slip-a' }").toBuilder();
     assertThat(send(mark.build()).getCode()).isEqualTo(ErrorCode.INVALID);
-    mark.getUpdateBuilder().setContract("slip-b").getOperationBuilder().setMark(contract("slip-b").getTerms().getForward().getPrice());
+    mark.getUpdateBuilder()
+        .setContract("slip-b")
+        .getOperationBuilder()
+        .setMark(contract("slip-b").getTerms().getForward().getPrice());
     assertThat(send(mark.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
   }
 

@@ -110,7 +110,8 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
   }
 
   /** The index prices only the months that have matured by that height. */
-  private void addMonths(ForwardPosition.Builder position, StripState state, boolean ended, long height) {
+  private void addMonths(
+      ForwardPosition.Builder position, StripState state, boolean ended, long height) {
     position.addAllMonths(ForwardMapping.months(strip, state));
     for (int n = 0; n < strip.length(); n++) {
       ForwardTerms month = strip.month(n);

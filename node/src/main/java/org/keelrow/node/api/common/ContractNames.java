@@ -75,7 +75,9 @@ public final class ContractNames {
       unclear = refused;
     }
     Views views = host.views(account);
-    if (!now.isZero() && !hasResolved(request.getRequestId(), views) && !views.knows(request.getRequestId())) {
+    if (!now.isZero()
+        && !hasResolved(request.getRequestId(), views)
+        && !views.knows(request.getRequestId())) {
       // Bad input must not use up its id.
       var _ = reader.apply(withId(request, now));
     }
