@@ -67,16 +67,14 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
                   .thenApply(found -> found.parties().equals(away))
                   .exceptionally(_ -> false)
                   .get());
-      await(
-          "the hold's end",
-          () ->
-              operator
-                  .ledger()
-                  .liftHold(away)
-                  .thenApply(found -> found.parties().isEmpty())
-                  .exceptionally(_ -> false)
-                  .get());
     }
+    assertThat(keelrow("replica upgrade --undefended newcomer,nobody").failed(1))
+        .doesNotContain("now makes blocks");
+    String slip = "replica upgrade --undefended newcomer --without-absent --issuer nobody=1:hub-0";
+    assertThat(keelrow(slip).failed(5))
+        .contains("no party is called", "now makes blocks")
+        .doesNotContain("Nothing was changed");
+    assertThat(keelrow(slip).failed(1)).doesNotContain("now makes blocks");
   }
 
   /** The oldest events, requests and contracts, and the audit trail, are in segments. */

@@ -31,6 +31,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {SeatCommands.Admit.class, SeatCommands.Remove.class},
     description = "Add, remove or replace replicas of the ledger, or upgrade its rules")
 public final class ReplicaCommands {
+  private static final String SAME_RULES = "The rules were not changed";
+
   @Command(description = "Make a replica on this machine, and print its card")
   void add(
       @Mixin NewProcess process,
@@ -106,7 +108,7 @@ public final class ReplicaCommands {
       throws InterruptedException {
     try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
       List<NamedIssuer> named = issuers.named();
-      operator.liftHold(undefended == null ? List.of() : undefended);
+      operator.liftHold(undefended == null ? List.of() : undefended, screen.effects());
       if (!withoutAbsent) {
         operator.awaitKeepers();
       }
@@ -118,10 +120,10 @@ public final class ReplicaCommands {
         screen.say("'keelrow issuer list' shows its issuers.");
       }
     } catch (Refused why) {
-      throw ReplicaOperator.failure(why);
+      throw ReplicaOperator.failure(SAME_RULES, why);
     } catch (CompletionException e) {
       if (e.getCause() instanceof Refused why) {
-        throw ReplicaOperator.failure(why);
+        throw ReplicaOperator.failure(SAME_RULES, why);
       }
       throw e;
     }

@@ -1,5 +1,6 @@
 package org.keelrow.cli.network;
 
+import org.keelrow.cli.text.Effects;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -53,9 +54,12 @@ final class ReplicaOperator implements AutoCloseable {
   }
 
   /** Lets the ledger make blocks again, once all members but these have their keepers back. */
-  void liftHold(List<String> forsaken) throws InterruptedException {
+  void liftHold(List<String> forsaken, Effects effects) throws InterruptedException {
     for (int second = 0; ; second++) {
-      Undefended others = replicas.ledger().liftHold(forsaken).join();
+      Undefended others = replicas.ledger().liftHold(List.of()).join();
+      if (!others.parties().isEmpty() && !forsaken.isEmpty()) {
+        others = forsake(forsaken, effects);
+      }
       if (others.parties().isEmpty()) {
         return;
       } else if (second == KEEPERS_WAIT_S) {
@@ -66,6 +70,27 @@ final class ReplicaOperator implements AutoCloseable {
       }
       Thread.sleep(Duration.ofSeconds(1));
     }
+  }
+
+  private Undefended forsake(List<String> parties, Effects effects) {
+    effects.sending("The ledger may now make blocks. See 'keelrow status'.");
+    Undefended others;
+    try {
+      others = replicas.ledger().liftHold(parties).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Refused why && !why.code().isTransient()) {
+        effects.answered();
+      }
+      throw e;
+    }
+    effects.answered();
+    if (others.parties().isEmpty()) {
+      effects.partlyDone(
+          "The ledger now makes blocks, and will not wait again for the keepers of "
+              + String.join(", ", parties)
+              + ".");
+    }
+    return others;
   }
 
   /** Gives keepers that are starting a while to follow the ledger. */
@@ -88,7 +113,8 @@ final class ReplicaOperator implements AutoCloseable {
     }
   }
 
-  static Failure failure(Refused why) {
+  /** The words say what a final refusal has left as it was. */
+  static Failure failure(String unchanged, Refused why) {
     if (why.code() == Refusal.NEEDS_APPROVAL) {
       return new Failure(
           Failure.Exit.PENDING,
@@ -100,7 +126,7 @@ final class ReplicaOperator implements AutoCloseable {
         ? new Failure(
             Failure.Exit.UNAVAILABLE,
             "It may not be done, since " + why.detail() + ". It is safe to run this again.")
-        : Failure.refused("Nothing was changed, since " + why.detail() + ".");
+        : Failure.refused(unchanged + ", since " + why.detail() + ".");
   }
 
   @Override

@@ -86,7 +86,7 @@ abstract class SeatCommands implements Callable<Integer> {
       seats.replicas().forEach(card -> screen.say("  " + Cards.of(card)));
       return 0;
     } catch (Refused why) {
-      throw ReplicaOperator.failure(why);
+      throw ReplicaOperator.failure("Nothing was changed", why);
     }
   }
 }
