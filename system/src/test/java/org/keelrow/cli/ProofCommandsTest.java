@@ -12,6 +12,7 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.Disks;
+import org.keelrow.net.Endpoint;
 
 /** {@code ledger export} and {@code ledger verify}, as a member and an auditor use them. */
 class ProofCommandsTest extends OnAMachineTestBase {
@@ -50,7 +51,21 @@ class ProofCommandsTest extends OnAMachineTestBase {
         .contains("blocks-seen saw");
     assertThat(Outcome.of(audit + folder).failed(1)).contains("is not a node's folder");
     assertThat(keelrow("ledger verify " + site.genesisFile()).failed(1)).contains("is no export");
+    // Its signers were ledger-0 and ledger-2, and one of them must keep its seat.
+    replace(site.home("ledger-0").endpoint(), "ab");
+    keelrow(verify).done();
+    replace(site.home("ledger-2").endpoint(), "cd");
+    assertThat(keelrow(verify).failed(1)).contains("no majority");
+
     Disks.damage(file, Files.size(file) - 1, 1);
-    assertThat(keelrow(verify).failed(1)).contains("damaged in block");
+    assertThat(Outcome.of(audit + folder.resolve("bob/blocks-seen")).failed(1))
+        .contains("damaged in block");
+  }
+
+  private void replace(Endpoint old, String digits) {
+    keelrow(
+            "replica replace %s@%s %s@%2$s"
+                .formatted(old.fingerprint(), old.address(), digits.repeat(32)))
+        .done();
   }
 }

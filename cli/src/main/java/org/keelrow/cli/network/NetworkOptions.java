@@ -4,12 +4,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.EarlierReplicas;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Address;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,9 +37,16 @@ final class NetworkOptions {
   }
 
   /** The replicas that this machine knew before each change of them. */
-  List<Seats> earlierSeats() {
-    return configs().stream()
-        .flatMap(config -> KnownSeats.of(config).earlier().stream())
+  List<List<Fingerprint>> earlierReplicas() {
+    List<ProcessConfig> configs = configs();
+    if (configs.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            configs.stream()
+                .flatMap(config -> KnownSeats.of(config).earlier().stream())
+                .map(Seats::fingerprints),
+            EarlierReplicas.of(folder.existing()).lists().stream())
         .distinct()
         .toList();
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.EarlierReplicas;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LedgerSeats;
 import org.keelrow.deploy.Rewiring;
@@ -77,6 +78,7 @@ public final class ReplicaCommands {
       throw Failure.refused(
           "Nothing was changed, since most of the replicas would then be down or yet to catch up. Replace one at a time, while the others serve.");
     }
+    EarlierReplicas.note(site);
     swap(site, old, next, screen);
   }
 

@@ -1,10 +1,10 @@
 package org.keelrow.cli.network;
 
-import org.keelrow.cli.text.Effects;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LedgerSeats;

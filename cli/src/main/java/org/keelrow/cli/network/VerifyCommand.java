@@ -16,7 +16,6 @@ import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.ledger.client.GenesisFile;
-import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.proof.Verification;
 import org.keelrow.ledger.proof.Witness;
 import org.keelrow.ledger.proof.WrongExport;
@@ -41,7 +40,7 @@ import picocli.CommandLine.Parameters;
           + " wrong, unless all of these hold:",
       "%n- A majority of the replicas that you know has signed the last block, and the"
           + " state that the export starts from. A majority of those that this machine knew"
-          + " before replicas were admitted or removed will also do, if one of the signers"
+          + " before replicas were admitted, removed or replaced will also do, if one of the signers"
           + " still has a seat.",
       "%n- Every signature of a sender, a party or a replica is good, and the ledger's"
           + " rules give each block's results and hash again.",
@@ -55,7 +54,7 @@ import picocli.CommandLine.Parameters;
       "%nAn export does not prove that the ledger took all that it was sent, or that a"
           + " block's time was true. Unless it starts from the genesis, its first state and"
           + " queue rest on the signers' word. With no folder or invitation, only the file"
-          + " says who the replicas are. To check an old export after most of them have been"
+          + " says who the replicas are. To check an old export after all of its signers have been"
           + " replaced, keep an invitation with it."
     })
 public final class VerifyCommand implements Runnable {
@@ -134,7 +133,7 @@ public final class VerifyCommand implements Runnable {
     return new Verification.Trust(
         GenesisFile.read(network.genesis()).network().id(),
         network.ledger().stream().map(Endpoint::fingerprint).toList(),
-        options.earlierSeats().stream().map(Seats::fingerprints).toList());
+        options.earlierReplicas());
   }
 
   private void addWitnesses(List<Witness> witnesses) throws IOException {

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.keelrow.ledger.wire.RecordFrames;
@@ -127,7 +129,8 @@ public final class KnownSeats {
     if (next.equals(seats)) {
       return;
     }
-    if (next.version() > seats.version()) {
+    if (next.version() > seats.version() || !next.fingerprints().equals(seats.fingerprints())) {
+      earlier.remove(seats);
       earlier.add(seats);
       earlier.subList(0, Math.max(0, earlier.size() - MOST_EARLIER)).clear();
     }
@@ -164,10 +167,13 @@ public final class KnownSeats {
     seats = learnt ? new Seats(seats.version(), next) : Seats.founding(listed);
   }
 
-  /** Whether that replica once had a seat, and has none now. */
+  /** Whether that replica had a seat before an admission or a removal, and has none now. */
   public synchronized boolean hasLeft(Fingerprint replica) {
+    Map<Long, Seats> lastOfVersion = new HashMap<>();
+    earlier.forEach(then -> lastOfVersion.put(then.version(), then));
+    lastOfVersion.remove(seats.version());
     return seats.of(replica).isEmpty()
-        && earlier.stream().anyMatch(then -> then.of(replica).isPresent());
+        && lastOfVersion.values().stream().anyMatch(then -> then.of(replica).isPresent());
   }
 
   /** The one that stood at its place, among today's seats or else in the config. */

@@ -66,4 +66,20 @@ class KnownSeatsTest {
     known.learn(Seats.founding(cards.subList(0, 3)));
     assertThat(known.seats()).isEqualTo(five);
   }
+
+  @Test
+  void aMemberRemembersWhomAReplacementDisplacedAndTakesItsUndoing() {
+    List<Endpoint> next = IntStream.of(0, 1, 2, 3, 5).mapToObj(cards::get).toList();
+    var replaced = new Seats(1, Seats.founding(next).seats());
+    new KnownSeats(data, cards.subList(0, 3)).learn(replaced);
+
+    var known = new KnownSeats(data, cards.subList(0, 3));
+    assertThat(known.earlier()).contains(five);
+    assertThat(known.hasLeft(cards.get(4).fingerprint())).isFalse();
+    for (int i = 0; i < 100; i++) {
+      known.learn(i % 2 == 0 ? replaced : five);
+    }
+    assertThat(known.seats()).isEqualTo(five);
+    assertThat(known.earlier()).contains(Seats.founding(cards.subList(0, 3)), replaced);
+  }
 }
