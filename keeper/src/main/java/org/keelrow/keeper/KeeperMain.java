@@ -78,8 +78,8 @@ public final class KeeperMain implements AutoCloseable {
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.followWithoutDirectory(watch)::add);
-    notices = new NoticeSender(server.vault(), watch::height, ledger::submitToEach);
-    notices.start(network.params());
+    notices = new NoticeSender(server.vault(), watch::height, ledger, network.params());
+    notices.start();
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
     reloader =
         new ConfigWatch(

@@ -12,11 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.ArchiveQuery;
-import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Causes;
@@ -26,11 +24,9 @@ import org.keelrow.protocol.chain.IssuerBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Network;
-import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
-import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.Refusal;
@@ -60,6 +56,7 @@ public final class LedgerClient implements AutoCloseable {
   private final @Nullable KnownSeats known;
   private final ThreadFactory threads;
   private final List<Outbox> outboxes;
+  private final Broadcast broadcast;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
   private volatile List<Endpoint> keepers = List.of();
 
@@ -93,6 +90,7 @@ public final class LedgerClient implements AutoCloseable {
     this.transport = transport;
     this.network = network;
     this.replicas = new Replicas(transport, endpoints, network, known == null);
+    this.broadcast = new Broadcast(replicas);
     this.outboxes = Stream.of(Traffic.values()).map(kind -> new Outbox(replicas, kind)).toList();
   }
 
@@ -204,15 +202,17 @@ public final class LedgerClient implements AutoCloseable {
     return receipt;
   }
 
-  /** Tries once at every replica. It completes when each has replied or failed, and never fails. */
-  public CompletableFuture<Void> submitToEach(List<Tx> all) {
-    int atOnce = Frames.MAX_CLIENT_BYTES / Params.MAX_TX_BYTES - 1;
-    return CompletableFuture.allOf(
-        all.stream()
-            .map(tx -> new Blob(tx.encode()))
-            .gather(Gatherers.windowFixed(atOnce))
-            .map(part -> replicas.tellEach(new Request.Submit(Traffic.TRANSACTIONS, part)))
-            .toArray(CompletableFuture<?>[]::new));
+  /**
+   * Tries once at each replica that has replied to the last such call. It gives the receipts of
+   * each that replies within a few seconds, and never fails.
+   */
+  public CompletableFuture<List<List<Receipt>>> submitToEach(List<Blob> transactions) {
+    return broadcast.send(new Request.Submit(Traffic.TRANSACTIONS, transactions));
+  }
+
+  /** Whether anything that was given to {@link #submit} still lacks its receipt. */
+  public boolean isSubmitting() {
+    return !outboxes.stream().allMatch(Outbox::isEmpty);
   }
 
   /** One object, unless the ledger has never heard of it. */

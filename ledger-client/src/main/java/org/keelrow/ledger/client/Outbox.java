@@ -66,6 +66,10 @@ final class Outbox {
     return receipt.copy();
   }
 
+  synchronized boolean isEmpty() {
+    return held.isEmpty();
+  }
+
   /**
    * Sends what it may. Small batches leave two at a time, so that a burst gathers in large ones.
    */

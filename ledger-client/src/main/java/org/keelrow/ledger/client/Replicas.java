@@ -226,13 +226,8 @@ final class Replicas implements AutoCloseable {
                     : CompletableFuture.failedFuture(thrown));
   }
 
-  CompletableFuture<Void> tellEach(Request.Submit request) {
-    int count = request.submissions().size();
-    return CompletableFuture.allOf(
-            callers.stream()
-                .map(each -> each.call(request, in -> in.list(count, Receipt::read), patience(0)))
-                .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null);
+  List<Caller> all() {
+    return callers;
   }
 
   /** Asks one replica after another. Fails only with {@link Refused}. */
