@@ -135,6 +135,8 @@ is a measurement, investigation or review, which decides no design.
 - [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
 - [old-papers](old-papers.md): Old papers in the simulator. **Current.**
 - [one-market](one-market.md): One market for trust, tokens and people. **Current.**
+- [proving-replicas](proving-replicas.md): Proving a replica that cannot be dialled. **Current.**
+- [todays-keepers](todays-keepers.md): Who knows a node's keepers today. **Current.**
 - [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
 
 ## A node's speed

@@ -6,6 +6,13 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 - [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
 - [a-second-majority](a-second-majority.md): An election during `replica remove` could leave two majorities, and lose confirmed entries.
+- [a-trickling-replica](a-trickling-replica.md): A follower stayed with a very slow replica while others were fast.
+- [admitted-but-refused](admitted-but-refused.md): `replica admit` could ask for more approvals of a change that it had just made.
+- [broker-1](broker-1.md): broker-1: `bulk` refused any file of over about 200 rows.
+- [broker-2](broker-2.md): broker-2, 3 and 5: three ways past a file's doubts.
+- [broker-4](broker-4.md): broker-4: any price passed as near the market if its loser had no collateral.
+- [broker-6](broker-6.md): broker-6: the totals still called half-signed money free.
+- [broker-8](broker-8.md): broker-8 to 12, and clerk-3: six small wrong answers.
 - [caller-1](caller-1.md): caller-1: after a top-up, `COLLATERAL_LOW` never came again.
 - [caller-2](caller-2.md): A strip with no lots in its later months paid interest until its end.
 - [caller-3](caller-3.md): A far mark needed no yes, and then turned the other guards off.
@@ -44,6 +51,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chain-11](chain-11.md): `replica admit` seated replicas that lacked the ledger's rules.
 - [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
 - [ci-6](ci-6.md): A test of host names found its port taken.
+- [clerk-1](clerk-1.md): Keepers on a slow line resent spent notices until no answer got through.
+- [clerk-2](clerk-2.md): clerk-2: a payee that had its keepers back before the ledger read a payment that had failed.
 - [console-3](console-3.md): An amount typed as `50.000` was sent as $50.00.
 - [console-4](console-4.md): The worst settlement had the weakest warning.
 - [console-5](console-5.md): New trade did not check its price.
@@ -52,6 +61,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [console-8](console-8.md): What became of a redemption or transfer could not be seen.
 - [console-9](console-9.md): Small faults in the console's words and buttons.
 - [console-takeover](console-takeover.md): An open console did not follow a takeover.
+- [copied-saves](copied-saves.md): A keeper that caught up from its peers delayed a takeover.
+- [empty-request-id](empty-request-id.md): An empty `--request-id` paid at every run, and a reference could hide a formula.
 - [gauge-1](gauge-1.md): gauge-1: a trading token opened at ten times the index, by a blotter or in two steps.
 - [gauge-2](gauge-2.md): One operator split the ledger with `replica replace`, and members followed it.
 - [gauge-3](gauge-3.md): gauge-3: trust opened a month that had ended, if its last dates had no value.
@@ -63,6 +74,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
+- [library-leads](library-leads.md): Five assumptions about files that their libraries do not make.
 - [limit-1](limit-1.md): limit-1: a node's TLS identity alone could ruin its copies at all its keepers.
 - [limit-2](limit-2.md): A copy of one replica's key named an issuer, and so made money.
 - [limit-3](limit-3.md): A planned folder began a second, empty log at new keepers.
@@ -70,8 +82,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [limit-5](limit-5.md): New disks, one at a time, lost the ledger's history while `status` passed.
 - [limit-6](limit-6.md): An upgrade blinded an absent member's keepers, and windows ran.
 - [limit-7](limit-7.md): limit-7: a member whose history outgrew its place could no longer move its money.
+- [limit-8](limit-8.md): limit-8: after a power cut, one keeper that does not come back stops its nodes.
 - [limit-9](limit-9.md): A replica whose open log file was deleted looked healthy, and exited at the next election.
+- [limit-10](limit-10.md): limit-10: `restore` never found the log of a node that had left its backup's keepers.
+- [limit-11](limit-11.md): A failed machine that booted on an empty disk stopped its replacement for good.
+- [limit-12](limit-12.md): A hub that no other node could reach was never replaced by its standby.
+- [limit-13](limit-13.md): A standby on a slow link said that it was ready, and never took over.
 - [limit-14](limit-14.md): A restore wrote encrypted keys in clear.
+- [limit-15](limit-15.md): limit-15: a node restarted on half of a copy, and set the good files aside.
 - [lone-1](lone-1.md): lone-1: a hub with marks could not withdraw alone from a sleeper, and closed its channel.
 - [lone-2](lone-2.md): lone-2: two newcomers drew 95% of a hub's account into matches.
 - [lone-3](lone-3.md): lone-3: a hub that was back did not refill the channel that a trader reopened.
@@ -86,11 +104,20 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [lone-12](lone-12.md): lone-12: a newcomer that came while the hub had no offer was never matched.
 - [member-1](member-1.md): member-1: keepers saved for a node's parties past the hundredth, and did not defend them.
 - [member-2](member-2.md): A backup with absolute paths in its config could not be restored.
+- [member-3](member-3.md): member-3: a keeper that was restored from its backup dropped the members that it had admitted.
+- [member-4](member-4.md): member-4: `upgrade` skipped a node whose keys were on another volume.
 - [member-5](member-5.md): member-5: a keeper that a member had left was never ready after its next restart.
+- [member-6](member-6.md): member-6: after a keeper had moved, a restart of the keepers stopped their admitted members.
 - [member-7](member-7.md): After the ledger had moved, a new backup restored a node that could not find it.
 - [member-8](member-8.md): `keys new-identity` gave up after a minute, and cut a large node's parties off.
 - [member-9](member-9.md): member-9: the repeat of an open from 0.4.0 named a contract that does not exist.
 - [member-10](member-10.md): A restored node kept the lost machine's address.
+- [member-11](member-11.md): member-11: `restart` took down a process with a slip in its policy or offer.
+- [member-12](member-12.md): member-12: `keeper serve` took away an admitted member's quota.
+- [member-13](member-13.md): member-13: `restore` did not follow keepers that had moved.
+- [notice-costs-a-claim](notice-costs-a-claim.md): A notice took no bond, yet made the other end pay a fee and post one.
+- [notice-left-by-a-crash](notice-left-by-a-crash.md): A crash left a notice with the keepers for good.
+- [notice-of-a-failed-move](notice-of-a-failed-move.md): Two stale keepers froze a healthy contract by the notice of a move that had failed.
 - [porter-1](porter-1.md): porter-1: a member's former keepers lifted the upgrade's hold.
 - [porter-2](porter-2.md): porter-2: a decision of `recover` stayed in force while the standby went on.
 - [porter-3](porter-3.md): porter-3: `backup` reported success with damaged keys, and `restore` never brought the node back.
@@ -98,7 +125,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [porter-5](porter-5.md): porter-5: a node waited for good once keepers that were declared lost came back empty.
 - [quorum-1](quorum-1.md): A packed lease paid out a second time.
 - [quorum-2](quorum-2.md): Segments were checked only in the page cache.
+- [quorum-3](quorum-3.md): `recover` on a standby was accepted, and did nothing.
 - [quorum-4](quorum-4.md): `recover` said "That loses no save" on the word of an old disk.
+- [quorum-5](quorum-5.md): quorum-5: a segment that was given up went on blocking reads.
 - [quorum-6](quorum-6.md): A damaged audit file was converted in part.
 - [rivet-1](rivet-1.md): A stopped token worked again, if the node died while it waited for its keepers.
 - [rivet-2](rivet-2.md): A replaced operator's token could still stop other tokens at the standby.
@@ -112,6 +141,12 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [seam-2](seam-2.md): One contract's thaw cleared another's claim.
 - [seam-3](seam-3.md): Ends that both stopped during a joint mark stayed on different versions.
 - [seam-4](seam-4.md): A paused replica passed on an honest claim after the thaw.
+- [sifter-2](sifter-2.md): sifter-2: a damaged key passed `backup` and `status`.
+- [sifter-3](sifter-3.md): A backup from just after `join` brought back a replaced operator's token.
+- [sifter-4](sifter-4.md): A replaced operator's token stopped other tokens while a restored node waited for its keepers.
+- [sifter-6](sifter-6.md): A node that was restored from a backup older than its standby refilled its keepers from an old disk.
+- [sifter-9](sifter-9.md): An honest export with two signers stopped verifying once one of them was replaced.
+- [sifter-12](sifter-12.md): `replica upgrade --undefended` said "Nothing was changed" after it had lifted the hold for good.
 - [sleep-1](sleep-1.md): A closed lease was packed while its mandate still ran.
 - [sleep-2](sleep-2.md): A lease that armed on the ledger left its hubs with no mandates.
 - [sleep-3](sleep-3.md): An end whose close had lost to a hand-off did not claim its pot in time.
@@ -140,19 +175,27 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [teller-4](teller-4.md): After the replicas' clocks were wrong, a day's statement does not add up to its closing balance.
 - [teller-5](teller-5.md): A node without a rules jar says "Your node collects at maturity", gives block 0 for it, and does not collect.
 - [twin-1](twin-1.md): Every takeover revoked the operator's token, once it had been replaced.
+- [twin-2](twin-2.md): `recover` never got a standby to serve.
+- [twin-3](twin-3.md): A copy that had lost the ledger was not replaced while a client sent it commands.
 - [twin-4](twin-4.md): A replaced copy answered about tokens and the audit trail from its old state.
 - [twin-5](twin-5.md): A client with both addresses went to a replaced copy that answered first.
+- [twin-6](twin-6.md): A read that was under way at a takeover ended the replaced copy's process.
+- [twin-7](twin-7.md): Each turn that a copy had served stayed on its heap.
 - [twin-8](twin-8.md): A standby gave final answers from its old file of tokens.
 - [twin-9](twin-9.md): After a change of replicas, a new standby never reached the ledger.
 - [twin-10](twin-10.md): An agent ran any JVM flags that it was sent.
+- [twin-11](twin-11.md): twin-11: `replan` never finished while one trader was short of fees.
 - [twin-12](twin-12.md): A copy that was stopped in good order often failed to hand over.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
+- [twin-14](twin-14.md): `restore` of a node with a standby made a third copy that served nothing.
 - [usher-1](usher-1.md): A leader behind NAT that cannot be dialled locks out each follower that restarts.
 - [usher-2](usher-2.md): One operator's respelling of the replicas' addresses resets every replica's 14 days, and `replica remove` is refused elsewhere.
 - [usher-3](usher-3.md): `replica admit` does not end, and says that the newcomer is copying, when the newcomer can be dialled but cannot dial out.
 - [usher-4](usher-4.md): With one follower behind NAT that cannot be dialled, the leader's death stops the ledger.
+- [wild-1](wild-1.md): Hubs that nobody could dial took all of a member's relays.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
 - [wild-4](wild-4.md): A slow clock made a forward mature late.
+- [wild-5](wild-5.md): Peers did not follow a takeover by a standby behind a router.
 - [wild-6](wild-6.md): A backup was locked with the secret of the machine that it should outlive.
 - [wild-7](wild-7.md): With a round trip of just over a second, a payment stayed unsigned for minutes.
 - [yield-1](yield-1.md): yield-1: a starting copy could fence the copy that had just beaten it.
