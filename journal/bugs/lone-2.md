@@ -6,12 +6,14 @@ of $1,000,000, where the share is a quarter.
 **Cause.** Each channel counted for the lesser of the hub's deposit and what the hub had there. The winner's had nothing left, and the loser's had only a
 small deposit, so the share looked free.
 
-**Fix.** `Rebalancer.tiedUpIn` counts all matched channels together. It takes the greater of what the hub has in them, and of its summed net deposits as far
-as they can still be there.
+**Fix.** The share counts what the hub has in all matched channels: what is free, what is lent, and what leases that have ended still owe it. What the hub has
+withdrawn alone from such a channel goes back only as a match.
 
-**Other options.** The summed deposits alone forget a winner's channel once it closes. What the hub has alone misses a loser that is slow to pay. By reading,
-a pair that does both still frees the share until the hub has collected from the loser.
+**A wrong guess.** The first fix did not know what ended leases owe, and estimated it from the summed deposits. A winner that closed its channel while the
+loser was slow to pay still freed the share. So did a loser that slept, since the hub withdrew its debt alone, matched others with that, and then put it back as well.
+Either took $2,994 or more of a share of $2,000 in the simulator.
 
-**Test.** `FundingPolicyTest.aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare`.
+**Tests.** In `FundingPolicyTest`: `aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare`, `norDoesOneWhoseWinnerLeavesBeforeTheLoserHasPaid` and
+`whatWasWithdrawnAloneFromANewcomerIsNotPutBackBeyondTheShare`. `FundingSchedulesTest` checks the share at each deposit of random schedules.
 
 **Cost.** Interest and repayments that lie in matched channels now use up the share, until the hub takes them out.

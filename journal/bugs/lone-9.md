@@ -6,6 +6,9 @@
 
 **Fix.** The same test now runs on a neighbour's lone withdrawal. The party claims the channel, with that reason, and opens no other.
 
-**Test.** `FundingPolicyTest.aLoneWithdrawalByARevokedVersionClosesTheChannelForGood`.
+A node that was off saw only the version that its keepers had shown. It kept the channel, and after a stale claim it even opened another with the cheat. So under
+edition 4 a channel's status says which party has lost a bond by a revoked version, and the node acts on that whenever it reads it.
 
-**Cost.** The cheat's leases are handed off. A node that is off until its keepers have answered sees only the right version, and so closes nothing.
+**Tests.** In `FundingPolicyTest`: `aLoneWithdrawalByARevokedVersionClosesTheChannelForGood` and `aHubThatWasOffLearnsThatItsKeepersCaughtACheat`.
+
+**Cost.** The cheat's leases are handed off. A ledger at edition 3 keeps no such record, so there a node that was off closes nothing.

@@ -1,14 +1,17 @@
-# A cheat's overpayment can stay owed
+# A cheat's overpayment stayed owed
 
-**This is open.** It is the one seed of [the last 200,000](../simulator.md) that still fails.
+**Found by** the simulator, as the one failure in [200,000 seeds](../simulator.md) of 0.7.0.
 
-**How it showed.** Seed 274117269 ends with a closed channel that owes an honest hub 2,345 cents, and has no money left.
+**How it showed.** Seed 274117269 ended with a closed channel that owed an honest hub 2,345 cents, and had no money left.
 
-**Cause.** This is a model's reading of the trace. A cheat proposed a version that paid 2,345 cents more interest than it owed. While the hub's acceptance was held
-up, the cheat withdrew alone by the version before. That version's lock kept the principal and the interest that was due in the channel, and the hub got both
-exactly. Nothing kept the excess there.
+**Cause.** A cheat proposed a version that both raised a proxy's reserve from 10 cents and paid 2,355 out of it. While the hub's acceptance was held
+up, the cheat withdrew alone by the version before. The hub then counted as its own a payment that no lock had kept in the channel.
 
-**Options.** A party could refuse a payment above the lock that it releases. Or the check could excuse the excess, since the hub loses nothing that it was promised.
-We did neither. The first changes what parties sign, and was found too late to be checked. The second would loosen a check of money on the evidence of one trace.
+**Fix.** A party accepts interest only out of the reserve that already counts, and none while its neighbour's balance is negative. The second rule stops
+the same trick in two versions, which was reasoned and not run. An honest party pays only for a term that its neighbour has signed, and so had funded before.
 
-**Test.** `SchedulesTest.aClosedChannelPaysInterestThatACheatOverpaid` is expected to fail.
+**Other options.** The check could have excused the excess. But the hub's books would have shown income that it could never withdraw.
+
+**Test.** `SchedulesTest.aClosedChannelPaysInterestThatACheatOverpaid` failed before the fix.
+
+**Cost.** A hub that has withdrawn alone beyond its free balance passes interest on only once those proxies are removed.

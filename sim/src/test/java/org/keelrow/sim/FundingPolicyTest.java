@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -221,22 +224,48 @@ class FundingPolicyTest {
 
   @Test
   void aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare() {
-    List.of(ALICE, BOB).forEach(this::closeWithTheHub);
-    long spare = world.chain.balance(HUB).free();
-    set(
-        new Policy.Rebalancing(
-            0, 0, List.of(), 10 * DEPOSIT, 2 * DEPOSIT * 1_000_000 / spare, true));
-    int loser = opensWithTheHub(ALICE, DEPOSIT / 5);
-    int winner = opensWithTheHub(BOB, 2 * DEPOSIT);
-    scene.done(scene.clients.ask(ALICE, new Command.Deposit(loser, 10 * DEPOSIT)));
-
-    Route route = new Route(List.of(HUB), 0, 0, true);
-    Hash contract =
-        scene.done(scene.askToOpen(ALICE, route, new Amounts(DEPOSIT, 100), LEASE)).contract();
-    scene.done(scene.pay(ALICE, contract, DEPOSIT));
-    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, null)));
+    Pair pair = aliceLosesHerStake(_ -> true);
     world.run(3 * WINDOW);
-    assertThat(ofTheHub(loser) + ofTheHub(winner)).isBetween(DEPOSIT, 2 * DEPOSIT);
+    assertThat(ofTheHub(pair.loser) + ofTheHub(pair.winner)).isBetween(DEPOSIT, 2 * DEPOSIT);
+  }
+
+  @Test
+  void norDoesOneWhoseWinnerLeavesBeforeTheLoserHasPaid() {
+    Pair pair = aliceLosesHerStakeAndDoesNotPay();
+    scene.done(scene.clients.ask(BOB, new Command.CloseChannel(pair.winner, "")));
+    world.run(3 * WINDOW);
+
+    assertThat(world.chain.channel(pair.winner).closed()).isTrue();
+    assertThat(ofTheHub(pair.loser) + DEPOSIT).isLessThanOrEqualTo(2 * DEPOSIT);
+  }
+
+  @Test
+  void whatWasWithdrawnAloneFromANewcomerIsNotPutBackBeyondTheShare() {
+    Pair pair = aliceLosesHerStakeAndDoesNotPay();
+    world.host(ALICE).kill();
+    world.run(8 * WINDOW);
+    assertThat(world.host(HUB).withdrawnAlone(pair.loser)).isGreaterThanOrEqualTo(DEPOSIT);
+    world.wires.gates.clear();
+    world.host(ALICE).start();
+    world.run(8 * WINDOW);
+
+    assertThat(ofTheHub(pair.loser) + ofTheHub(pair.winner)).isBetween(DEPOSIT, 2 * DEPOSIT);
+    scene.audit();
+  }
+
+  @Test
+  void aCapThatIsLoweredAfterAnOfferStillStopsItsProxy() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ChannelMessage.Propose));
+    Clients.Request open = scene.askToOpen(LEASE);
+    world.run(1);
+    assertThat(world.host(HUB).leases()).hasSize(1);
+    var lending = new Policy.Lending(true, false, In.MAX_CENTS, DEPOSIT, List.of(), 100, WAIT);
+    var policy = new Policy(Policy.DEFAULT.trading(), lending, Policy.DEFAULT.rebalancing());
+    scene.clients.ask(HUB, new Command.SetPolicy(policy));
+    world.clock.after(Clock.BLOCK / 2, world.wires.gates::clear);
+
+    assertThat(scene.ended(open).isDone()).isFalse();
+    assertThat(world.host(HUB).events()).noneMatch(event -> event.kind() == Event.Kind.LOCKED);
   }
 
   @Test
@@ -323,6 +352,58 @@ class FundingPolicyTest {
     assertThat(world.host(HUB).events())
         .anyMatch(event -> event.text().contains("withdraw alone by the stale version 0"));
     assertThat(newChannels()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubThatWasOffLearnsThatItsKeepersCaughtACheat(boolean byAClaim) {
+    scene.open(LEASE / 2);
+    scene.open(LEASE / 2);
+    set(withMarks(new Policy.Marks(NEXT_HUB, 0, In.MAX_CENTS)));
+    world.host(HUB).kill();
+    world.chain.submitNow(
+        NEXT_HUB,
+        byAClaim
+            ? new Item.ClaimChannel(old.id(), null)
+            : new Item.WithdrawAlone(old.id(), 0, DEPOSIT, null));
+    world.run(2 * WINDOW);
+    assertThat(world.chain.balance(NEXT_HUB).bondsLost()).isPositive();
+    world.host(HUB).start();
+    world.run(12 * WINDOW);
+
+    assertThat(world.chain.channel(old.id()).closed()).isTrue();
+    assertThat(newChannels()).isEmpty();
+    assertThat(world.host(HUB).events()).anyMatch(event -> event.text().contains("lost a bond"));
+  }
+
+  private record Pair(int loser, int winner) {}
+
+  private Pair aliceLosesHerStakeAndDoesNotPay() {
+    return aliceLosesHerStake(
+        letter ->
+            letter.from() != ALICE
+                || !(letter.message() instanceof ChannelMessage.Accept
+                    || letter.message() instanceof ChannelMessage.Propose));
+  }
+
+  /** Both are newcomers, and the share is twice the stake. */
+  private Pair aliceLosesHerStake(Predicate<Wires.Letter> atTheSettlement) {
+    List.of(ALICE, BOB).forEach(this::closeWithTheHub);
+    long spare = world.chain.balance(HUB).free();
+    set(
+        new Policy.Rebalancing(
+            0, 0, List.of(), 10 * DEPOSIT, 2 * DEPOSIT * 1_000_000 / spare, true));
+    int loser = opensWithTheHub(ALICE, DEPOSIT / 5);
+    int winner = opensWithTheHub(BOB, 2 * DEPOSIT);
+    scene.done(scene.clients.ask(ALICE, new Command.Deposit(loser, 10 * DEPOSIT)));
+
+    Route route = new Route(List.of(HUB), 0, 0, true);
+    Hash contract =
+        scene.done(scene.askToOpen(ALICE, route, new Amounts(DEPOSIT, 100), LEASE)).contract();
+    scene.done(scene.pay(ALICE, contract, DEPOSIT));
+    world.wires.gates.add(atTheSettlement);
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, null)));
+    return new Pair(loser, winner);
   }
 
   private void closeWithTheHub(int party) {

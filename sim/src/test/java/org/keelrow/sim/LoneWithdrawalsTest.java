@@ -427,11 +427,12 @@ class LoneWithdrawalsTest {
     List<Hash> leases = List.of(lend(), lend(), lend());
     world.host(ALICE).kill();
     world.host(HUB).kill();
-    world.host(HUB).keepers.watching = false;
+    List.of(HUB, ALICE).forEach(party -> world.host(party).keepers.watching = false);
     world.chain.submitNow(ALICE, new Item.WithdrawAlone(id, 0, view(ALICE).free() + STAKE, null));
     world.run(WINDOW + 2);
     world.host(HUB).start();
     world.run(2);
+    assertThat(view(HUB).peerFree()).isNegative();
     world.host(ALICE).start();
     emptyTheHubsSide();
     world.host(ALICE).kill();

@@ -43,13 +43,19 @@ final class Schedule {
 
   /** Throws if a check fails, and otherwise returns the run's fingerprint. */
   long run() {
+    return runAfter(() -> {});
+  }
+
+  long runAfter(Runnable prelude) {
+    new ExitCosts(world).watch();
+    prelude.run();
+
     Faults faults = new Faults(world);
     faults.schedule();
     Workload workload = new Workload(world, clients);
     Cheats cheats = new Cheats(world, clients, workload);
     cheats.schedule();
     new Exits(world, clients).watch();
-    new ExitCosts(world).watch();
     new PayoutAudit(world, clients).watch();
     Harms harms = new Harms(world, clients);
     harms.watch();

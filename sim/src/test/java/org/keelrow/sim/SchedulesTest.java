@@ -79,7 +79,6 @@ class SchedulesTest {
   }
 
   @Test
-  @ExpectedToFail("overpaid-interest: no lock covers what a neighbour pays beyond its debt")
   void aClosedChannelPaysInterestThatACheatOverpaid() {
     passes(274117269);
   }

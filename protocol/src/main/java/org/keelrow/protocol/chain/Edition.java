@@ -143,6 +143,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 4;
   }
 
+  /** Whether a channel's status says which of its parties has shown a revoked version. */
+  public boolean namesCheats() {
+    return number >= 4;
+  }
+
   /** Whether a party can withdraw from an open channel without its neighbour. */
   public boolean hasLoneWithdrawals() {
     return number >= 3;

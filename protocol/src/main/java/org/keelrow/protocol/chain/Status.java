@@ -219,7 +219,8 @@ public sealed interface Status extends Writable
    * @param shown the number of the highest version shown, which stands once it is closed
    * @param owed payments that wait for a pending hand-off's pot to come back
    * @param unjudged how many fast hand-offs' pots were drawn from it and may yet come back
-   * @param barred bit 0 or 1 is set once the first or second side has lost such a pot's bond
+   * @param barred bit 0 or 1 is set once the first or second side has lost such a pot's bond, and
+   *     bit 2 or 3 once it has shown a version that it had revoked
    */
   record Channel(
       int id,
@@ -302,6 +303,15 @@ public sealed interface Status extends Writable
     /** Whether this party may send no more fast hand-offs from it. */
     public boolean bars(int account) {
       return (barred >> sideOf(account).ordinal() & 1) == 1;
+    }
+
+    /** Whether an answer has proved that the account showed a version which it had revoked. */
+    public boolean hasCaught(int account) {
+      return (barred & caught(sideOf(account))) != 0;
+    }
+
+    public static int caught(Side side) {
+      return 4 << side.ordinal();
     }
 
     /** Whether it has had no claim. */

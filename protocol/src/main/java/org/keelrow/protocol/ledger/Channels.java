@@ -206,8 +206,8 @@ final class Channels {
   /** Ends a lone withdrawal's window, and pays as much of it as is its sender's. */
   void payWithdrawal(int id) {
     Held held = get(id);
-    disputes.end(Dispute.keyOf(id));
     Edit edit = new Edit(held);
+    disputes.end(Dispute.keyOf(id));
     Side side = held.status.sideOf(requireNonNull(edit.lone.window()).sender());
     long own = held.shown().free(edit.deposited, edit.withdrawn).plus(edit.lone.proved()).of(side);
     long asked = edit.lone.total() - edit.withdrawn.of(side);
@@ -284,8 +284,8 @@ final class Channels {
   /** Ends the claim's window, and pays each side its free balance by the version that stands. */
   void close(int id) {
     Held held = get(id);
-    disputes.end(Dispute.keyOf(id));
     Edit edit = new Edit(held);
+    disputes.end(Dispute.keyOf(id));
     edit.window = null;
     edit.closed = true;
     edit.pay(held.shown().free(edit.deposited, edit.withdrawn));
@@ -364,6 +364,14 @@ final class Channels {
     return Math.clamp(net, 0, channel.holds());
   }
 
+  /** A node that is off hears nothing of the window in which its keepers catch a cheat. */
+  private int caughtIn(Status.Channel channel) {
+    Dispute dispute = disputes.find(Dispute.keyOf(channel.id()));
+    return dispute != null && dispute.forfeit() && accounts.directory().edition().namesCheats()
+        ? Status.Channel.caught(channel.sideOf(dispute.accused()))
+        : 0;
+  }
+
   private void save(Held held) {
     restore(held);
     changes.note(held.status.id(), held.status);
@@ -394,7 +402,7 @@ final class Channels {
       closed = old.closed();
       owed = old.owed();
       unjudged = old.unjudged();
-      barred = old.barred();
+      barred = old.barred() | caughtIn(old);
       lone = old.lone();
       signed = held.signed;
     }

@@ -218,6 +218,11 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
+  public long gainsDueIn(int channel) {
+    return leases.gainsDueIn(channel);
+  }
+
+  @Override
   public Set<Integer> channelsBetweenHubs() {
     return leases.channelsBetweenHubs();
   }

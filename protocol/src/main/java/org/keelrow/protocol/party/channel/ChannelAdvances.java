@@ -241,7 +241,8 @@ final class ChannelAdvances {
 
   /**
    * Otherwise the neighbour would come back to a channel in which the hub cannot lend. The sum
-   * stays until it is in a block, or the account has nothing to spare and nothing under way.
+   * stays until it is in a block, or the account has nothing to spare and nothing under way. A match
+   * comes back only within the share.
    */
   private static void putBack(ChannelContext c, ChannelState channel) {
     long drawn = channel.advances.drawn();
@@ -249,6 +250,7 @@ final class ChannelAdvances {
       return;
     }
     if (c.policy().lending().draining()
+        || Rebalancer.isMatched(c, channel)
         || (!Rebalancer.deposit(c, channel, putBackId(channel), drawn)
             && c.self.ledgerRequests().isEmpty())) {
       channel.advances.putBack(drawn);

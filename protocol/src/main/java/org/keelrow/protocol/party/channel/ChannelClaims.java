@@ -13,6 +13,8 @@ import org.keelrow.protocol.party.seam.ChannelToLease;
 
 /** A channel on the ledger: making a claim, answering one, and taking in how it ended. */
 final class ChannelClaims {
+  private static final String CAUGHT = "the neighbour lost a bond by showing a stale version";
+
   private ChannelClaims() {}
 
   static Hash waitId(int channel) {
@@ -66,6 +68,9 @@ final class ChannelClaims {
           c,
           channel,
           "the neighbour asked to withdraw alone by the stale version " + status.shown());
+    }
+    if (status.hasCaught(channel.peer()) && !channel.funding.is(FundingState.Mode.FINISHED)) {
+      leaveACheat(c, channel, CAUGHT);
     }
     if (status.closed() && !before.closed()) {
       closed(c, channel);
@@ -126,7 +131,7 @@ final class ChannelClaims {
     String who =
         window == null ? "someone" : window.sender() == c.account ? "this party" : "the neighbour";
     if (shown >= channel.counted.version().number()) {
-      return who + " claimed it";
+      return channel.status().hasCaught(channel.peer()) ? CAUGHT : who + " claimed it";
     }
     // After the claim's own block, the version may be that of an answer.
     return window != null && window.opened() == c.height()

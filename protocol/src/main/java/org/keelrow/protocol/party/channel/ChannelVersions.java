@@ -133,7 +133,7 @@ final class ChannelVersions {
         continue;
       }
       ChannelVersion with = lease.movement(channel, change).applyTo(next);
-      if (!isAffordable(channel, next, with)) {
+      if (!isAffordable(channel, lease, change, next, with)) {
         c.port.send(new ChannelToLease.NoCapacity(address, channel.id(), false));
         continue;
       }
@@ -191,7 +191,7 @@ final class ChannelVersions {
       if (lease != null && lease.expected() instanceof Proxy proxy) {
         Change change = new Change(slot, proxy, null, null);
         ChannelVersion with = lease.movement(channel, change).applyTo(next);
-        if (isAffordable(channel, next, with)) {
+        if (isAffordable(channel, lease, change, next, with)) {
           next = with;
           slot = channel.inFlight.slots.nextFree(slot + 1);
           changes.add(change);
@@ -233,7 +233,7 @@ final class ChannelVersions {
             "not the neighbour's removal");
         ChannelVersion with = lease.movement(channel, change).applyTo(next);
         Refusal.NO_CAPACITY.unless(
-            isAffordable(channel, next, with), "a balance would be negative");
+            isAffordable(channel, lease, change, next, with), "it would lock too much");
         next = with;
       } catch (Refused refused) {
         objections.add(new Objection(i, refused.code()));
@@ -307,13 +307,14 @@ final class ChannelVersions {
         root);
   }
 
-  /** A lone withdrawal may have left a balance negative, and no change may make that worse. */
+  /** Every change that this party signs passes here. A lone withdrawal may have left a balance negative, and no change may make that worse. */
   private static boolean isAffordable(
-      ChannelState channel, ChannelVersion before, ChannelVersion version) {
+      ChannelState channel, ProxyFacts lease, Change change, ChannelVersion before, ChannelVersion version) {
     Amounts was = channel.free(before);
     return channel
         .free(version)
-        .covers(new Amounts(Math.min(0, was.first()), Math.min(0, was.second())));
+        .covers(new Amounts(Math.min(0, was.first()), Math.min(0, was.second())))
+ && (!change.locks() || lease.mayLock(channel, change.proxy()));
   }
 
   private static boolean isRemoval(

@@ -45,6 +45,10 @@ final class FundingState extends Stored.Part implements Writable {
     return new FundingState(in.choice(Mode.values()), in.count(), in.cents());
   }
 
+  Mode mode() {
+    return mode;
+  }
+
   boolean is(Mode one) {
     return mode == one;
   }

@@ -15,17 +15,10 @@ import org.keelrow.protocol.party.core.PartyState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.DepositWanted;
 
-/**
- * Moves money between the ledger account and open channels, as the policy says. A channel follows
- * its neighbour's own marks if there are any. Otherwise it is matched, or follows the usual marks,
- * or is refilled. See journal/funding-policy.md.
- */
+/** Moves money between the ledger account and open channels, towards each {@link ChannelTarget}. */
 final class Rebalancer {
   /** The owner's own requests to the ledger keep the other half of the places. */
   private static final int MOST_UNDER_WAY = 128;
-
-  /** A match of less than so many claims' fees and bonds is not worth defending. */
-  private static final int LEAST_MATCH_IN_CLAIMS = 20;
 
   /** What a channel lacks of its target, or if negative has too much. */
   private record Need(ChannelState channel, long cents, long target, boolean matched) {
@@ -158,13 +151,11 @@ final class Rebalancer {
         c.channels.inMemory().stream()
             .filter(channel -> isMatched(c, channel) && !channel.status().closed())
             .toList();
-    long tied =
-        tiedUpIn(all)
-            + all.stream()
-                .mapToLong(
-                    channel ->
-                        Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel)))
-                .sum();
+    long tied = 0;
+    for (ChannelState channel : all) {
+      tied += FundingFacts.moneyIn(c, channel).own();
+      tied += Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel));
+    }
     double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;
     long left = (long) (share * (Math.max(0, c.port.spareFunds()) + tied)) - tied;
     long lacking =
@@ -175,7 +166,7 @@ final class Rebalancer {
     for (Need need :
         needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
       long cents = Math.min(need.cents, left);
-      if (cents < leastMatch(c) || !deposit(c, need.channel, requestId(need.channel), cents)) {
+      if (cents < FundingFacts.leastMatch(c) || !deposit(c, need.channel, requestId(need.channel), cents)) {
         return;
       }
       left -= cents;
@@ -186,7 +177,7 @@ final class Rebalancer {
     long wanted = cents - matched.stream().mapToLong(ChannelState::withdrawing).sum();
     List<ChannelState> unused =
         matched.stream()
-            .filter(channel -> isUnused(c, channel) && isAtRest(channel))
+            .filter(channel -> isUnused(c, channel) && FundingFacts.isAtRest(channel))
             .sorted(Comparator.comparingLong(channel -> channel.funding.since()))
             .toList();
     for (ChannelState channel : unused) {
@@ -199,91 +190,8 @@ final class Rebalancer {
   }
 
   private static Need needOf(ChannelContext c, ChannelState channel) {
-    Policy.Rebalancing policy = c.policy().rebalancing();
-    if (!isAtRest(channel)) {
-      return new Need(channel, 0, 0, false);
-    } else if (c.marksOf(channel.peer()) instanceof Policy.Marks marks) {
-      return byMarks(channel, marks.low(), marks.high());
-    } else if (channel.funding.is(Mode.MATCHED)) {
-      return byMatching(c, channel);
-    } else if (channel.funding.is(Mode.UNMATCHED)) {
-      return new Need(channel, 0, 0, false);
-    } else if (channel.funding.is(Mode.ANSWERED)
-        || (channel.funding.is(Mode.REFILLING) && policy.high() == 0)) {
-      // What the old channel's leases held comes back bit by bit, but not after a whole term.
-      boolean due =
-          c.height() < channel.funding.since() + c.params.lease()
-              && Reopening.isAllowed(c, channel.peer());
-      long total = channel.funding.refillTo();
-      return new Need(channel, due ? Math.max(0, total - deposited(channel)) : 0, total, false);
-    } else if (channel.funding.is(Mode.REFILLING)) {
-      Need need = byMarks(channel, policy.low(), policy.high());
-      long underCap = Math.max(0, c.policy().lending().capFor(channel.peer()) - ownIn(channel));
-      return new Need(channel, Math.min(need.cents, underCap), need.target, false);
-    } else if (c.isChosen(channel.status())) {
-      return byMarks(channel, policy.low(), policy.high());
-    }
-    return new Need(channel, 0, 0, false);
-  }
-
-  private static Need byMarks(ChannelState channel, long low, long high) {
-    long free = high == 0 ? 0 : channel.leastFree(channel.side);
-    long middle = (low + high) / 2;
-    return new Need(channel, free < low || free > high ? middle - free : 0, middle, false);
-  }
-
-  private static Need byMatching(ChannelContext c, ChannelState channel) {
-    long free = channel.leastFree(channel.side);
-    // Its net deposit stands in for what the neighbour has locked, as far as anything is.
-    long theirs =
-        Math.min(
-            Math.max(net(channel, channel.side.other()), channel.leastFree(channel.side.other())),
-            channel.status().holds() - free);
-    long limit =
-        Math.min(
-            c.policy().rebalancing().matchLimit(), c.policy().lending().capFor(channel.peer()));
-    // Paths prefer channels that both hubs have funded, so only the owner funds one with a hub.
-    long target = c.directory.offer(channel.peer()) == null ? Math.clamp(theirs, 0, limit) : 0;
-    if (free > 2 * target && free - target >= leastMatch(c) && deposited(channel) > 0) {
-      return new Need(channel, target - free, target, true);
-    }
-    long lacking = target - Math.max(free, tiedUpIn(channel));
-    boolean lends = hasAnOffer(c) && !c.policy().lending().draining();
-    return new Need(
-        channel,
-        lends && lacking >= Math.max(leastMatch(c), target / 10) ? lacking : 0,
-        target,
-        true);
-  }
-
-  /** What this party has put in, as far as it can still be there. */
-  private static long tiedUpIn(ChannelState channel) {
-    return Math.clamp(net(channel, channel.side), 0, notTheirs(channel));
-  }
-
-  /**
-   * A match that one neighbour has won comes back in the loser's channel. It is this party's there
-   * once the loser has paid, and until then shows only in the sum of the deposits.
-   */
-  private static long tiedUpIn(List<ChannelState> channels) {
-    long putIn = channels.stream().mapToLong(channel -> net(channel, channel.side)).sum();
-    return Math.clamp(
-        putIn,
-        channels.stream().mapToLong(Rebalancer::ownIn).sum(),
-        channels.stream().mapToLong(Rebalancer::notTheirs).sum());
-  }
-
-  /** What this party has in it, free or lent. */
-  private static long ownIn(ChannelState channel) {
-    long own =
-        channel.ownFree()
-            + channel.withdrawing()
-            + channel.counted.version().locked().of(channel.side);
-    return Math.clamp(own, 0, notTheirs(channel));
-  }
-
-  private static long notTheirs(ChannelState channel) {
-    return Math.max(0, channel.status().holds() - channel.leastFree(channel.side.other()));
+    ChannelTarget target = FundingFacts.targetOf(c, channel);
+    return new Need(channel, target.lacks(), target.cents(), isMatched(c, channel));
   }
 
   private static boolean hasAnOffer(ChannelContext c) {
@@ -292,10 +200,6 @@ final class Rebalancer {
 
   private static boolean isUnused(ChannelContext c, ChannelState channel) {
     return channel.proxies() == 0 && c.height() >= channel.funding.since() + c.params.lease();
-  }
-
-  private static boolean isAtRest(ChannelState channel) {
-    return channel.isUsable() && channel.withdrawals.own() == null && channel.advances.isEmpty();
   }
 
   /** Says whether the account could make any. */
@@ -325,15 +229,7 @@ final class Rebalancer {
     return totals;
   }
 
-  private static long leastMatch(ChannelContext c) {
-    return Math.max(1, LEAST_MATCH_IN_CLAIMS * (c.params.fee() + c.params.bond()));
-  }
-
   private static long deposited(ChannelState channel) {
     return channel.status().deposited().of(channel.side);
-  }
-
-  static long net(ChannelState channel, Side side) {
-    return channel.status().deposited().of(side) - channel.status().withdrawn().of(side);
   }
 }

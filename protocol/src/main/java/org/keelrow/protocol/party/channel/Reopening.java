@@ -134,12 +134,7 @@ final class Reopening {
 
   /** What this party's policy would have in a channel that replaces this one. */
   private static long stakeFor(ChannelContext c, ChannelState old) {
-    Policy.Rebalancing usual = c.policy().rebalancing();
-    if (c.marksOf(old.peer()) instanceof Policy.Marks marks) {
-      return (marks.low() + marks.high()) / 2;
-    }
-    long stake = usual.high() > 0 ? (usual.low() + usual.high()) / 2 : stakeIn(old, old.side);
-    return Math.min(stake, c.policy().lending().capFor(old.peer()));
+    return FundingFacts.termsFor(c, old.peer()).inPlaceOf(stakeIn(old, old.side));
   }
 
   /** A side that has taken out its winnings has more there than its net deposit says. */
@@ -147,7 +142,7 @@ final class Reopening {
     Status.Channel status = old.status();
     long free = old.counted.version().free(status.deposited(), status.withdrawn()).of(side);
     return Math.clamp(
-        Math.max(Rebalancer.net(old, side), free),
+        Math.max(FundingFacts.net(old, side), free),
         0,
         Math.min(status.deposited().of(side), In.MAX_CENTS));
   }

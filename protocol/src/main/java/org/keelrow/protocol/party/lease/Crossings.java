@@ -13,12 +13,16 @@ final class Crossings {
   /** By channel, the leases in which the neighbour is a hub too. */
   private final Int2LongMap betweenHubs = new Int2LongOpenHashMap(0);
 
+  private final Int2LongMap gainsByChannel = new Int2LongOpenHashMap(0);
+
   /** Only for a hub's lease. */
   void add(LeaseState lease, int sign) {
     for (int hop : lease.hops()) {
       if (lease.inFlight.counted.crosses(hop)) {
         int place = hop < lease.position ? hop : hop + 1;
         Counts.sum(totalByNeighbour, lease.partyAt(place), sign * lease.terms.total());
+        long gain = lease.inFlight.counted.gains().of(lease.sideOn(hop).other());
+        Counts.sum(gainsByChannel, lease.terms.channels().get(hop), sign * gain);
         if (place >= 1 && place <= lease.terms.hubs()) {
           Counts.sum(betweenHubs, lease.terms.channels().get(hop), sign);
         }
@@ -29,6 +33,10 @@ final class Crossings {
   /** Over all its channels with that neighbour, the closed ones too. */
   long totalWith(int neighbour) {
     return totalByNeighbour.getOrDefault(neighbour, 0L);
+  }
+
+  long gainsDueIn(int channel) {
+    return gainsByChannel.get(channel);
   }
 
   Set<Integer> channelsBetweenHubs() {

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.LeaseView;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.doc.Verdict;
  * @param hops a bit for each hop whose channel carries it, or is about to
  * @param reserveLacking what a first end with a short mandate has asked its owner to deposit
  * @param coversNoFee whether a hub's interest by the end of the term would not pay for a hand-off
+ * @param gains after a verdict, by how much its left and right proxy pay it more than it locked
  */
 record Exposure(
     LeaseView.Stage stage,
@@ -29,9 +31,10 @@ record Exposure(
     int potBonds,
     int hops,
     boolean coversNoFee,
-    long reserveLacking) {
+    long reserveLacking,
+    Amounts gains) {
   static final Exposure NONE =
-      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0);
+      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0, Amounts.NONE);
 
   private static final int EVERY_HOP = -1;
 
@@ -58,7 +61,7 @@ record Exposure(
         0,
         hops,
         coversNoFee,
-        reserveLacking);
+        reserveLacking, Amounts.NONE);
   }
 
   static Exposure of(LeaseState lease, Params params) {
@@ -102,7 +105,7 @@ record Exposure(
           0,
           EVERY_HOP,
           coversNoFee,
-          0);
+          0, Amounts.NONE);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -126,11 +129,15 @@ record Exposure(
     long owed = 0;
     long withInterest = 0;
     int hops = 0;
+    Amounts gains = Amounts.NONE;
     for (int hop : lease.hops()) {
       Proxy proxy = lease.proxy(hop);
       if (proxy != null) {
         hops |= 1 << hop;
-        withInterest += proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop));
+        long pays = ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+        long gain = pays - ProxyMoney.lockedIn(proxy, lease, hop, null);
+        gains = gains.plus(Amounts.seenBy(lease.sideOn(hop), 0, gain));
+        withInterest += pays;
         owed += lease.principalDue(hop, verdict);
       }
     }
@@ -141,7 +148,7 @@ record Exposure(
             : 0;
     if (hops != 0) {
       return new Exposure(
-          LeaseView.Stage.RECOVERING, owed, withInterest - owed, 0, false, inPot, hops, false, 0);
+          LeaseView.Stage.RECOVERING, owed, 0, withInterest - owed, 0, false, true, inPot, 0, 0, hops, false, 0, gains);
     }
     return unpaidEnd
         ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false, 0)
@@ -163,6 +170,6 @@ record Exposure(
         own ? 1 : 0,
         hops,
         coversNoFee,
-        reserveLacking);
+        reserveLacking, gains);
   }
 }

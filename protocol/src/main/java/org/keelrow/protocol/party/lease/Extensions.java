@@ -17,9 +17,6 @@ import org.keelrow.protocol.rules.Refusal;
  * the held term with a later deadline.
  */
 final class Extensions {
-  /** The most of a lease's total that a hub puts up for the interest of later hubs. */
-  private static final double MOST_RESERVE = 0.055;
-
   private Extensions() {}
 
   /** When the first hub leads. It leaves the first end time to renew. */
@@ -91,8 +88,7 @@ final class Extensions {
   static boolean needsTooMuch(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     Proxy right = lease.isHub() && draft.mandated() ? lease.proxy(lease.position) : null;
     return right != null
-        && LeaseInterest.reserveFor(lease.terms, draft, lease.position, c.params) - right.paid()
-            > Math.max(right.reserve(), Math.ceil(MOST_RESERVE * lease.terms.total()));
+        && !LockGate.mayReserve(c, lease, LeaseInterest.reserveFor(lease.terms, draft, lease.position, c.params) - right.paid());
   }
 
   /** Whether it is this hub's new rate that keeps the lease from going on without its first end. */

@@ -47,10 +47,7 @@ final class LeaseChecks {
         throw Refusal.INVALID.because("a hop names the wrong channel");
       }
       Refusal.DISPUTED.unless(channel.isUsable(), "a channel is closing");
-      Amounts locks =
-          new Proxy(lease.address, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params), 0)
-              .locks(terms);
-
+      Amounts locks = firstProxy(c, lease, draft, hop).locks(terms);
       Refusal.NO_CAPACITY.unless(
           channel
               .freeNow()
@@ -64,12 +61,12 @@ final class LeaseChecks {
                 .map(c.directory::channel)
                 .allMatch(channel -> channel != null && channel.isUsable()),
         "a channel of the path is closing");
-    Refusal.INSUFFICIENT_FUNDS.unless(
-        c.totals.reserve.hasRoomFor(c, lease, 0),
-        "the ledger account could not pay for leaving another lease alone");
     if (lease.isHub()) {
       admitAsHub(c, lease, draft);
-    } else if (lease.isLast()) {
+      return;
+    }
+    passTheGate(c, lease, draft);
+    if (lease.isLast()) {
       // It would not know of a fast hand-off from before it had the lease. Hubs stop sooner.
       Refusal.EXPIRED.unless(
           c.height() <= c.params.lastJoin(terms.armBy()), "it came too late to arm in time");
@@ -261,6 +258,17 @@ final class LeaseChecks {
     return !draft.mandated() || c.directory.edition().hasMandates();
   }
 
+  private static Proxy firstProxy(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active draft, int hop) {
+    return new Proxy(lease.address, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params), 0);
+  }
+
+  private static void passTheGate(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
+    for (int hop : lease.hops()) {
+      LockGate.require(c, lease, hop, firstProxy(c, lease, draft, hop));
+    }
+  }
+
   private static void admitAsHub(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     long total = lease.terms.total();
     Profile.Offer offer = c.offers.of(c.account);
@@ -269,15 +277,7 @@ final class LeaseChecks {
         offer != null && offer.lends(total) && !lending.draining(), "not lending this");
     Refusal.RATE_TOO_LOW.unless(paysEnough(c, lease, draft), "the rate is below the offer");
     Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
-    Refusal.NO_CAPACITY.unless(
-        c.totals.committed() + total <= lending.budget(), "over the capital budget");
-    for (int hop : lease.hops()) {
-      int neighbour = c.channelOf(lease, hop).peer();
-      Refusal.NO_CAPACITY.unless(
-          c.totals.crossings.totalWith(neighbour) + total <= lending.capFor(neighbour),
-          "over a neighbour's cap");
-    }
-
+    passTheGate(c, lease, draft);
     Refusal.OVERLOADED.unless(
         c.height() <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
     // Hand-offs start by the last quarter of a term at the latest.

@@ -349,6 +349,10 @@ public final class LeaseMachine extends Machine<LeaseState> {
     return c.totals.reserve.toFund(channel);
   }
 
+  public long gainsDueIn(int channel) {
+    return c.totals.crossings.gainsDueIn(channel);
+  }
+
   /** Those that carry a lease in which both their parties are hubs. */
   public Set<Integer> channelsBetweenHubs() {
     return c.totals.crossings.channelsBetweenHubs();

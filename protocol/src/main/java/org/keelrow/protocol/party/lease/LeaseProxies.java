@@ -128,6 +128,14 @@ final class LeaseProxies {
               && change.proxy().paid() >= placed.proxy().paid(),
           "interest is only ever added");
     }
+
+    // The neighbour can withdraw alone all that the last version left free, until this one counts.
+    long backed =
+        placed == null
+            ? 0
+            : channel.neighbourIsInDebt() ? placed.proxy().paid() : placed.proxy().funded();
+    Refusal.NOT_READY.unless(
+        change.proxy().paid() <= backed, "interest is paid only from a reserve that is in place");
   }
 
   private static void checkRemoval(LeaseContext c, LeaseState lease, int hop, Change change) {

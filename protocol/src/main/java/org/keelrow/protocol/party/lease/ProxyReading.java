@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.rules.Refused;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
@@ -38,6 +39,16 @@ record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
   @Override
   public void check(ChannelFacts channel, Change change) {
     LeaseProxies.check(c, lease, channel, change);
+  }
+
+  @Override
+  public boolean mayLock(ChannelFacts channel, Proxy proxy) {
+    try {
+      LockGate.require(c, lease, lease.hopIn(channel.id()), proxy);
+      return true;
+    } catch (Refused overABound) {
+      return false;
+    }
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface ChannelPort {
   /** Those that carry a lease in which both their parties are hubs. */
   Set<Integer> channelsBetweenHubs();
 
+  /** How much more a hub's ended leases will pay it in a channel than they have locked of its. */
+  long gainsDueIn(int channel);
+
   /** What the ledger account has for deposits that its owner has not asked for. */
   long spareFunds();
 

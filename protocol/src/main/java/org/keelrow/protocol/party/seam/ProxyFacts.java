@@ -25,6 +25,9 @@ public interface ProxyFacts {
   /** Rules 2 and 4: refuses a neighbour's change unless this party is content with it. */
   void check(ChannelFacts channel, Change change);
 
+  /** Whether the fee reserve, the owner's limits and the bound on interest allow that proxy. */
+  boolean mayLock(ChannelFacts channel, Proxy proxy);
+
   Movement movement(ChannelFacts channel, Change change);
 
   /** What such a proxy pays each side of the channel. The ledger must have the verdict. */
