@@ -13,5 +13,6 @@ and the proxy still brings real money. The simulator believed the report, stoppe
 **Tests.** In `LoneWithdrawalsTest`: `moneyThatHasBeenWithdrawnAloneIsNotLockedAgainByAClaim` and
 `aProxyIsLockedAgainOnceACloseHasTakenTheWithdrawalFromTheFreeBalance`.
 
-**What is left.** If the debt is only a part of what was withdrawn, all of those proxies are listed as `WITHDRAWN` until payouts have cleared it. The
-locks then fall short of the totals, for as long as the ledger takes to pay.
+**The rest.** If the debt was only a part of what had been withdrawn, the locks still fell short of the totals until the ledger had paid. The report now lists the
+difference as a lock of the channel, since no one lease owes it. `thePartOfAWithdrawalThatACloseTookFromTheFreeBalanceIsStillDue` checks that sum against
+the totals, and against what then arrives. While such a debt lasts, the first page of `money` reads every lease once more for that channel.

@@ -13,7 +13,11 @@ withdrawn alone from such a channel goes back only as a match.
 loser was slow to pay still freed the share. So did a loser that slept, since the hub withdrew its debt alone, matched others with that, and then put it back as well.
 Either took $2,994 or more of a share of $2,000 in the simulator.
 
-**Tests.** In `FundingPolicyTest`: `aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare`, `norDoesOneWhoseWinnerLeavesBeforeTheLoserHasPaid` and
+The new random schedules then found a third way. A match stopped counting as soon as its channel was claimed by a cheat or the owner, or was replaced, though
+the money was there for a window more. It now counts until it is back. In 8 of 3,000 schedules a hand-off still freed the share for a block, because the channel
+heard of the pot before the lease did. So what pots have drawn counts for a window more.
+
+**Tests.** In `FundingPolicyTest`: `aMatchCountsUntilItsChannelHasClosed`, `aMatchThatOneNewcomerWinsFromAnotherDoesNotFreeTheShare`, `norDoesOneWhoseWinnerLeavesBeforeTheLoserHasPaid` and
 `whatWasWithdrawnAloneFromANewcomerIsNotPutBackBeyondTheShare`. `FundingSchedulesTest` checks the share at each deposit of random schedules.
 
 **Cost.** Interest and repayments that lie in matched channels now use up the share, until the hub takes them out.

@@ -253,6 +253,28 @@ class FundingPolicyTest {
     scene.audit();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMatchCountsUntilItsChannelHasClosed(boolean byTheOwner) {
+    long spare = world.chain.balance(HUB).free();
+    set(new Policy.Rebalancing(0, 0, List.of(), DEPOSIT, DEPOSIT * 1_000_000 / spare, true));
+    int first = strangerOpens(DEPOSIT);
+    int stranger = world.plan.outsider();
+    if (byTheOwner) {
+      scene.clients.ask(HUB, new Command.CloseChannel(first, ""));
+    } else {
+      world.chain.submitNow(stranger, new Item.ClaimChannel(first, null));
+    }
+    world.run(1);
+    world.chain.submitNow(stranger, new Item.OpenChannel(HUB, 99, DEPOSIT));
+    world.run(WINDOW - 1);
+
+    assertThat(world.chain.channel(first).closed()).isFalse();
+    assertThat(ofTheHub(first + 1)).isZero();
+    world.run(WINDOW);
+    assertThat(ofTheHub(first + 1)).isPositive();
+  }
+
   @Test
   void aCapThatIsLoweredAfterAnOfferStillStopsItsProxy() {
     world.wires.gates.add(letter -> !(letter.message() instanceof ChannelMessage.Propose));

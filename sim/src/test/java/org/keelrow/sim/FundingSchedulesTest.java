@@ -21,6 +21,11 @@ class FundingSchedulesTest {
     assertThat(refills).hasValueGreaterThan(SEEDS / 20);
   }
 
+  @Test
+  void aHandOffFromAMatchedChannelDoesNotFreeTheShare() {
+    assertThat(Stream.of(338L, 1570L, 2906L).flatMap(this::failureOf)).isEmpty();
+  }
+
   private Stream<String> failureOf(long seed) {
     Schedule schedule = new Schedule(Plan.of(seed), null);
     World world = schedule.world;

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Summary;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -157,6 +158,30 @@ class LoneWithdrawalsTest {
     assertThat(channel().closed()).isTrue();
     LeaseView shown = world.host(HUB).leases().getFirst();
     assertThat(shown.locked() - shown.withdrawn()).isEqualTo(withdrawnAlone());
+  }
+
+  @Test
+  void thePartOfAWithdrawalThatACloseTookFromTheFreeBalanceIsStillDue() {
+    Hash lease = lend();
+    scene.done(scene.clients.ask(HUB, new Command.Withdraw(id, view(HUB).free() - STAKE / 2)));
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(5 * WINDOW);
+    scene.done(scene.clients.ask(HUB, new Command.CloseChannel(id, "")));
+    world.chain.heldUp = sender -> sender == HUB;
+    world.run(WINDOW + 2);
+    long before = world.chain.balance(HUB).free();
+
+    assertThat(world.host(HUB).leases()).allMatch(shown -> shown.withdrawn() == shown.locked());
+    ChannelView.Due due = world.host(HUB).views().dueBeyondTheDebt(view(HUB));
+    Summary totals = scene.summary(HUB);
+    assertThat(due.cents())
+        .isEqualTo(STAKE / 2)
+        .isEqualTo(totals.recovering() + totals.reserved() + totals.owed());
+    world.chain.heldUp = _ -> false;
+    world.run(due.backBy() - world.height());
+    assertThat(world.chain.balance(HUB).free() - before).isEqualTo(due.cents() - 1);
+    assertThat(world.host(HUB).views().dueBeyondTheDebt(view(HUB)).cents()).isZero();
   }
 
   @Test

@@ -38,4 +38,12 @@ public record ChannelView(
     int proxies,
     int pendingVersions,
     boolean claiming,
-    String reason) {}
+    String reason) {
+
+  /** A sum, and the latest height at which it is back. */
+  public record Due(long cents, long backBy) {
+    public Due plus(Due other) {
+      return new Due(cents + other.cents, Math.max(backBy, other.backBy));
+    }
+  }
+}

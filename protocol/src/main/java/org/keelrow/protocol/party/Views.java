@@ -149,6 +149,28 @@ public final class Views {
         (_, value) -> visitor.test(ChannelRecord.view(account, value, store, leaseViews())));
   }
 
+  /**
+   * A close takes what was withdrawn alone from the free balance, and keeps only the rest from the
+   * proxies' payouts. This is what those proxies will still bring. It reads every lease, but only
+   * while the ledger has such a debt.
+   */
+  public ChannelView.Due dueBeyondTheDebt(ChannelView channel) {
+    long debt = channel.status().lone().debts().of(channel.side());
+    ChannelView.Due[] due = {new ChannelView.Due(-debt, 0)};
+    if (debt > 0 && channel.proxies() > 0) {
+      LeaseViews reader = leaseViews();
+      byte[] prefix = Records.prefix(account, Records.Kind.LEASE);
+      store.scan(
+          prefix,
+          prefix,
+          (key, value) -> {
+            due[0] = due[0].plus(reader.withdrawnFrom(channel.status().id(), Records.address(key), value));
+            return true;
+          });
+    }
+    return due[0];
+  }
+
   public void leases(Hash from, Predicate<LeaseView> visitor) {
     LeaseViews reader = leaseViews();
     scan(

@@ -108,6 +108,13 @@ public final class MoneyReport {
               .setWaitingFor("its dispute window to end"),
           status.window().end());
     }
+    ChannelView.Due rest = views.dueBeyondTheDebt(view);
+    add(
+        lock(Lock.Kind.CHANNEL, rest.cents())
+            .setId(id)
+            .setWhy(why)
+            .setWaitingFor("the ledger to pay out the proxies that were withdrawn alone"),
+        rest.backBy());
     add(
         lock(Lock.Kind.CHANNEL, view.owed())
             .setId(id)

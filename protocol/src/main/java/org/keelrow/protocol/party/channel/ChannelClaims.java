@@ -55,7 +55,7 @@ final class ChannelClaims {
       if (wasOpen) {
         tellOfClaim(c, channel, describeClaim(c, channel));
         if (showsARevokedVersion(channel)) {
-          channel.funding.become(FundingState.Mode.FINISHED, c.height());
+          channel.funding.finish(c.height());
         }
       }
       c.reopening.note(c, channel);
@@ -69,7 +69,7 @@ final class ChannelClaims {
           channel,
           "the neighbour asked to withdraw alone by the stale version " + status.shown());
     }
-    if (status.hasCaught(channel.peer()) && !channel.funding.is(FundingState.Mode.FINISHED)) {
+    if (status.hasCaught(channel.peer()) && !channel.funding.isFinished()) {
       leaveACheat(c, channel, CAUGHT);
     }
     if (status.closed() && !before.closed()) {
@@ -98,7 +98,7 @@ final class ChannelClaims {
   /** The same because the neighbour has cheated, so that none follows it. */
   static void leaveACheat(ChannelContext c, ChannelState channel, String reason) {
     claim(c, channel, reason);
-    channel.funding.become(FundingState.Mode.FINISHED, c.height());
+    channel.funding.finish(c.height());
   }
 
   /** Repeats a claim or an answer that the ledger does not show yet. */

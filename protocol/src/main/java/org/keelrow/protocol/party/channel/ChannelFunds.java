@@ -101,6 +101,7 @@ final class ChannelFunds {
   static void recordChanges(ChannelContext c, ChannelState channel, Status.Channel before) {
     long deposited = channel.status().deposited().minus(before.deposited()).of(channel.side);
     long withdrawn = channel.status().withdrawn().minus(before.withdrawn()).of(channel.side);
+    Rebalancer.onStatus(c, channel, before);
     if (deposited > 0) {
       c.journal.money(Event.Kind.DEPOSITED, Hash.ZERO, channel.id(), deposited, 0, deposited, "");
       ChannelAdvances.onDeposited(c, channel, deposited);

@@ -32,6 +32,11 @@ final class ChannelInFlight {
   /** Until this height the policy begins no withdrawal, since its last one expired. */
   long policyYieldsUntil;
 
+  /** What pots have drawn from it with no window's pause between them, and when the last did. */
+  long drawnLately;
+
+  long drawnAt;
+
   /** No claim or answer is repeated before this height. */
   long repeatAt;
 

@@ -184,9 +184,7 @@ public final class ChannelMachine {
     if (channel.isUsable()) {
       ChannelFunds.requireFunds(c, c.params.fee() + c.params.bond(), "the fee and bond of a claim");
     }
-    if (!channel.funding.is(FundingState.Mode.FINISHED)) {
-      channel.funding.become(FundingState.Mode.CLOSED_BY_OWNER, c.height());
-    }
+    channel.funding.closeByOwner(c.height());
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
     if (!channel.status().isUsable()) {

@@ -57,7 +57,7 @@ record ChannelTarget(long cents, long lacks) {
       case MATCHED -> byMatching(terms, money).adding(underCap);
       case ANSWERED -> byRefilling(terms, money).adding(underCap);
       case REFILLING -> (terms.usual.high() > 0 ? usual : byRefilling(terms, money)).adding(underCap);
-      case UNMATCHED -> NONE;
+      case UNMATCHED, MATCH_FINISHED -> NONE;
       case BY_OWNER, LEFT, CLOSED_BY_OWNER, FINISHED -> usual;
     };
   }

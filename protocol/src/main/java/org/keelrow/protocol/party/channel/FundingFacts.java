@@ -37,10 +37,9 @@ final class FundingFacts {
     Status.Channel status = channel.status();
     long free = channel.leastFree(channel.side);
     long theirFree = channel.leastFree(channel.side.other());
-    long notTheirs = Math.max(0, status.holds() - theirFree);
+    long notTheirs = Math.max(0, status.holds() - (status.closed() ? 0 : theirFree));
     long own =
-        channel.ownFree()
-            + channel.withdrawing()
+        (status.closed() ? 0 : channel.ownFree() + channel.withdrawing())
             + channel.counted.version().locked().of(channel.side)
             + c.port.gainsDueIn(channel.id());
     // Its net deposit stands in for what the neighbour has locked, as far as anything is.

@@ -24,7 +24,9 @@ final class FundingState extends Stored.Part implements Writable {
     /** The owner has withdrawn from a match, which is no reason to fund it by the usual marks. */
     UNMATCHED,
     /** As {@link #REFILLING}, but the neighbour brought too little for the usual marks to apply. */
-    ANSWERED
+    ANSWERED,
+    /** As {@link #FINISHED}, but what is still in it counts as a match. */
+    MATCH_FINISHED
   }
 
   private Mode mode;
@@ -51,6 +53,23 @@ final class FundingState extends Stored.Part implements Writable {
 
   boolean is(Mode one) {
     return mode == one;
+  }
+
+  boolean isFinished() {
+    return mode == Mode.FINISHED || mode == Mode.MATCH_FINISHED;
+  }
+
+  void finish(long height) {
+    if (!isFinished()) {
+      become(mode == Mode.MATCHED ? Mode.MATCH_FINISHED : Mode.FINISHED, height);
+    }
+  }
+
+  /** A match stays one until it is back, and is not opened again in any case. */
+  void closeByOwner(long height) {
+    if (!isFinished() && mode != Mode.MATCHED) {
+      become(Mode.CLOSED_BY_OWNER, height);
+    }
   }
 
   /** Whether a newcomer opened it, and the owner has never chosen to fund it. */

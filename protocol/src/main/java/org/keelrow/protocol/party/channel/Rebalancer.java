@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.channel;
 
+import org.keelrow.protocol.chain.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,6 +61,23 @@ final class Rebalancer {
 
   boolean isWaiting(ChannelContext c) {
     return !low.isEmpty() || !funded.isEmpty() || (awaitsOffer && hasAnOffer(c));
+  }
+
+  /** A channel hears of a pot before its lease says where the hub's part of that comes back. */
+  static void onStatus(ChannelContext c, ChannelState channel, Status.Channel before) {
+    long drawn = paidOutOf(channel.status()) - paidOutOf(before);
+    if (drawn > 0 && !channel.status().closed()) {
+      channel.inFlight.drawnLately = drawnLately(c, channel) + drawn;
+      channel.inFlight.drawnAt = c.height();
+    }
+  }
+
+  private static long paidOutOf(Status.Channel status) {
+    return status.deposited().total() - status.withdrawn().total() - status.holds();
+  }
+
+  private static long drawnLately(ChannelContext c, ChannelState channel) {
+    return c.height() < channel.inFlight.drawnAt + c.margins.window() ? Math.min(channel.inFlight.drawnLately, channel.counted.version().locked().of(channel.side)) : 0;
   }
 
   /** Withdraws at once. A deposit waits for {@link #atBlock}, where the channels compete. */
@@ -149,11 +167,12 @@ final class Rebalancer {
   private static void match(ChannelContext c, List<Need> needs, Map<Integer, Long> underWay) {
     List<ChannelState> all =
         c.channels.inMemory().stream()
-            .filter(channel -> isMatched(c, channel) && !channel.status().closed())
+            .filter(channel -> isMatched(c, channel) || channel.funding.is(Mode.MATCH_FINISHED))
+.filter(channel -> !channel.status().closed() || channel.proxies() > 0)
             .toList();
     long tied = 0;
     for (ChannelState channel : all) {
-      tied += FundingFacts.moneyIn(c, channel).own();
+      tied += FundingFacts.moneyIn(c, channel).own() + drawnLately(c, channel);
       tied += Math.max(0, underWay.getOrDefault(channel.id(), 0L) - deposited(channel));
     }
     double share = c.policy().rebalancing().matchSharePpm() / (double) Policy.Rebalancing.WHOLE_PPM;

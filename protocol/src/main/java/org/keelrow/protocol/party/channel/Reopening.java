@@ -43,7 +43,7 @@ final class Reopening {
   /** Decides how a channel is to be funded, when this party first sees it. */
   void onNew(ChannelContext c, ChannelState channel, Status.Channel status) {
     ChannelState old = lost.get(channel.peer());
-    boolean follows = old != null && old.id() < channel.id() && !old.funding.is(Mode.FINISHED);
+    boolean follows = old != null && old.id() < channel.id() && !old.funding.isFinished();
     long refill = old != null && follows ? refillOf(c, old, status) : 0;
     long brought = status.deposited().first();
     // A neighbour that comes back with much less than it had gets no more than it brings.
@@ -58,7 +58,7 @@ final class Reopening {
       channel.funding.become(Mode.MATCHED, c.height());
     }
     if (old != null && follows) {
-      old.funding.become(Mode.FINISHED, c.height());
+      old.funding.finish(c.height());
     }
   }
 
@@ -77,7 +77,7 @@ final class Reopening {
     lost.values()
         .removeIf(
             old ->
-                old.funding.is(Mode.FINISHED)
+                old.funding.isFinished()
                     || c.height() > old.claimedAt() + (long) TERMS_TO_WAIT * c.params.lease());
     List<ChannelState> awaited = lost.values().stream().filter(old -> isAwaited(c, old)).toList();
     int window = c.margins.window();

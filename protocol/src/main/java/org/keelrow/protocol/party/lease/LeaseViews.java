@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.command.ChannelView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntFunction;
@@ -76,6 +77,25 @@ public final class LeaseViews implements SavedProxies {
     return lease == null ? 0 : backBy(lease) + (lease.isHub() ? margins.retention() : 0);
   }
 
+  /** What a lease's view gives as withdrawn from one channel, and when the ledger will have paid it. */
+  public ChannelView.Due withdrawnFrom(int id, Hash address, byte[] record) {
+    LeaseState lease = read(address, record);
+    long cents = lease == null || lease.hopIn(id) < 0 ? 0 : withdrawnOn(lease, lease.hopIn(id));
+    return new ChannelView.Due(cents, lease == null || cents == 0 ? 0 : backBy(lease));
+  }
+
+  private long withdrawnOn(LeaseState lease, int hop) {
+    long locked = lockedOn(lease, hop);
+    return locked > 0 && Arrears.isWithdrawn(channel(lease.terms.channels().get(hop)), lease, hop) ? locked : 0;
+  }
+
+  private long lockedOn(LeaseState lease, int hop) {
+    return lease.proxy(hop) instanceof Proxy proxy
+            && !WriteOffs.hasComeBack(channel(lease.terms.channels().get(hop)), lease, hop)
+        ? ProxyMoney.lockedIn(proxy, lease, hop, Grounds.likelyVerdict(lease, params))
+        : 0;
+  }
+
   private Uptime uptime() {
     if (uptime == null) {
       uptime = PartyState.load(store, account).uptime;
@@ -122,15 +142,10 @@ public final class LeaseViews implements SavedProxies {
     long locked = 0;
     long withdrawn = 0;
     for (int hop : lease.hops()) {
-      Proxy proxy = lease.proxy(hop);
-      if (proxy != null
-          && !WriteOffs.hasComeBack(channel(lease.terms.channels().get(hop)), lease, hop)) {
-        long own = ProxyMoney.lockedIn(proxy, lease, hop, verdict);
-        locked += own;
-        withdrawn +=
-            Arrears.isWithdrawn(channel(lease.terms.channels().get(hop)), lease, hop) ? own : 0;
-      }
+      locked += lockedOn(lease, hop);
+      withdrawn += withdrawnOn(lease, hop);
     }
+
     LeaseView.Stage stage = lease.inFlight.counted.stage();
     boolean advanced = locked > 0 && withdrawn == locked;
     return new LeaseView(
