@@ -31,9 +31,15 @@ final class Callers {
     this.tally = tally;
   }
 
-  /** Updates may wait for an end that is off, so they leave room for the commands that end that. */
+  /**
+   * Updates may wait for an end that is off, so they leave room for the commands that end that.
+   * Marks come in floods, so they also leave room for other updates.
+   */
   static int mostFor(Command command) {
-    return command.asGiven() instanceof Command.Update ? MOST : MOST + RESERVE;
+    if (command.asGiven() instanceof Command.Update update) {
+      return update.ageBy() == Command.Update.AgeBy.NOT_A_MARK ? MOST + RESERVE : MOST;
+    }
+    return MOST + 2 * RESERVE;
   }
 
   /** Counts a new command, or else refuses it and returns false. */

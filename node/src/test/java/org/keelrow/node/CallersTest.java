@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.Request;
+import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -45,6 +47,26 @@ class CallersTest {
     send(2, Callers.MOST / 2);
     send(1, 1, new Command.Freeze(Hash.ZERO));
     assertThat(replies).isEmpty();
+  }
+
+  @Test
+  void marksLeaveRoomForPaymentsAndThoseForSettlingAlone() {
+    Request.Builder request = Request.newBuilder();
+    request.getUpdateBuilder().getOperationBuilder().setMark(1);
+    send(1, Callers.MOST / 2, updateFor(request));
+    send(2, Callers.MOST / 2 + 1, updateFor(request));
+    assertThat(replies).hasSize(1);
+
+    request.getUpdateBuilder().getOperationBuilder().setPay(1);
+    send(1, 5_000, updateFor(request));
+    send(1, 1, new Command.Freeze(Hash.ZERO));
+    assertThat(replies).hasSize(1);
+    send(1, 1, updateFor(request));
+    assertThat(replies).hasSize(2).allMatch(CallersTest::isOverloaded);
+  }
+
+  private static Command updateFor(Request.Builder request) {
+    return new Command.Update(Hash.ZERO, Blob.EMPTY).aged(0, MarkAges.sourceOf(request.build()));
   }
 
   private void send(int account, int commands) {

@@ -10,11 +10,11 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.Change;
-import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.message.ChannelMessage;
 
 /** The bounds on what an honest hub locks, judged as each of its signatures leaves. */
 final class FundingAudit {
@@ -37,8 +37,12 @@ final class FundingAudit {
     world.wires.gates.add(this::onSent);
     world.chain.watchers.add(
         _ ->
-            world.chain.channels().forEach(
-                channel -> firstDeposits.putIfAbsent(channel.id(), channel.deposited().first())));
+            world
+                .chain
+                .channels()
+                .forEach(
+                    channel ->
+                        firstDeposits.putIfAbsent(channel.id(), channel.deposited().first())));
     world.chain.readers.add(
         submission -> {
           if (submission instanceof Tx tx && tx.sender() == hub.account) {
@@ -69,7 +73,10 @@ final class FundingAudit {
             .mapToLong(lease -> lease.terms().total())
             .sum();
     Check.HARM_BOUNDED.that(
-        hasAnotherPolicy() || lent <= hub.policy.lending().capFor(neighbour), "%s lends %d, over its cap", hub, lent);
+        hasAnotherPolicy() || lent <= hub.policy.lending().capFor(neighbour),
+        "%s lends %d, over its cap",
+        hub,
+        lent);
   }
 
   private static boolean crosses(LeaseView lease, int neighbour) {
@@ -155,7 +162,8 @@ final class FundingAudit {
                 switch (request.command) {
                   case Command.Deposit deposit ->
                       request.account == hub.account && deposit.channel() == channel;
-                  // Whoever has taken most of its money out can come back with little as no newcomer.
+                  // Whoever has taken most of its money out can come back with little as no
+                  // newcomer.
                   case Command.Withdraw withdraw -> withdraw.channel() == channel;
                   default -> false;
                 });

@@ -56,7 +56,8 @@ final class Newcomers {
   private void comeBack(int owner, int hub) {
     clients.ask(owner, new Command.CloseChannel(newest(owner, hub), ""));
     long closed = (world.window() + 3) * Clock.BLOCK;
-    world.clock.after(closed, () -> clients.ask(owner, new Command.OpenChannel(hub, FIRST_DEPOSIT)));
+    world.clock.after(
+        closed, () -> clients.ask(owner, new Command.OpenChannel(hub, FIRST_DEPOSIT)));
     long more = dice.between(20_000_00, 200_000_00);
     world.clock.after(
         closed + 3 * Clock.BLOCK,

@@ -100,7 +100,9 @@ public sealed interface Command {
       /** Its client, which may leave it out of a later try. */
       CLIENT,
       /** The first try that came with no age, which need not be the first of all. */
-      HOST
+      HOST,
+      /** Nowhere, since the update is known to be no mark. */
+      NOT_A_MARK
     }
 
     public Update(Hash contract, Blob operation) {

@@ -164,7 +164,9 @@ public final class Views {
           prefix,
           prefix,
           (key, value) -> {
-            due[0] = due[0].plus(reader.withdrawnFrom(channel.status().id(), Records.address(key), value));
+            due[0] =
+                due[0].plus(
+                    reader.withdrawnFrom(channel.status().id(), Records.address(key), value));
             return true;
           });
     }

@@ -44,6 +44,9 @@ public record MarkAges(Host host) {
 
   /** Where the age is from, if the request gives one. */
   public static AgeBy sourceOf(Request request) {
+    if (!mayBeMark(request)) {
+      return AgeBy.NOT_A_MARK;
+    }
     return RequestIds.ageMs(request.getRequestId()).isPresent() ? AgeBy.ID : AgeBy.CLIENT;
   }
 

@@ -241,8 +241,8 @@ final class ChannelAdvances {
 
   /**
    * Otherwise the neighbour would come back to a channel in which the hub cannot lend. The sum
-   * stays until it is in a block, or the account has nothing to spare and nothing under way. A match
-   * comes back only within the share.
+   * stays until it is in a block, or the account has nothing to spare and nothing under way. A
+   * match comes back only within the share.
    */
   private static void putBack(ChannelContext c, ChannelState channel) {
     long drawn = channel.advances.drawn();

@@ -5,8 +5,8 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.party.channel.FundingState.Mode;
 
 /**
- * What the policy wants a party to have in a channel. A channel follows its neighbour's own marks if
- * there are any. Otherwise it is matched, or refilled, or follows the usual marks. See
+ * What the policy wants a party to have in a channel. A channel follows its neighbour's own marks
+ * if there are any. Otherwise it is matched, or refilled, or follows the usual marks. See
  * journal/funding-policy.md.
  *
  * @param lacks what to deposit now, or if negative to withdraw
@@ -56,7 +56,8 @@ record ChannelTarget(long cents, long lacks) {
     return switch (mode) {
       case MATCHED -> byMatching(terms, money).adding(underCap);
       case ANSWERED -> byRefilling(terms, money).adding(underCap);
-      case REFILLING -> (terms.usual.high() > 0 ? usual : byRefilling(terms, money)).adding(underCap);
+      case REFILLING ->
+          (terms.usual.high() > 0 ? usual : byRefilling(terms, money)).adding(underCap);
       case UNMATCHED, MATCH_FINISHED -> NONE;
       case BY_OWNER, LEFT, CLOSED_BY_OWNER, FINISHED -> usual;
     };

@@ -307,14 +307,21 @@ final class ChannelVersions {
         root);
   }
 
-  /** Every change that this party signs passes here. A lone withdrawal may have left a balance negative, and no change may make that worse. */
+  /**
+   * Every change that this party signs passes here. A lone withdrawal may have left a balance
+   * negative, and no change may make that worse.
+   */
   private static boolean isAffordable(
-      ChannelState channel, ProxyFacts lease, Change change, ChannelVersion before, ChannelVersion version) {
+      ChannelState channel,
+      ProxyFacts lease,
+      Change change,
+      ChannelVersion before,
+      ChannelVersion version) {
     Amounts was = channel.free(before);
     return channel
-        .free(version)
-        .covers(new Amounts(Math.min(0, was.first()), Math.min(0, was.second())))
- && (!change.locks() || lease.mayLock(channel, change.proxy()));
+            .free(version)
+            .covers(new Amounts(Math.min(0, was.first()), Math.min(0, was.second())))
+        && (!change.locks() || lease.mayLock(channel, change.proxy()));
   }
 
   private static boolean isRemoval(

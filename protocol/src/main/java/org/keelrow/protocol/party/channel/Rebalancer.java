@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.channel;
 
-import org.keelrow.protocol.chain.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.channel.FundingState.Mode;
@@ -77,7 +77,10 @@ final class Rebalancer {
   }
 
   private static long drawnLately(ChannelContext c, ChannelState channel) {
-    return c.height() < channel.inFlight.drawnAt + c.margins.window() ? Math.min(channel.inFlight.drawnLately, channel.counted.version().locked().of(channel.side)) : 0;
+    return c.height() < channel.inFlight.drawnAt + c.margins.window()
+        ? Math.min(
+            channel.inFlight.drawnLately, channel.counted.version().locked().of(channel.side))
+        : 0;
   }
 
   /** Withdraws at once. A deposit waits for {@link #atBlock}, where the channels compete. */
@@ -168,7 +171,7 @@ final class Rebalancer {
     List<ChannelState> all =
         c.channels.inMemory().stream()
             .filter(channel -> isMatched(c, channel) || channel.funding.is(Mode.MATCH_FINISHED))
-.filter(channel -> !channel.status().closed() || channel.proxies() > 0)
+            .filter(channel -> !channel.status().closed() || channel.proxies() > 0)
             .toList();
     long tied = 0;
     for (ChannelState channel : all) {
@@ -185,7 +188,8 @@ final class Rebalancer {
     for (Need need :
         needs.stream().sorted(Comparator.comparing(one -> isUnused(c, one.channel))).toList()) {
       long cents = Math.min(need.cents, left);
-      if (cents < FundingFacts.leastMatch(c) || !deposit(c, need.channel, requestId(need.channel), cents)) {
+      if (cents < FundingFacts.leastMatch(c)
+          || !deposit(c, need.channel, requestId(need.channel), cents)) {
         return;
       }
       left -= cents;

@@ -1,9 +1,9 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
@@ -34,7 +34,8 @@ record Exposure(
     long reserveLacking,
     Amounts gains) {
   static final Exposure NONE =
-      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0, Amounts.NONE);
+      new Exposure(
+          LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false, 0, Amounts.NONE);
 
   private static final int EVERY_HOP = -1;
 
@@ -61,7 +62,8 @@ record Exposure(
         0,
         hops,
         coversNoFee,
-        reserveLacking, Amounts.NONE);
+        reserveLacking,
+        Amounts.NONE);
   }
 
   static Exposure of(LeaseState lease, Params params) {
@@ -105,7 +107,8 @@ record Exposure(
           0,
           EVERY_HOP,
           coversNoFee,
-          0, Amounts.NONE);
+          0,
+          Amounts.NONE);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -148,7 +151,20 @@ record Exposure(
             : 0;
     if (hops != 0) {
       return new Exposure(
-          LeaseView.Stage.RECOVERING, owed, 0, withInterest - owed, 0, false, true, inPot, 0, 0, hops, false, 0, gains);
+          LeaseView.Stage.RECOVERING,
+          owed,
+          0,
+          withInterest - owed,
+          0,
+          false,
+          true,
+          inPot,
+          0,
+          0,
+          hops,
+          false,
+          0,
+          gains);
     }
     return unpaidEnd
         ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false, 0)
@@ -170,6 +186,7 @@ record Exposure(
         own ? 1 : 0,
         hops,
         coversNoFee,
-        reserveLacking, gains);
+        reserveLacking,
+        gains);
   }
 }

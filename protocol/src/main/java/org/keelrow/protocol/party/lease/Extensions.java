@@ -88,7 +88,10 @@ final class Extensions {
   static boolean needsTooMuch(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     Proxy right = lease.isHub() && draft.mandated() ? lease.proxy(lease.position) : null;
     return right != null
-        && !LockGate.mayReserve(c, lease, LeaseInterest.reserveFor(lease.terms, draft, lease.position, c.params) - right.paid());
+        && !LockGate.mayReserve(
+            c,
+            lease,
+            LeaseInterest.reserveFor(lease.terms, draft, lease.position, c.params) - right.paid());
   }
 
   /** Whether it is this hub's new rate that keeps the lease from going on without its first end. */

@@ -1,12 +1,12 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.command.ChannelView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -77,7 +77,9 @@ public final class LeaseViews implements SavedProxies {
     return lease == null ? 0 : backBy(lease) + (lease.isHub() ? margins.retention() : 0);
   }
 
-  /** What a lease's view gives as withdrawn from one channel, and when the ledger will have paid it. */
+  /**
+   * What a lease's view gives as withdrawn from one channel, and when the ledger will have paid it.
+   */
   public ChannelView.Due withdrawnFrom(int id, Hash address, byte[] record) {
     LeaseState lease = read(address, record);
     long cents = lease == null || lease.hopIn(id) < 0 ? 0 : withdrawnOn(lease, lease.hopIn(id));
@@ -86,7 +88,9 @@ public final class LeaseViews implements SavedProxies {
 
   private long withdrawnOn(LeaseState lease, int hop) {
     long locked = lockedOn(lease, hop);
-    return locked > 0 && Arrears.isWithdrawn(channel(lease.terms.channels().get(hop)), lease, hop) ? locked : 0;
+    return locked > 0 && Arrears.isWithdrawn(channel(lease.terms.channels().get(hop)), lease, hop)
+        ? locked
+        : 0;
   }
 
   private long lockedOn(LeaseState lease, int hop) {

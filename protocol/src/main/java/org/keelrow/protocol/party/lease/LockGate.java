@@ -7,9 +7,9 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
- * The bounds on all that a party locks in proxies. Its channels ask here before they sign any change
- * that locks money, whoever proposes it and for whatever draft. A lease also asks beforehand, so
- * that it can decline at once.
+ * The bounds on all that a party locks in proxies. Its channels ask here before they sign any
+ * change that locks money, whoever proposes it and for whatever draft. A lease also asks
+ * beforehand, so that it can decline at once.
  */
 final class LockGate {
   /** The most of a lease's total that a hub puts up for the interest of later hubs. */

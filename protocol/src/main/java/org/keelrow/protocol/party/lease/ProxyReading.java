@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.rules.Refused;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
@@ -8,6 +7,7 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.Movement;
 import org.keelrow.protocol.party.seam.ProxyFacts;
+import org.keelrow.protocol.rules.Refused;
 
 /** What a channel may read of a lease. */
 record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
