@@ -26,8 +26,8 @@ The latest seal says who the keepers are. A config says what its operator wishes
 
 ## The check
 
-`RandomProceduresTest` runs nine procedures on real processes, in an order that a seed gives: a join, a keeper's move, a keeper's restore from an old backup, other keepers
+`RandomProceduresTest` runs eleven procedures on real processes, in an order that a seed gives: a join, a keeper's move, its replacement, its restore from an old backup, `replan`, other keepers
 for a guest and for a founder, another replica, a new identity, a standby, and a node's restore. All but the join have a random process killed beside them. After each, every
 member must have its last save and the right keepers, and must pay. It then stops everything, and starts all but the members. Each keeper must become current for each of its
-members, which is what it takes for "defended"; it sends no stale claim. It does not run `replan` or replace a keeper by `keeper replace`, and it kills no command.
+members, which is what it takes for "defended"; it sends no stale claim. It kills servers, and no command.
 On the code before these fixes, its first seed failed at the restored keeper.

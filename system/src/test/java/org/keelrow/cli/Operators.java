@@ -1,34 +1,41 @@
 package org.keelrow.cli;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.keelrow.cli.OnAMachineTestBase.PATIENCE;
+import static org.keelrow.cli.Hosts.awaitNo;
+import static org.keelrow.cli.Hosts.card;
+import static org.keelrow.cli.Hosts.cards;
+import static org.keelrow.cli.Hosts.insist;
+import static org.keelrow.cli.Hosts.machineOf;
+import static org.keelrow.cli.Hosts.metrics;
+import static org.keelrow.cli.Hosts.on;
+import static org.keelrow.cli.Hosts.onEach;
+import static org.keelrow.cli.Hosts.printed;
+import static org.keelrow.cli.Hosts.troubles;
+import static org.keelrow.cli.Hosts.up;
 
 import java.io.IOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Inventory;
 import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
-import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.protocol.chain.Params;
 
 /**
@@ -60,6 +67,7 @@ final class Operators implements AutoCloseable {
   final List<Home> keepers = new ArrayList<>();
   final List<Member> members = new ArrayList<>();
   final Member founder;
+  final Hosts hosts;
   private final Ports ports = Ports.reserve();
   private final Path folder;
   private final Site ledger;
@@ -67,7 +75,8 @@ final class Operators implements AutoCloseable {
 
   Operators(Path folder) throws IOException {
     this.folder = folder;
-    this.ledger = machine("ledger");
+    this.hosts = new Hosts(folder);
+    this.ledger = hosts.machine("ledger");
     List<String> first = List.of("keeper-0", "keeper-1", "keeper-2", "keeper-3");
     Function<String, Server> server = name -> new Server(name, ports.next(), null, Resources.LIGHT);
     Layout.write(
@@ -79,22 +88,25 @@ final class Operators implements AutoCloseable {
             List.of(new Blueprint.Node(server.apply("bob"), ports.next(), first, Map.of())),
             List.of(new Blueprint.Party("bob", "bob", 1_000_000, null)),
             List.of()),
-        each -> each.name().startsWith("ledger") ? machine("ledger") : machine(each.name()));
-    first.forEach(name -> keepers.add(machine(name).home(name)));
-    founder = new Member("bob", machine("bob"), false, keepers);
+        each ->
+            each.name().startsWith("ledger")
+                ? hosts.machine("ledger")
+                : hosts.machine(each.name()));
+    first.forEach(name -> keepers.add(hosts.machine(name).home(name)));
+    founder = new Member("bob", hosts.machine("bob"), false, keepers);
     members.add(founder);
     Files.writeString(folder.resolve("words"), "correct horse battery\n");
   }
 
   void start() throws Exception {
-    up(machines());
+    up(hosts.machines());
     awaitRest();
     on(ledger, "invite " + folder.resolve("invitation")).done();
   }
 
   /** By the first invitation, however old that is. */
   Member join(String name, List<Home> chosen) throws Exception {
-    Member member = new Member(name, machine(name), true, chosen);
+    Member member = new Member(name, hosts.machine(name), true, chosen);
     String line = "join %s --api-port %d --keepers %s";
     String joined =
         on(member.machine, line.formatted(newProcess(name), ports.next().port(), cards(chosen)))
@@ -111,11 +123,11 @@ final class Operators implements AutoCloseable {
     List<Home> added = new ArrayList<>();
     while (added.size() < count) {
       String name = "keeper-" + keepers.size();
-      on(machine(name), "keeper add " + newProcess(name)).done();
-      added.add(machine(name).home(name));
+      on(hosts.machine(name), "keeper add " + newProcess(name)).done();
+      added.add(hosts.machine(name).home(name));
       keepers.add(added.getLast());
     }
-    up(added.stream().map(this::machineOf).toList());
+    up(added.stream().map(Hosts::machineOf).toList());
     return added;
   }
 
@@ -126,7 +138,7 @@ final class Operators implements AutoCloseable {
     String config = Files.readString(keeper.configFile());
     Files.writeString(keeper.configFile(), config.replace("" + old.address(), "" + ports.next()));
     up(List.of(machineOf(keeper)));
-    for (Site machine : machines()) {
+    for (Site machine : hosts.machines()) {
       on(machine, "keeper replace " + card(old) + " " + card(keeper.endpoint())).done();
     }
   }
@@ -159,6 +171,45 @@ final class Operators implements AutoCloseable {
     for (Home keeper : dropped) {
       on(machineOf(keeper), "keeper forget " + member.home().endpoint().fingerprint()).done();
     }
+  }
+
+  void replace(Home old, Runnable meanwhile) throws Exception {
+    Home next = addKeepers(1).getFirst();
+    String line = "keeper replace " + card(old.endpoint()) + " " + card(next.endpoint());
+    for (Member member : members) {
+      String told = on(member.machine, line).done();
+      if (!member.isGuest && member.keepers.contains(old)) {
+        on(machineOf(next), printed(told, "keeper serve")).done();
+      }
+      member.keepers = member.keepers.stream().map(one -> one.equals(old) ? next : one).toList();
+    }
+    meanwhile.run();
+    awaitRest();
+    keepers.forEach(keeper -> on(machineOf(keeper), line).done());
+    keepers.remove(old);
+    on(machineOf(old), "down").done();
+    Folders.delete(machineOf(old).folder());
+  }
+
+  /** The founder's operator, who has all the keepers' machines, does without one of them. */
+  void replanWithout(Home left) throws Exception {
+    Path hosts = Files.createDirectory(folder.resolve("hosts"));
+    Map<Machine, Address> agents = new LinkedHashMap<>();
+    for (Home home :
+        Stream.concat(Stream.of(left, founder.home()), keepers.stream()).distinct().toList()) {
+      Machine host = Machine.parse("127.0.0.1:" + (100 + 20 * agents.size()), 1, 4);
+      Files.createSymbolicLink(hosts.resolve(host.name()), machineOf(home).folder());
+      agents.put(host, ports.next());
+    }
+    new Inventory(hosts.resolve("operator")).create(agents, 4, hosts);
+    String without = agents.keySet().iterator().next().name();
+
+    insist("replan " + hosts.resolve("operator") + " --without " + without);
+
+    List<Endpoint> cards = founder.home().config().keepers();
+    founder.keepers = keepers.stream().filter(one -> cards.contains(one.endpoint())).toList();
+    assertThat(founder.keepers).hasSize(4).doesNotContain(left);
+    on(machineOf(left), "keeper forget " + founder.home().endpoint().fingerprint()).done();
   }
 
   void changeIdentity(Member guest) {
@@ -207,20 +258,11 @@ final class Operators implements AutoCloseable {
   }
 
   void stopKeepers() {
-    onEach(keepers.stream().map(this::machineOf).toList(), "down").forEach(Outcome::done);
+    onEach(keepers.stream().map(Hosts::machineOf).toList(), "down").forEach(Outcome::done);
   }
 
   void startKeepers() {
-    up(keepers.stream().map(this::machineOf).toList());
-  }
-
-  /** Kills one process, which its supervisor starts again. */
-  void crash(int number) {
-    List<Home> all = machines().stream().flatMap(machine -> machine.homes().stream()).toList();
-    Home victim = all.get(number % all.size());
-    RunLock.process(machineOf(victim), victim)
-        .filter(ProcessHandle::destroyForcibly)
-        .ifPresent(process -> process.onExit().join());
+    up(keepers.stream().map(Hosts::machineOf).toList());
   }
 
   /** Each has all that it has saved, saves more, and pays the next. */
@@ -241,15 +283,15 @@ final class Operators implements AutoCloseable {
 
   /** Until all that runs is ready, and each member's keepers all hold its log, on or off. */
   void awaitRest() throws Exception {
-    awaitNo(() -> machines().stream().map(this::troubles).collect(joining()) + undefended());
+    awaitNo(() -> hosts.machines().stream().map(Hosts::troubles).collect(joining()) + undefended());
   }
 
   void stopEverything() {
-    onEach(machines(), "down").forEach(Outcome::done);
+    onEach(hosts.machines(), "down").forEach(Outcome::done);
   }
 
   void startAllButTheMembers() {
-    up(Stream.concat(Stream.of(ledger), keepers.stream().map(this::machineOf)).toList());
+    up(Stream.concat(Stream.of(ledger), keepers.stream().map(Hosts::machineOf)).toList());
   }
 
   void startTheMembers() {
@@ -266,20 +308,6 @@ final class Operators implements AutoCloseable {
     ports.close();
   }
 
-  private String troubles(Site machine) {
-    StringBuilder found = new StringBuilder();
-    for (Home home : RunLock.isHeld(machine) ? machine.homes() : List.<Home>of()) {
-      Condition now = Condition.of(machine, home);
-      if (!now.isReady()
-          || (home.config().role() == Role.NODE
-              && now.problems().stream()
-                  .anyMatch(one -> one.cause().matches("(keeper|standby)_.*")))) {
-        found.append(home.name()).append(' ').append(now.why()).append('\n');
-      }
-    }
-    return found.toString();
-  }
-
   private String undefended() {
     for (Member member : members) {
       String node = member.home().endpoint().fingerprint().brief();
@@ -292,67 +320,6 @@ final class Operators implements AutoCloseable {
     return "";
   }
 
-  private static String metrics(Home keeper) {
-    try {
-      URI monitor = URI.create(Files.readString(keeper.data().resolve("monitor.url")));
-      try (var page = monitor.resolve("/metrics").toURL().openStream()) {
-        return new String(page.readAllBytes(), StandardCharsets.UTF_8);
-      }
-    } catch (IOException down) {
-      return "";
-    }
-  }
-
-  private static void awaitNo(Callable<String> trouble) throws Exception {
-    long end = System.nanoTime() + 2 * PATIENCE.toNanos();
-    for (String found; !(found = trouble.call()).isEmpty(); Thread.sleep(200)) {
-      assertThat(System.nanoTime() - end).as(found).isNegative();
-    }
-  }
-
-  /** A machine may have to wait for others, so only {@link #awaitRest} judges. */
-  private void up(List<Site> machines) {
-    assertThat(onEach(machines, "up")).allMatch(started -> List.of(0, 4).contains(started.exit()));
-  }
-
-  private List<Outcome> onEach(List<Site> machines, String line) {
-    return machines.stream()
-        .gather(Gatherers.mapConcurrent(machines.size(), machine -> on(machine, line)))
-        .toList();
-  }
-
-  /** Repeats a command while it is pending or finds nobody ready, as it may just after a crash. */
-  private static String insist(Site machine, String line) throws InterruptedException {
-    long end = System.nanoTime() + PATIENCE.toNanos();
-    Outcome outcome = on(machine, line);
-    while (List.of(3, 4).contains(outcome.exit()) && System.nanoTime() - end < 0) {
-      Thread.sleep(200);
-      outcome = on(machine, line);
-    }
-    return outcome.done();
-  }
-
-  private static Outcome on(Site machine, String line) {
-    return Outcome.of(line + " --dir " + machine.folder());
-  }
-
-  private List<Site> machines() {
-    return Stream.of(requireNonNull(folder.toFile().list()))
-        .sorted()
-        .filter(name -> !name.equals("invitation"))
-        .map(this::machine)
-        .filter(Site::exists)
-        .toList();
-  }
-
-  private Site machine(String name) {
-    return new Site(folder.resolve(name));
-  }
-
-  private Site machineOf(Home process) {
-    return new Site(process.folder().resolve(".."));
-  }
-
   private String newProcess(String name) {
     return "%s --heap-mb 256 --listen %s --invitation %s/invitation"
         .formatted(name, ports.next(), folder);
@@ -361,23 +328,5 @@ final class Operators implements AutoCloseable {
   private String backupOf(Member member) {
     return "%s/%s.%d --passphrase-file %s/words"
         .formatted(folder, member.name, member.backups, folder);
-  }
-
-  private static String printed(String output, String command) {
-    return output
-        .lines()
-        .map(String::strip)
-        .filter(line -> line.startsWith("keelrow " + command))
-        .findFirst()
-        .orElseThrow()
-        .substring("keelrow ".length());
-  }
-
-  private static String cards(List<Home> homes) {
-    return homes.stream().map(home -> card(home.endpoint())).collect(joining(","));
-  }
-
-  private static String card(Endpoint endpoint) {
-    return endpoint.fingerprint() + "@" + endpoint.address();
   }
 }

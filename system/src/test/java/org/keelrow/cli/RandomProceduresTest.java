@@ -22,6 +22,8 @@ class RandomProceduresTest {
     JOIN,
     MOVE_A_KEEPER,
     RESTORE_A_KEEPER,
+    REPLACE_A_KEEPER,
+    REPLAN,
     CHANGE_A_GUESTS_KEEPERS,
     CHANGE_THE_FOUNDERS_KEEPERS,
     CHANGE_A_REPLICA,
@@ -67,7 +69,7 @@ class RandomProceduresTest {
       throws Exception {
     List<Home> keepers = shuffled(network.keepers, random).subList(0, 4);
     Home own = shuffled(guest.keepers, random).getFirst();
-    Runnable crash = () -> network.crash(random.nextInt(1000));
+    Runnable crash = () -> network.hosts.crash(random.nextInt(1000));
     switch (procedure) {
       case JOIN -> network.join("zenith", keepers);
       case MOVE_A_KEEPER, RESTORE_A_KEEPER -> {
@@ -82,6 +84,11 @@ class RandomProceduresTest {
         crash.run();
         network.awaitRest();
         network.switchOn(guest);
+      }
+      case REPLACE_A_KEEPER -> network.replace(own, crash);
+      case REPLAN -> {
+        crash.run();
+        network.replanWithout(shuffled(network.founder.keepers, random).getFirst());
       }
       case CHANGE_A_GUESTS_KEEPERS -> network.changeKeepers(guest, keepers, crash);
       case CHANGE_THE_FOUNDERS_KEEPERS -> network.changeKeepers(network.founder, keepers, crash);
