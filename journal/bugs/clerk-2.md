@@ -16,3 +16,5 @@ current and its party has saved what that shows.
 
 **Other options.** Asking for a current view at every read would end all reads whenever the ledger stops. Holding the save back while the view is old would not
 do, since a save that was sent in time can arrive late.
+
+The tester's script held once after the fix.

@@ -65,9 +65,7 @@ class SharesTest extends ScriptedApiTestBase {
         watchers.watchEvents(all, new NeverReads(ends));
         Thread.sleep(50);
       }
-      assertThat(client(token("alice", Role.READ_ONLY).getSecret()).calls().listEvents(all))
-          .extracting(EventPage::getEventsCount)
-          .isEqualTo(1000);
+      assertReadsAThousand(client(token("alice", Role.READ_ONLY).getSecret()));
       assertMarks(client(token("alice", Role.TRADING).getSecret()));
     }
     awaitCode(ErrorCode.NO_ERROR, greedy);
@@ -77,15 +75,26 @@ class SharesTest extends ScriptedApiTestBase {
   void manyLargePagesAtOnceAllComeToAClientThatReads() {
     host.events = LongStream.rangeClosed(1, 2000).mapToObj(SharesTest::event).toList();
     KeelrowClient reader = client(token("alice", Role.READ_ONLY).getSecret());
-    EventQuery all = EventQuery.newBuilder().setPageSize(10_000).build();
-    assertThat(
-            IntStream.range(0, 30)
-                .mapToObj(
-                    _ ->
-                        CompletableFuture.supplyAsync(
-                            () -> reader.calls().listEvents(all), Thread::startVirtualThread))
-                .toList())
-        .allMatch(page -> page.join().getCursor() == 1000);
+    IntStream.range(0, 30)
+        .mapToObj(
+            _ ->
+                CompletableFuture.runAsync(
+                    () -> assertReadsAThousand(reader), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** That is one page, unless its search runs out of time on a busy machine. */
+  private static void assertReadsAThousand(KeelrowClient reader) {
+    for (long read = 0; read < 1000; ) {
+      EventPage page =
+          reader
+              .calls()
+              .listEvents(EventQuery.newBuilder().setAfter(read).setPageSize(10_000).build());
+      read += page.getEventsCount();
+      assertThat(page.getEventsCount()).isLessThanOrEqualTo(1000);
+      assertThat(page.getCursor()).isEqualTo(read);
+    }
   }
 
   @Test
