@@ -13,3 +13,6 @@
 **Cost.** Messages are longer.
 
 **Wrong guesses.** Taking every line with a missing cell for a caption would let a counterparty's text in one unfinished row stop a whole file.
+
+The first fix let a total in the middle of a file speak only for the rows below it, and left "Route Rate Ccy" harmless. Another model showed both
+(anvil-4). A line of sums now speaks for all rows.

@@ -118,9 +118,14 @@ public final class Sheet {
               || !((line.mayBeARow(names, required) && !isTotal.test(row)) || row.isCancelled());
         };
     List<Line> body = records.subList(header + 1, records.size());
-    // Captions with no row under them can only be about the rows above.
+    // Sums, and captions with no row under them, may be about any row above.
+    Predicate<Line> isSum =
+        line ->
+            !line.isOneCell() && isCaption.test(line) && isTotal.test(asRow.apply(line, List.of()));
+    long lastRow =
+        body.reversed().stream().dropWhile(isCaption).mapToLong(Line::number).findFirst().orElse(0);
     Section footer =
-        captions(body.reversed().stream().takeWhile(isCaption).toList().reversed(), accepted);
+        captions(body.stream().filter(isSum.or(line -> line.number > lastRow)).toList(), accepted);
     Section section = captions(records.subList(0, header), accepted);
     for (Line line : body) {
       if (!(line.isOneCell() && accepted.lines().contains(line.number))) {
@@ -128,7 +133,7 @@ public final class Sheet {
       }
       if (line.names(required)) {
         section = section.withHeader(line.number, line.columns().equals(columns));
-      } else if (isCaption.test(line)) {
+      } else if (isCaption.test(line) && !isSum.test(line)) {
         section = section.withCaption(line.number, line.text(), accepted);
       }
     }

@@ -222,7 +222,7 @@ class FailClosedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Total (EUR),9", "All in EUR\nTotal,9"})
+  @ValueSource(strings = {"Total (EUR),9", "All in EUR\nTotal,9", "Total (EUR),9\nT2,5"})
   void aLineOfTotalsIsACaption(String end) {
     byte[] file = ("id,price\nT1,5\n" + end).getBytes(UTF_8);
     assertBad(
@@ -232,7 +232,13 @@ class FailClosedTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Trade Rate Ccy,EUR", "TradeRef,in EUR", "Price Feed,EUR", "Rejected By,Ann"})
+  @CsvSource({
+    "Trade Rate Ccy,EUR",
+    "TradeRef,in EUR",
+    "Price Feed,EUR",
+    "Route Rate Ccy,EUR",
+    "Rejected By,Ann"
+  })
   void aHeadingIsNotHarmlessForAPartOfItsWords(String heading, String cell) {
     assertBad(rows("id,price," + heading + "\nT1,5," + cell).getFirst(), cell);
   }
