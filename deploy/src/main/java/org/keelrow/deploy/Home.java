@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.admission.NameProof;
+import org.keelrow.node.PartyKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -163,6 +165,13 @@ public record Home(Path folder) {
   /** What a node's keepers must be told. */
   public Served asServed() {
     return Served.withKeys(endpoint().fingerprint(), logKeys(), config().keepers());
+  }
+
+  /** Its log's signature of {@link #asServed}. Throws {@link ConfigException} if its keys do not open. */
+  public NameProof signName() {
+    ProcessConfig config = config();
+    PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());
+    return NameProof.sign(asServed(), keys.logKeysUnder(Identity.read(config.identity())));
   }
 
   /** The token that acts for every party that it hosts. */

@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.keeper.admission.NameProof;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -35,33 +36,40 @@ import org.keelrow.node.NodeData;
 public record Rewiring(Site site) {
   /**
    * Makes those of a node's keepers that run here serve it, and returns them. They shut out any
-   * other identity that they had for its log, and keep its quota.
+   * other identity that they had for its log, and keep its quota. The name is trusted, so it must
+   * come from this machine's own files.
    */
   public List<Home> serve(Served node) {
     checkKeepers(node.keepers());
     return EditLock.during(site, () -> addServed(node));
   }
 
+  /** The same for a name that anyone may have sent, which displaces only a log that has signed it. */
+  public List<Home> serve(Served node, NameProof proof) {
+    checkKeepers(node.keepers());
+    return EditLock.during(
+        site,
+        () -> {
+          keepersOf(node).forEach(keeper -> ServedLogs.at(keeper).requireConsent(node, proof));
+          return addServed(node);
+        });
+  }
+
+  private List<Home> keepersOf(Served node) {
+    return keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
+  }
+
   private List<Home> addServed(Served node) {
-    List<Home> keepers =
-        keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
-    keepers.forEach(keeper -> served(keeper, node).ifPresent(known -> requireKeys(known, node)));
+    List<Home> keepers = keepersOf(node);
+    keepers.forEach(keeper -> ServedLogs.at(keeper).requireKeys(node));
     for (Home keeper : keepers) {
       Integer quotaMb =
           node.quotaMb() != null
               ? node.quotaMb()
-              : served(keeper, node).map(Served::quotaMb).orElse(null);
+              : ServedLogs.at(keeper).withLogOf(node).map(Served::quotaMb).orElse(null);
       put(keeper, node.withQuota(quotaMb));
     }
     return keepers;
-  }
-
-  private static void requireKeys(Served known, Served node) {
-    if (!node.logKeys().containsAll(known.logKeys())) {
-      throw new DeployException(
-          "That log has moved to a key which this line lacks, so nothing was changed. Use the node's"
-              + " latest line, made with the party.keys that it backed up after its upgrade.");
-    }
   }
 
   /** Gives a node here another list of keepers, and makes those that run here serve it. */
@@ -109,22 +117,15 @@ public record Rewiring(Site site) {
             .containsAll(planned);
   }
 
-  /** Every node that a keeper here serves, once for each such keeper. */
+  /** Every node that a keeper here has in its config or has admitted, once for each such keeper. */
   public List<Served> served() {
-    return keepers().stream().flatMap(keeper -> keeper.config().serves().stream()).toList();
+    return keepers().stream()
+        .flatMap(keeper -> ServedLogs.at(keeper).byLog().values().stream())
+        .toList();
   }
 
   List<Home> keepers() {
     return site.homes().stream().filter(home -> home.config().role() == Role.KEEPER).toList();
-  }
-
-  /** The terms on which a keeper has this node's log: by its config, or else as it admitted it. */
-  private static Optional<Served> served(Home keeper, Served node) {
-    return Stream.concat(
-            keeper.config().serves().stream(),
-            Guest.allIn(keeper.folder()).stream().map(Guest::node))
-        .filter(known -> known.logId().equals(node.logId()))
-        .findFirst();
   }
 
   /** A log has one identity, and an identity one log. */
@@ -176,7 +177,7 @@ public record Rewiring(Site site) {
   }
 
   private static void addQuota(Home keeper, Served node) {
-    Optional<Served> known = served(keeper, node);
+    Optional<Served> known = ServedLogs.at(keeper).withLogOf(node);
     if (known.map(Served::quotaMb).isEmpty()) {
       put(keeper, known.orElse(node).withQuota(node.quotaMb()));
     }
@@ -193,9 +194,7 @@ public record Rewiring(Site site) {
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
       List<Served> serves = new ArrayList<>(config.serves());
-      Optional<Served> guest =
-          Guest.allIn(home.folder()).stream().map(Guest::node).filter(isIt).findAny();
-      Optional<Served> known = serves.stream().filter(isIt).findAny().or(() -> guest);
+      Optional<Served> known = ServedLogs.at(home).withIdentity(node);
       OfferSettings offer = OfferSettings.in(home.folder());
       // It comes first, or the node would apply and be served again. With an offer, even of no
       // places, the keeper still tells a node that is restored from an old backup where it went.

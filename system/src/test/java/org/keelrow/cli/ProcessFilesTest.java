@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import org.keelrow.keeper.admission.NameProof;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
@@ -61,7 +62,8 @@ class ProcessFilesTest {
   @Test
   void aGuestThatIsPutInTheConfigKeepsItsQuota() {
     List<Endpoint> keepers = site.home("alice").config().keepers();
-    Fingerprint log = Identity.generate().fingerprint();
+    Identity key = Identity.generate();
+    Fingerprint log = key.fingerprint();
     Fingerprint renewed = Identity.generate().fingerprint();
     Home keeper = site.home("keeper-0");
     new Guest(7, new Served(Identity.generate().fingerprint(), log, keepers, 5))
@@ -69,7 +71,9 @@ class ProcessFilesTest {
     String cards =
         keepers.stream().map(one -> one.fingerprint() + "@" + one.address()).collect(joining(","));
 
-    Outcome.of("keeper serve %s/%s --keepers %s --dir %s".formatted(renewed, log, cards, folder))
+    String proof = NameProof.sign(new Served(renewed, log, keepers, null), List.of(key)).text();
+
+    Outcome.of("keeper serve %s/%s --keepers %s --proof %s --dir %s".formatted(renewed, log, cards, proof, folder))
         .done();
 
     assertThat(keeper.config().serves()).contains(new Served(renewed, log, keepers, 5));

@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import org.keelrow.keeper.admission.NameProof;
+import org.keelrow.net.ConfigException;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -104,6 +106,12 @@ public final class KeeperCommands {
               paramLabel = "KEEPER=MB",
               description = "A quota for the keeper with this fingerprint, if it has none yet")
           @Nullable Map<Fingerprint, Integer> quotas,
+      @Option(
+              names = "--proof",
+              paramLabel = "TEXT",
+              description =
+                  "The signature of its log's keys, from the printed line. Without it, no log that is kept here gets another identity or key")
+          @Nullable String proof,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Rewiring rewiring = new Rewiring(folder.existing());
@@ -117,7 +125,7 @@ public final class KeeperCommands {
     List<Served> before = rewiring.served();
     Served served = named(name, before).withKeepers(keepers);
     Fingerprint node = served.fingerprint();
-    List<Home> serving = rewiring.serve(served);
+    List<Home> serving = rewiring.serve(served, proofIn(proof));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
@@ -136,6 +144,14 @@ public final class KeeperCommands {
             old -> screen.say("It takes over the log of node " + old + ", which is shut out."));
     if (served.log() == null) {
       screen.note("A name with no log's id suits only a node that was made by 0.6.0 or earlier.");
+    }
+  }
+
+  private static NameProof proofIn(@Nullable String text) {
+    try {
+      return text == null ? NameProof.NONE : NameProof.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw Failure.usage("Copy the whole line again, since " + e.getMessage() + ".");
     }
   }
 
@@ -172,7 +188,7 @@ public final class KeeperCommands {
     Home home = folder.node(node);
     if (new Rewiring(folder.existing()).use(home, keepers).size() < keepers.size()) {
       screen.say("Run on the machine of each of those keepers:");
-      screen.say("  " + serveCommand(home.asServed()));
+      screen.say("  " + signedServeCommand(home, screen));
     }
     screen.say(
         "Keep the old keepers until 'keelrow status' shows no keeper_change for "
@@ -230,6 +246,19 @@ public final class KeeperCommands {
           screen.say("  " + serveCommand(node));
         }
       }
+    }
+  }
+
+  /** Most keepers need no proof, so keys that do not open keep nobody from changing keepers. */
+  static String signedServeCommand(Home node, Screen screen) {
+    String line = serveCommand(node.asServed());
+    try {
+      return line + " --proof " + node.signName().text();
+    } catch (ConfigException e) {
+      screen.note(
+          "This line has no proof, which a keeper needs if it knows the node by an earlier identity. "
+              + e.getMessage());
+      return line;
     }
   }
 

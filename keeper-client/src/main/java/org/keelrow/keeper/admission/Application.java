@@ -32,7 +32,7 @@ public record Application(
 
   /** A signature, and whose it is. */
   public record Proof(Blob certificate, Blob signature) implements Writable {
-    private static Proof by(Identity key, byte[] message) {
+    static Proof by(Identity key, byte[] message) {
       try {
         return new Proof(
             new Blob(key.certificate().getEncoded()), Signatures.ECDSA.signing(key).apply(message));
@@ -41,11 +41,11 @@ public record Application(
       }
     }
 
-    private static Proof parse(In in) {
+    static Proof parse(In in) {
       return new Proof(Blob.read(in, MAX_CERTIFICATE), Blob.read(in, Signatures.MAX_BYTES));
     }
 
-    private @Nullable Fingerprint signerOf(byte[] message) {
+    @Nullable Fingerprint signerOf(byte[] message) {
       try {
         return Signatures.ECDSA.checking(certificate.bytes()).test(message, signature)
             ? Fingerprint.of(Hash.of(certificate.bytes()).encode())

@@ -10,7 +10,8 @@ public enum Purpose {
   SEAL,
   ADMISSION,
   ENDORSEMENT,
-  PASS;
+  PASS,
+  NAME;
 
   public byte[] of(byte[] message) {
     return new Out()
