@@ -1,12 +1,11 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.admission.NameProof;
-import org.keelrow.node.PartyKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
@@ -18,6 +17,7 @@ import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.PartyKeys;
 
 /** The folder of one process. Only {@link #data} holds state; the rest is keys and settings. */
 public record Home(Path folder) {
@@ -167,7 +167,10 @@ public record Home(Path folder) {
     return Served.withKeys(endpoint().fingerprint(), logKeys(), config().keepers());
   }
 
-  /** Its log's signature of {@link #asServed}. Throws {@link ConfigException} if its keys do not open. */
+  /**
+   * Its log's signature of {@link #asServed}. Throws {@link ConfigException} if its keys do not
+   * open.
+   */
   public NameProof signName() {
     ProcessConfig config = config();
     PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());

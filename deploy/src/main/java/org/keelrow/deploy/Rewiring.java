@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.keeper.admission.NameProof;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.quorum.Membership;
@@ -44,7 +44,9 @@ public record Rewiring(Site site) {
     return EditLock.during(site, () -> addServed(node));
   }
 
-  /** The same for a name that anyone may have sent, which displaces only a log that has signed it. */
+  /**
+   * The same for a name that anyone may have sent, which displaces only a log that has signed it.
+   */
   public List<Home> serve(Served node, NameProof proof) {
     checkKeepers(node.keepers());
     return EditLock.during(

@@ -19,13 +19,12 @@ import org.keelrow.net.ProcessConfig.Served;
  * @param byLog each as its config has it, or else as it was admitted
  * @param forgotten the logs that it no longer admits, whose records it still has
  */
-record ServedLogs(List<Served> configured, Map<Fingerprint, Served> byLog, List<Fingerprint> forgotten) {
+record ServedLogs(
+    List<Served> configured, Map<Fingerprint, Served> byLog, List<Fingerprint> forgotten) {
   static ServedLogs at(Home keeper) {
     List<Served> configured = keeper.config().serves();
     Map<Fingerprint, Served> byLog = new LinkedHashMap<>();
-    Stream.concat(
-            configured.stream(),
-            Guest.allIn(keeper.folder()).stream().map(Guest::node))
+    Stream.concat(configured.stream(), Guest.allIn(keeper.folder()).stream().map(Guest::node))
         .forEach(node -> byLog.putIfAbsent(node.logId(), node));
     return new ServedLogs(
         configured,
@@ -38,7 +37,9 @@ record ServedLogs(List<Served> configured, Map<Fingerprint, Served> byLog, List<
   }
 
   Optional<Served> withIdentity(Fingerprint identity) {
-    return Stream.concat(configured.stream(), byLog.values().stream()).filter(one -> one.fingerprint().equals(identity)).findFirst();
+    return Stream.concat(configured.stream(), byLog.values().stream())
+        .filter(one -> one.fingerprint().equals(identity))
+        .findFirst();
   }
 
   /** Refuses a name that would take a log back to a key which may have leaked. */

@@ -103,6 +103,7 @@ public final class Node implements Host, AutoCloseable {
   private final NodeData data;
   private final LogKey logKey;
   private final RocksCache cache;
+  private final BegunLog begun;
   private final StartAttempts attempts;
   private final WriteBehindStore store;
   private final History history;
@@ -155,6 +156,8 @@ public final class Node implements Host, AutoCloseable {
 
     this.data = new NodeData(config.data());
     this.cache = new RocksCache(data.records());
+    this.begun = BegunLog.of(config, logKey.id());
+    begun.voidLeaveIn(cache);
     this.attempts = new StartAttempts(cache);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.transport = new Transport(identity, config.proxy(), 1);
@@ -315,6 +318,7 @@ public final class Node implements Host, AutoCloseable {
         var _ = new StartingWatch(cache, ledger, this::toLedger)) {
       attempts.untilAccepted(this::openLog);
     }
+    begun.note();
     data.forgetRestored();
     pairing.read(store);
     bookmarks.restore(store);

@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.keeper.admission.NameProof;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
@@ -21,6 +20,7 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -73,7 +73,9 @@ class ProcessFilesTest {
 
     String proof = NameProof.sign(new Served(renewed, log, keepers, null), List.of(key)).text();
 
-    Outcome.of("keeper serve %s/%s --keepers %s --proof %s --dir %s".formatted(renewed, log, cards, proof, folder))
+    Outcome.of(
+            "keeper serve %s/%s --keepers %s --proof %s --dir %s"
+                .formatted(renewed, log, cards, proof, folder))
         .done();
 
     assertThat(keeper.config().serves()).contains(new Served(renewed, log, keepers, 5));

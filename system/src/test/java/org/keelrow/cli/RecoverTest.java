@@ -15,6 +15,11 @@ import org.keelrow.net.ProcessConfig;
 
 /** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
 class RecoverTest extends OnOneNodeTestBase {
+  @Override
+  void beforeTheFirstStart() {
+    Folders.copy(node().data(), folder.resolve("planned"));
+  }
+
   @Test
   void allKeepersLoseTheirDisks() throws Exception {
     assertThat(keelrow("recover alice").done()).contains("current", "nothing to recover");
@@ -22,7 +27,12 @@ class RecoverTest extends OnOneNodeTestBase {
     aRunningNodeRefillsThem();
     aSlowCopyOfItsDiskDoesNotPassAsClosedInGoodOrder(true);
     aSlowCopyOfItsDiskDoesNotPassAsClosedInGoodOrder(false);
-    anEmptyNodeBeginsNoSecondLog();
+    beginsNoSecondLogOn(Files.createDirectory(folder.resolve("empty")));
+  }
+
+  @Test
+  void thePlannedDataUnderAMountPointBeginsNoSecondLog() throws Exception {
+    beginsNoSecondLogOn(folder.resolve("planned"));
   }
 
   @Test
@@ -116,10 +126,11 @@ class RecoverTest extends OnOneNodeTestBase {
     awaitWholeWith(copied);
   }
 
-  private void anEmptyNodeBeginsNoSecondLog() throws Exception {
+  private void beginsNoSecondLogOn(Path mountPoint) throws Exception {
     String confirmed = save();
     takeAway(node());
     Path disk = Files.move(node().data(), folder.resolve("unmounted"));
+    Files.move(mountPoint, node().data());
     emptyTheKeepers();
     bringBack(node());
     awaitStatus(4, "[start_refused]");

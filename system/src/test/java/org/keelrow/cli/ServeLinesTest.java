@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,7 +122,8 @@ class ServeLinesTest {
         "keeper use alice --keepers "
             + cards().replace(keepers.getFirst().fingerprint().toString(), "ab".repeat(32));
     String signed = lineIn(keelrow(use).done());
-    Path passphrase = Files.writeString(Files.createTempFile(folder, "pass", ""), "a long passphrase");
+    Path passphrase =
+        Files.writeString(Files.createTempFile(folder, "pass", ""), "a long passphrase");
     keelrow("keys encrypt alice --passphrase-file " + passphrase).done();
     String unsigned = lineIn(keelrow(use).done());
     keelrow(unsigned).done();
@@ -152,7 +153,9 @@ class ServeLinesTest {
   }
 
   private String cards() {
-    return keepers.stream().map(one -> one.fingerprint() + "@" + one.address()).collect(joining(","));
+    return keepers.stream()
+        .map(one -> one.fingerprint() + "@" + one.address())
+        .collect(joining(","));
   }
 
   private List<ProcessConfig> configs() {

@@ -1,7 +1,5 @@
 package org.keelrow.cli.network;
 
-import org.keelrow.keeper.admission.NameProof;
-import org.keelrow.net.ConfigException;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -20,7 +18,9 @@ import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.admission.Guest;
+import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.keeper.admission.OfferSettings;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig;
