@@ -72,6 +72,7 @@ final class OwnAddress {
 
   /** Once the parties are loaded, compares their listings and begins to report. */
   void start() {
+    peers.nameOwn(own);
     compare();
     host.problems().watch(this::problem);
   }

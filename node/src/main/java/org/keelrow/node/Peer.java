@@ -33,7 +33,7 @@ interface Peer {
   /** Returns false if the frame was dropped at once. */
   boolean send(byte[] frame);
 
-  /** Its old copy may still run and dial, so from now on mail goes only to its address. */
+  /** Its old copy may still run and dial, so mail now goes only to the copy with this address. */
   default void hasMovedHere() {}
 
   void close();

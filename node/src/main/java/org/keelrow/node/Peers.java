@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.protocol.crypto.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -47,6 +48,9 @@ final class Peers {
   /** The first byte of a frame that a node sends itself, where mail has its format. */
   private static final char PROBE = '?';
 
+  /** The first byte of a frame by which the node that dialled names its own address. */
+  private static final char PLACE = '@';
+
   private static final int PROBE_SECONDS = 3;
   private static final int POKED = 8;
   private static final Duration ALONE_AFTER = Duration.ofSeconds(8);
@@ -68,10 +72,12 @@ final class Peers {
 
   private boolean isInDoubt;
   private volatile boolean serving;
+  private volatile @Nullable Address own;
   private byte @Nullable [] greeting;
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
   private final Map<Fingerprint, Connection> tunnels = new ConcurrentHashMap<>();
+  private final Map<Connection, Hash> places = new ConcurrentHashMap<>();
   private final Function<Fingerprint, List<Endpoint>> relaysOf;
   private final RelayClient relayClient;
   private final RelayServer relayServer = new RelayServer();
@@ -149,6 +155,27 @@ final class Peers {
   /** The latest that a node has made through a relay. */
   @Nullable Connection calledBy(Fingerprint node) {
     return tunnels.get(node);
+  }
+
+  /** Whether the copy that made a connection has said that this address is its own. */
+  boolean isFrom(Connection theirs, Address listed) {
+    return Hash.of(placeFrame(listed)).equals(places.get(theirs));
+  }
+
+  /** Lets those that it dials tell it from a copy that it has left behind at another address. */
+  void nameOwn(Address address) {
+    own = address;
+    dialled.forEach(this::namePlace);
+  }
+
+  private void namePlace(Connection callee) {
+    if (own instanceof Address address) {
+      callee.send(placeFrame(address));
+    }
+  }
+
+  private static byte[] placeFrame(Address address) {
+    return (PLACE + address.toString()).getBytes(UTF_8);
   }
 
   /** For mail among its own parties, if they are listed with no address to dial. */
@@ -284,6 +311,7 @@ final class Peers {
     public void onOpen(Connection connection) {
       if (isExcused != null) {
         dialled.add(connection);
+        namePlace(connection);
         invite(connection);
         return;
       }
@@ -300,6 +328,8 @@ final class Peers {
         Optional.ofNullable(probes.get(new Blob(frame))).ifPresent(CountDownLatch::countDown);
       } else if (RelayServer.takes(frame) && !connection.isRelayed()) {
         relayServer.onFrame(connection, frame);
+      } else if (frame.length > 0 && frame[0] == PLACE) {
+        places.put(connection, Hash.of(frame));
       } else if (Arrays.equals(frame, INVITATION)) {
         if (direct && !connection.isRelayed()) {
           invited.put(connection.peer(), connection);
@@ -334,6 +364,7 @@ final class Peers {
       tunnels.remove(connection.peer(), connection);
       accepted.remove(connection);
       dialled.remove(connection);
+      places.remove(connection);
       relayServer.onClose(connection);
       inbound.onClose(connection);
     }

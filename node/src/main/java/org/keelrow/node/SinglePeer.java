@@ -70,7 +70,7 @@ final class SinglePeer implements Peer {
   }
 
   private @Nullable Connection direct() {
-    Connection theirs = moved ? null : peers.dialledBy(node);
+    Connection theirs = unlessOldCopys(peers.dialledBy(node));
     if (theirs != null && !theirs.equals(noted)) {
       noted = theirs;
       link.onDialledBy(theirs);
@@ -81,7 +81,11 @@ final class SinglePeer implements Peer {
 
   private @Nullable Connection tunnel() {
     Connection own = relayed.connection();
-    return own != null || moved ? own : peers.calledBy(node);
+    return own != null ? own : unlessOldCopys(peers.calledBy(node));
+  }
+
+  private @Nullable Connection unlessOldCopys(@Nullable Connection theirs) {
+    return theirs != null && moved && !peers.isFrom(theirs, link.endpoint().address()) ? null : theirs;
   }
 
   private boolean isConnected() {

@@ -250,10 +250,26 @@ class PeersTest {
   }
 
   @Test
+  void mailForANodeThatHasMovedBehindARouterTakesItsOwnConnection() throws Exception {
+    try (End moved = new End(true);
+        End neighbour = new End(true)) {
+      // A private address may well lead to somebody else.
+      Address hidden = neighbour.endpoint.address();
+      Peer peer = neighbour.peers.at(List.of(moved.listedAt(hidden)));
+      peer.hasMovedHere();
+      moved.peers.nameOwn(hidden);
+      moved.mail(neighbour);
+      peer.send(MAIL);
+      assertThat(moved.hear().isRelayed()).isFalse();
+    }
+  }
+
+  @Test
   void mailForANodeThatHasMovedDoesNotGoToItsOldCopy() throws Exception {
     try (End old = new End(true);
         End moved = new End(old.transport.identity(), true);
         End neighbour = new End(true)) {
+      old.peers.nameOwn(old.endpoint.address());
       old.mail(neighbour);
       neighbour.peers.at(List.of(moved.endpoint)).hasMovedHere();
       neighbour.mail(moved);

@@ -59,11 +59,10 @@ class LongTransfersTest {
                 net.transport, List.of(first.card, second.card, third.card), net.network)) {
       net.settle();
       List<SlowLine> lines = List.of(first, second, third);
-      lines.forEach(line -> line.bytesAMs = 8);
       var recorder = new Recorder();
       client.followAll(recorder);
       Await.until("a transfer", () -> lines.stream().anyMatch(SlowLine::isBusy));
-      lines.stream().filter(line -> !line.isBusy()).forEach(line -> line.bytesAMs = 100_000);
+      lines.forEach(line -> line.bytesAMs = line.isBusy() ? 10 : 100_000);
       recorder.awaitCurrent();
       assertThat(recorder.statuses(Status.Listing.class)).hasSize(ACCOUNTS);
     }
