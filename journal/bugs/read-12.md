@@ -16,7 +16,16 @@ off would then stop with a majority running. So three replicas must either stop 
 replicas do not have the problem. `plan` makes five where it has the hosts, and a running ledger can [grow](../changing-replicas.md).
 
 A model that reviewed this page found it too strong for the case that was reported, in which A goes first and B and C run on. They could pledge that
-neither goes on with A alone, but only while A's port refuses connections, since a starting A needs both anyway. That is a sketch, and has not been built.
+neither goes on with A alone, but only while A's port refuses connections, since a starting A needs both anyway. C could then vouch for B.
+
+A later model weighed that, and did not build it. A firewall's reset, or a proxy that is down, refuses connections just as a dead process does. So A may
+be alive, and come back as C dies. B must then keep its pledge and stop with a majority running, or break it and let C vouch for a disk that may be old.
+A pledge that lapses only shortens that stop, and the restart must then fit within it. After a crash, C can vouch only at that price.
+
+One case has no such price, and is not built either. A replica that stops in good order could leave its last term and entry with C, to be compared once
+with its disk at its next start.
+
+**What changed.** A waiting replica's status now names the commands that end the wait.
 
 **Test.** `ReplicatedLogTest.aRestartBesideADeadReplicaDoesNotStopTheLog` is expected to fail. `aBadDiskAndALaggardCannotOutvoteTheOnlyCopy` is the
 second history.
