@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import java.util.List;
+import org.keelrow.ledger.client.Seats;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
@@ -12,6 +14,22 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
  */
 record Endorsement(long term, long version) {
   static final Endorsement NONE = new Endorsement(0, 0);
+
+  /**
+   * The version that a candidate with these changes in its log must state. A change is committed
+   * only once most of those that stay hold it, so one that leaves no old majority beside them is safe.
+   */
+  static long versionAtStake(Seats settled, List<Seats> logged) {
+    List<Integer> old = settled.numbers();
+    return logged.stream()
+        .filter(
+            next -> {
+              long holders = next.numbers().stream().filter(old::contains).count() / 2 + 1;
+              return old.size() - holders > old.size() / 2 || next.version() > settled.version() + 1;
+            })
+        .mapToLong(Seats::version)
+        .reduce(settled.version(), Math::max);
+  }
 
   /** The version goes in the call's id, which Ratis does not use in a vote. */
   static RequestVoteRequestProto stating(long version, RequestVoteRequestProto request) {

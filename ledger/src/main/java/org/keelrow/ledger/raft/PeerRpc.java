@@ -150,10 +150,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     if (!request.getPreVote()) {
       standing.checkMayVoteIn(request.getCandidateTerm());
     }
-    long version =
-        membership.inOwnLog().stream()
-            .mapToLong(Seats::version)
-            .reduce(membership.settled().version(), Math::max);
+    long version = Endorsement.versionAtStake(membership.settled(), membership.inOwnLog());
     RequestVoteRequestProto stated = Endorsement.stating(version, request);
     standing.endorsement().checkAllows(stated);
     byte[] answer = call(voter, Call.VOTE.with(stated.toByteArray()));

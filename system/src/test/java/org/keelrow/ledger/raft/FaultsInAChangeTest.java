@@ -1,5 +1,9 @@
 package org.keelrow.ledger.raft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -213,6 +217,54 @@ class FaultsInAChangeTest {
       group.tap((_, _) -> {});
       group.start(all[0], all[1]);
       assertThat(group.read(all[2])).contains("confirmed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 5", "5, 4"})
+  void theOthersGoOnIfALeaderIsElectedWithAChangeAndDiesBeforeSendingIt(int from, int to) throws Exception {
+    goOnAfterAShortLead(from, to);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its voters cannot tell that the change was never committed",
+      withExceptions = AssertionError.class)
+  void theyAlsoGoOnIfThatChangeRemovesTwoOfFive() throws Exception {
+    goOnAfterAShortLead(5, 3);
+  }
+
+  private void goOnAfterAShortLead(int from, int to) throws Exception {
+    try (var group = new LogGroup(folder, from, 1000)) {
+      int leader = group.settle();
+      group.write(leader, "a");
+      group.start(IntStream.range(from, to).toArray());
+      Seats next = LogGroup.seats(1, IntStream.range(0, to).map(i -> i < from ? (leader + i) % from : i).toArray());
+      Set<Integer> voters = ConcurrentHashMap.newKeySet();
+      var logged = new CompletableFuture<Boolean>();
+      var elected = new CompletableFuture<Boolean>();
+      group.tap(
+          (receiver, request) -> {
+            if (ChangingGroupTest.hasJointEntry(request)) {
+              (voters.size() < from - 1 ? logged : elected).complete(true);
+              throw new IllegalStateException("the change is lost");
+            } else if (Call.of(request) == Call.VOTE) {
+              var vote = Background.call(Runnable::run, () -> RequestVoteRequestProto.parseFrom(Call.body(request))).join();
+              assertThat(vote.getServerRequest().getRequestorId().toStringUtf8()).isEqualTo("" + leader);
+              if (logged.isDone() && !vote.getPreVote() && receiver < from) {
+                voters.add(receiver);
+              }
+            }
+          });
+      Await.until(
+          "its second election",
+          () -> {
+            var _ = group.log(leader).propose(next);
+            return elected.isDone();
+          });
+      group.stop(leader);
+      group.tap((_, _) -> {});
+      assertThat(group.write((leader + 1) % from, "b")).contains("a", "b");
     }
   }
 
