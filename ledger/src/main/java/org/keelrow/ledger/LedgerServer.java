@@ -172,7 +172,10 @@ public final class LedgerServer implements AutoCloseable {
     List<Endpoint> away = links.outOfReach();
     if (known != null && known.kind() == Problem.Kind.WAITING && !away.isEmpty()) {
       return new Problem(
-          known.kind(), known.cause(), "%s, and cannot reach %s. Run 'keelrow up' there or, if a machine is lost, 'keelrow replica add --replaces' on a new one".formatted(known.detail(), away));
+          known.kind(),
+          known.cause(),
+          "%s, and cannot reach %s. Run 'keelrow up' there or, if a machine is lost, 'keelrow replica add --replaces' on a new one"
+              .formatted(known.detail(), away));
     }
     known = known == null ? hold.problem() : known;
     return known != null || feed.sinceLastBlock().compareTo(longestGap) < 0

@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.protocol.crypto.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,6 +33,7 @@ import org.keelrow.net.RelayServer;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 
 /**

@@ -85,7 +85,9 @@ final class SinglePeer implements Peer {
   }
 
   private @Nullable Connection unlessOldCopys(@Nullable Connection theirs) {
-    return theirs != null && moved && !peers.isFrom(theirs, link.endpoint().address()) ? null : theirs;
+    return theirs != null && moved && !peers.isFrom(theirs, link.endpoint().address())
+        ? null
+        : theirs;
   }
 
   private boolean isConnected() {

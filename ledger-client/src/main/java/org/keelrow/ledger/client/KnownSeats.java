@@ -42,6 +42,7 @@ public final class KnownSeats {
   private final List<Seats> earlier = new ArrayList<>();
   private List<Endpoint> configured;
   private boolean learnt;
+  private boolean unsaved;
 
   /**
    * Writes nothing, so a command may use it beside the process.
@@ -63,8 +64,9 @@ public final class KnownSeats {
     this.configured = listed;
     this.seats = Seats.founding(listed);
     this.copy = copyBeside(data);
-    takeIfLater(file);
-    takeIfLater(copy);
+    boolean hasFile = takeIfLater(file);
+    boolean hasCopy = takeIfLater(copy);
+    unsaved = hasFile != hasCopy;
     configure(listed);
   }
 
@@ -72,7 +74,8 @@ public final class KnownSeats {
     return data.resolveSibling(data.getFileName() + ".replicas");
   }
 
-  private void takeIfLater(Path from) {
+  /** Says whether the file could be read. */
+  private boolean takeIfLater(Path from) {
     try (InputStream stored = Files.newInputStream(from)) {
       In in = new In(RecordFrames.read(stored, 0)).format(FORMAT);
       List<Endpoint> listedThen = Seats.read(in).replicas();
@@ -85,11 +88,13 @@ public final class KnownSeats {
         earlier.addAll(before);
         learnt = true;
       }
+      return true;
     } catch (NoSuchFileException nothingLearnt) {
       // It goes by the config.
     } catch (IOException | Malformed e) {
       LOG.warn("Doing without the replicas in {}, which cannot be read: {}", from, e.toString());
     }
+    return false;
   }
 
   public static KnownSeats of(ProcessConfig config) {
@@ -127,6 +132,7 @@ public final class KnownSeats {
     }
     learnt = true;
     if (next.equals(seats)) {
+      save();
       return;
     }
     if (next.version() > seats.version() || !next.fingerprints().equals(seats.fingerprints())) {
@@ -136,8 +142,18 @@ public final class KnownSeats {
     }
     seats = next;
     LOG.info("The ledger's replicas are now {}", next.replicas());
+    unsaved = true;
+    save();
+  }
+
+  /** Writes the files if one is missing or the last try failed, or else throws as that did. */
+  public synchronized void save() {
+    if (!unsaved || !learnt) {
+      return;
+    }
     byte[] stored = stored();
     PlainFiles.write(file, stored);
+    unsaved = false;
     try {
       PlainFiles.write(copy, stored);
     } catch (UncheckedIOException e) {

@@ -1,9 +1,9 @@
 package org.keelrow.ledger.raft;
 
-import java.util.List;
-import org.keelrow.ledger.client.Seats;
 import java.io.IOException;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.keelrow.ledger.client.Seats;
 
 /**
  * The last vote that this replica granted, and the version of the seats in its candidate's log.
@@ -17,7 +17,8 @@ record Endorsement(long term, long version) {
 
   /**
    * The version that a candidate with these changes in its log must state. A change is committed
-   * only once most of those that stay hold it, so one that leaves no old majority beside them is safe.
+   * only once most of those that stay hold it, so one that leaves no old majority beside them is
+   * safe.
    */
   static long versionAtStake(Seats settled, List<Seats> logged) {
     List<Integer> old = settled.numbers();
@@ -25,7 +26,8 @@ record Endorsement(long term, long version) {
         .filter(
             next -> {
               long holders = next.numbers().stream().filter(old::contains).count() / 2 + 1;
-              return old.size() - holders > old.size() / 2 || next.version() > settled.version() + 1;
+              return old.size() - holders > old.size() / 2
+                  || next.version() > settled.version() + 1;
             })
         .mapToLong(Seats::version)
         .reduce(settled.version(), Math::max);

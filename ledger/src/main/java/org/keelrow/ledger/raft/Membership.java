@@ -186,9 +186,13 @@ public final class Membership {
   void settle(Seats seats) {
     // Under one version, holders change by edits of the config, and a member goes by its own.
     if (seats.version() > settled().version() || !knowsSeats() || !isSeated()) {
-      known.learn(seats);
-      changed();
+      try {
+        known.learn(seats);
+      } finally {
+        changed();
+      }
     }
+    known.save();
   }
 
   void noteLogged(int seat, List<Seats> change) {

@@ -1,9 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -11,16 +7,20 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.protocol.rules.Refused;
@@ -222,7 +222,8 @@ class FaultsInAChangeTest {
 
   @ParameterizedTest
   @CsvSource({"3, 5", "5, 4"})
-  void theOthersGoOnIfALeaderIsElectedWithAChangeAndDiesBeforeSendingIt(int from, int to) throws Exception {
+  void theOthersGoOnIfALeaderIsElectedWithAChangeAndDiesBeforeSendingIt(int from, int to)
+      throws Exception {
     goOnAfterAShortLead(from, to);
   }
 
@@ -239,7 +240,9 @@ class FaultsInAChangeTest {
       int leader = group.settle();
       group.write(leader, "a");
       group.start(IntStream.range(from, to).toArray());
-      Seats next = LogGroup.seats(1, IntStream.range(0, to).map(i -> i < from ? (leader + i) % from : i).toArray());
+      Seats next =
+          LogGroup.seats(
+              1, IntStream.range(0, to).map(i -> i < from ? (leader + i) % from : i).toArray());
       Set<Integer> voters = ConcurrentHashMap.newKeySet();
       var logged = new CompletableFuture<Boolean>();
       var elected = new CompletableFuture<Boolean>();
@@ -249,8 +252,13 @@ class FaultsInAChangeTest {
               (voters.size() < from - 1 ? logged : elected).complete(true);
               throw new IllegalStateException("the change is lost");
             } else if (Call.of(request) == Call.VOTE) {
-              var vote = Background.call(Runnable::run, () -> RequestVoteRequestProto.parseFrom(Call.body(request))).join();
-              assertThat(vote.getServerRequest().getRequestorId().toStringUtf8()).isEqualTo("" + leader);
+              var vote =
+                  Background.call(
+                          Runnable::run,
+                          () -> RequestVoteRequestProto.parseFrom(Call.body(request)))
+                      .join();
+              assertThat(vote.getServerRequest().getRequestorId().toStringUtf8())
+                  .isEqualTo("" + leader);
               if (logged.isDone() && !vote.getPreVote() && receiver < from) {
                 voters.add(receiver);
               }
