@@ -132,10 +132,12 @@ is a measurement, investigation or review, which decides no design.
 
 - [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
 - [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
+- [lock-gate](lock-gate.md): One target for each channel, and one gate for what is locked. **Current.**
 - [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
 - [old-papers](old-papers.md): Old papers in the simulator. **Current.**
 - [one-market](one-market.md): One market for trust, tokens and people. **Current.**
 - [proving-replicas](proving-replicas.md): Proving a replica that cannot be dialled. **Current.**
+- [strict-checks](strict-checks.md): Checks that can fail. **Current.**
 - [todays-keepers](todays-keepers.md): Who knows a node's keepers today. **Current.**
 - [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
 

@@ -4,6 +4,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.7.0
 
+- [a-dead-candidate](a-dead-candidate.md): A leader that was elected with an unsent change, and then died, blocked all elections.
 - [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
 - [a-second-majority](a-second-majority.md): An election during `replica remove` could leave two majorities, and lose confirmed entries.
 - [a-trickling-replica](a-trickling-replica.md): A follower stayed with a very slow replica while others were fast.
@@ -51,6 +52,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chain-11](chain-11.md): `replica admit` seated replicas that lacked the ledger's rules.
 - [ci-5](ci-5.md): The browser check waited for a row that was gone within a second.
 - [ci-6](ci-6.md): A test of host names found its port taken.
+- [ci-7](ci-7.md): ci-7: a test took a short page for a fault.
 - [clerk-1](clerk-1.md): Keepers on a slow line resent spent notices until no answer got through.
 - [clerk-2](clerk-2.md): clerk-2: a payee that had its keepers back before the ledger read a payment that had failed.
 - [console-3](console-3.md): An amount typed as `50.000` was sent as $50.00.
@@ -141,11 +143,15 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [seam-2](seam-2.md): One contract's thaw cleared another's claim.
 - [seam-3](seam-3.md): Ends that both stopped during a joint mark stayed on different versions.
 - [seam-4](seam-4.md): A paused replica passed on an honest claim after the thaw.
+- [seam-lead-1](seam-lead-1.md): seam-lead-1: one unsigned draft of a close made a hub lock 77% of a lease.
+- [sifter-1](sifter-1.md): A newcomer's `keeper serve` line fenced another member's log for good.
 - [sifter-2](sifter-2.md): sifter-2: a damaged key passed `backup` and `status`.
 - [sifter-3](sifter-3.md): A backup from just after `join` brought back a replaced operator's token.
 - [sifter-4](sifter-4.md): A replaced operator's token stopped other tokens while a restored node waited for its keepers.
+- [sifter-5](sifter-5.md): A node whose volumes all failed to mount over a planned folder began a second log.
 - [sifter-6](sifter-6.md): A node that was restored from a backup older than its standby refilled its keepers from an old disk.
 - [sifter-9](sifter-9.md): An honest export with two signers stopped verifying once one of them was replaced.
+- [sifter-10](sifter-10.md): `keeper serve` with the name that `keeper offer` lists shut an admitted member out.
 - [sifter-12](sifter-12.md): `replica upgrade --undefended` said "Nothing was changed" after it had lifted the hold for good.
 - [sleep-1](sleep-1.md): A closed lease was packed while its mandate still ran.
 - [sleep-2](sleep-2.md): A lease that armed on the ledger left its hubs with no mandates.
@@ -188,11 +194,13 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [twin-12](twin-12.md): A copy that was stopped in good order often failed to hand over.
 - [twin-13](twin-13.md): A node that got its standby while it was down refilled keepers from its old disk.
 - [twin-14](twin-14.md): `restore` of a node with a standby made a third copy that served nothing.
+- [unsaved-seats](unsaved-seats.md): A failed write of the seats counted as done at the second try.
 - [usher-1](usher-1.md): A leader behind NAT that cannot be dialled locks out each follower that restarts.
 - [usher-2](usher-2.md): One operator's respelling of the replicas' addresses resets every replica's 14 days, and `replica remove` is refused elsewhere.
 - [usher-3](usher-3.md): `replica admit` does not end, and says that the newcomer is copying, when the newcomer can be dialled but cannot dial out.
 - [usher-4](usher-4.md): With one follower behind NAT that cannot be dialled, the leader's death stops the ledger.
 - [wild-1](wild-1.md): Hubs that nobody could dial took all of a member's relays.
+- [wild-2](wild-2.md): Once a member behind a router had changed its address, its hub's mail to it stayed relayed.
 - [wild-3](wild-3.md): A passphrase that was not typed in UTF-8 lost its letters.
 - [wild-4](wild-4.md): A slow clock made a forward mature late.
 - [wild-5](wild-5.md): Peers did not follow a takeover by a standby behind a router.

@@ -9,3 +9,5 @@
 **Fix.** Each reader goes on from its cursor until it has 1,000 events. Any refusal, gap or page of over 1,000 still fails the test, and the node is unchanged.
 
 **Cost.** None.
+
+**Wrong guesses.** The first change took short pages of any size. A second model saw that, so a page may now be short only if its call took 400 ms.

@@ -15,3 +15,5 @@ keys that it signs with. If one is gone it has the fault `cannot_start`, so `res
 **Cost.** Reading an identity takes a signature and two checks. `backup` asks the node for its status.
 
 **Limit.** If the node is down, `backup` cannot tell a damaged signing key from one that is yet to be sponsored. The node's next start reports `key_unlisted`.
+
+`StatusTest` restarted a node on a wrong key. It now expects that refusal, and stops the process by a signal to reach the same fault.

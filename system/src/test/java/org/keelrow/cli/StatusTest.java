@@ -46,7 +46,9 @@ class StatusTest extends OnAMachineTestBase {
         bob.configFile(),
         Files.readString(bob.configFile()).replace(bob.config().listen().toString(), moved));
     stop(bob);
-    assertThat(keelrow("restart alice").failed(4)).contains("channels or contracts of alice");
+    assertThat(keelrow("restart alice").failed(1)).contains("left as it is");
+    stop(alice);
+    awaitStatus(4, "channels or contracts of alice");
     assertThat(get(alice, "/ready")).startsWith("503");
     awaitStatus(4, "[key_missing]");
 

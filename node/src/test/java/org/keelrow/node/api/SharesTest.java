@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.WebClient;
@@ -87,12 +88,13 @@ class SharesTest extends ScriptedApiTestBase {
   /** That is one page, unless its search runs out of time on a busy machine. */
   private static void assertReadsAThousand(KeelrowClient reader) {
     for (long read = 0; read < 1000; ) {
+      Stopwatch call = Stopwatch.createStarted();
       EventPage page =
           reader
               .calls()
               .listEvents(EventQuery.newBuilder().setAfter(read).setPageSize(10_000).build());
       read += page.getEventsCount();
-      assertThat(page.getEventsCount()).isLessThanOrEqualTo(1000);
+      assertThat(page.getEventsCount()).isBetween(call.elapsed().toMillis() < 400 ? 1000 : 0, 1000);
       assertThat(page.getCursor()).isEqualTo(read);
     }
   }
