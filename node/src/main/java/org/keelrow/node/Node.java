@@ -364,7 +364,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     try {
-      if (saver.open(transport, logKey, history::keepersToUse, cache, due)) {
+      if (saver.open(transport, logKey, history, cache, due)) {
         standingBy.onReplaced();
       }
     } catch (IllegalStateException e) {

@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.keeper.client.WantedKeepers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +87,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    * @return whether that took any writes
    */
   boolean open(
-      Transport transport, LogKey key, Supplier<List<Endpoint>> keepers, Cache cache, Takeover from)
+      Transport transport, LogKey key, WantedKeepers keepers, Cache cache, Takeover from)
       throws InterruptedException {
     log = KeeperLog.open(transport, key, keepers, cache, from, store, this);
     long[] ticket = {0};

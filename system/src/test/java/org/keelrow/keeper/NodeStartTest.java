@@ -1,5 +1,8 @@
 package org.keelrow.keeper;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.keelrow.keeper.client.WantedKeepers;
+import org.keelrow.keeper.quorum.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -182,6 +185,37 @@ class NodeStartTest {
   }
 
   @Test
+  void theKeepersThatARecoveryLeavesStayUntilTheNewOnesHaveTheHistory() throws Exception {
+    List<Endpoint> old = keepers.endpoints();
+    keepers.replace(0);
+    keepers.replace(1);
+    List<Endpoint> named = keepers.endpoints().subList(0, 3);
+    AtomicBoolean copied = new AtomicBoolean();
+    var wanted =
+        new WantedKeepers() {
+          @Override
+          public List<Endpoint> keepers() {
+            return named;
+          }
+
+          @Override
+          public boolean isHistoryAt(Membership list) {
+            return copied.get();
+          }
+        };
+    disk.noteLastSave(keepers.survey(disk).decision());
+    try (var node = new TestNode(keepers.node, wanted, disk)) {
+      for (int save = 0; save < 5; save++) {
+        node.save(1);
+      }
+      assertThat(node.log.keepers().all()).contains(old.get(3));
+
+      copied.set(true);
+      node.awaitKeepers(named);
+    }
+  }
+
+  @Test
   void aStartThatWaitedGivesWayToTheCopyThatReplacedIt() throws Exception {
     AtomicReference<List<Endpoint>> reached =
         new AtomicReference<>(
@@ -223,7 +257,7 @@ class NodeStartTest {
   private Future<TestNode> startAndWait(Supplier<List<Endpoint>> named, int looks)
       throws InterruptedException {
     AtomicInteger asked = new AtomicInteger();
-    Supplier<List<Endpoint>> counted =
+    WantedKeepers counted =
         () -> {
           asked.incrementAndGet();
           return named.get();

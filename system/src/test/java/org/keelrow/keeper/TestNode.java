@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.client.WantedKeepers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,12 +33,12 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
     this(identity, () -> keepers, cache);
   }
 
-  TestNode(Identity identity, Supplier<List<Endpoint>> keepers, MapCache cache)
+  TestNode(Identity identity, WantedKeepers keepers, MapCache cache)
       throws InterruptedException {
     this(identity, new LogKey(identity), keepers, cache);
   }
 
-  TestNode(Identity identity, LogKey key, Supplier<List<Endpoint>> keepers, MapCache cache)
+  TestNode(Identity identity, LogKey key, WantedKeepers keepers, MapCache cache)
       throws InterruptedException {
     this.key = key;
     this.cache = cache;

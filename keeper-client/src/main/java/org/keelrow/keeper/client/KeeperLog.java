@@ -48,7 +48,7 @@ public interface KeeperLog extends AutoCloseable {
   static KeeperLog open(
       Transport transport,
       LogKey key,
-      Supplier<List<Endpoint>> keepers,
+      WantedKeepers keepers,
       Cache cache,
       Takeover from,
       Store saved,

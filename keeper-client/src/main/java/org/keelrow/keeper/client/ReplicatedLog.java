@@ -66,7 +66,7 @@ final class ReplicatedLog implements KeeperLog {
 
   private final Transport transport;
   private final LogKey key;
-  private final Supplier<List<Endpoint>> wanted;
+  private final WantedKeepers wanted;
   private final Cache cache;
   private final long beganNanos;
   private final Ports ports = new Ports();
@@ -104,7 +104,7 @@ final class ReplicatedLog implements KeeperLog {
   ReplicatedLog(
       Transport transport,
       LogKey key,
-      Supplier<List<Endpoint>> wanted,
+      WantedKeepers wanted,
       Cache cache,
       Takeover from,
       Store saved,
@@ -118,8 +118,9 @@ final class ReplicatedLog implements KeeperLog {
     this.sealer = new Sealer(key, saved);
     this.lastSave = new LastSaveWriter(cache, key.id());
     this.start =
-        new Start(this, ports, key, cache, from, KeeperLog.checked(wanted.get()), WINDOW_BYTES);
+        new Start(this, ports, key, cache, from, KeeperLog.checked(wanted.keepers()), WINDOW_BYTES);
     this.writer = start.writer();
+    writer.guardHistory(wanted::isHistoryAt);
     this.links = new KeeperLinks(this, transport, key, writer, this::onState);
     this.beganNanos = System.nanoTime();
   }
@@ -369,7 +370,7 @@ final class ReplicatedLog implements KeeperLog {
     if (closed) {
       return;
     }
-    writer.want(wanted.get());
+    writer.want(wanted.keepers());
     writer.tick();
     if (appender != null && (writer.isChangeDue() || isHeartbeatDue())) {
       commits.force();

@@ -86,6 +86,11 @@ public final class Copies {
     return false;
   }
 
+  /** Whether it is one of this round's, and has answered all that it was asked. */
+  public boolean hasNotFailed(Fingerprint keeper) {
+    return keepers.containsKey(keeper);
+  }
+
   /**
    * Gives each keeper those that it lacks and this machine has, and asks it for a sample of one.
    *

@@ -54,6 +54,7 @@ public final class Writer {
   private final Witness witness;
   private final long windowBytes;
 
+  private Predicate<Membership> isHistoryAt = _ -> true;
   private Phase phase = Phase.FENCING;
   private Promise promise;
   private boolean late;
@@ -136,6 +137,11 @@ public final class Writer {
   public void want(List<Endpoint> keepers) {
     adoption.update(adoption.disk(), keepers);
     findFollowers();
+  }
+
+  /** No keeper leaves the log, unless it is lost, for a list that fails this test. */
+  public void guardHistory(Predicate<Membership> test) {
+    isHistoryAt = test;
   }
 
   /** The node's disk has changed while it is fencing. */
@@ -311,16 +317,21 @@ public final class Writer {
       return members;
     }
     if (members.isJoint()) {
-      return new Membership(members.next());
+      Membership next = new Membership(members.next());
+      return mayMoveTo(next) ? next : members;
     }
     Membership target = new Membership(adoption.wanted());
     if (target.isAll(members::includes) && members.isAll(target::includes)) {
       return target; // At most their addresses differ.
     }
     Predicate<Fingerprint> ready = followers.that(this::isInStep);
-    return target.isQuorum(ready) && target.isAll(ready.or(members::includes))
+    return target.isQuorum(ready) && target.isAll(ready.or(members::includes)) && mayMoveTo(target)
         ? new Membership(members.keepers(), target.keepers())
         : members;
+  }
+
+  private boolean mayMoveTo(Membership target) {
+    return members.isAll(target::includes) || isHistoryAt.test(target);
   }
 
   private boolean haveLostTheLog() {

@@ -1,5 +1,7 @@
 package org.keelrow.node.history;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.keeper.client.WantedKeepers;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * A node's history. It adds segments to the log, and keeps every listed one on this disk and at
  * every keeper. None of that holds up a start, which reads only the list.
  */
-public final class History implements AutoCloseable {
+public final class History implements WantedKeepers, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(History.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
   private static final Duration LEAST_REST = Duration.ofMillis(200);
@@ -69,6 +71,7 @@ public final class History implements AutoCloseable {
   private final Semaphore needed = new Semaphore(0);
   private final Thread thread = Thread.ofPlatform().daemon().name("history").unstarted(this::run);
   private final RandomGenerator random = new SecureRandom();
+  private final Set<SegmentName> gone = ConcurrentHashMap.newKeySet();
   private volatile long epoch;
   private volatile List<SegmentName> missing = List.of();
   private volatile List<Endpoint> lacking = List.of();
@@ -118,18 +121,19 @@ public final class History implements AutoCloseable {
     return segments;
   }
 
-  /** The configured keepers. But none leaves the list until a quorum of those holds the history. */
-  public List<Endpoint> keepersToUse() {
-    var wanted = new Membership(log.configured());
-    Membership now = log.keepers();
-    if (now.isJoint()
-        || now.keepers().stream().allMatch(keeper -> wanted.includes(keeper.fingerprint()))
-        || (segments.isLeading() && segments.listed().isEmpty())
-        || (surveyedSegments == segments.listed().size() && wanted.isQuorum(full::contains))) {
-      return wanted.keepers();
+  @Override
+  public List<Endpoint> keepers() {
+    return log.configured();
+  }
+
+  @Override
+  public boolean isHistoryAt(Membership list) {
+    if ((segments.isLeading() && segments.listed().isEmpty())
+        || (surveyedSegments == segments.listed().size() && list.isQuorum(full::contains))) {
+      return true;
     }
     needed.release();
-    return everyKeeper().stream().filter(keeper -> now.includes(keeper.fingerprint())).toList();
+    return false;
   }
 
   /**
@@ -154,9 +158,9 @@ public final class History implements AutoCloseable {
     draft.clear();
   }
 
-  /** Whether the last look for it, on this disk and at the keepers, has not found it. */
-  boolean isMissing(Segment segment) {
-    return missing.contains(segment.name());
+  /** Whether this disk lacks it, no keeper gave it, and a quorum of them said that they lack it. */
+  boolean isGone(Segment segment) {
+    return gone.contains(segment.name());
   }
 
   public @Nullable Problem problem() {
@@ -256,14 +260,18 @@ public final class History implements AutoCloseable {
 
   private void fetch(Copies copies, List<Segment> listed, List<Segment> wanted) throws IOException {
     missing = absentOf(listed);
+    gone.retainAll(Set.copyOf(missing));
     List<SegmentName> absent = absentOf(wanted);
     for (SegmentName name : absent) {
       if (copies.fetch(name)) {
+        gone.remove(name);
         segments.openAll();
         missing = missing.stream().filter(Predicate.not(name::equals)).toList();
         if (missing.isEmpty()) {
           LOG.info("This disk now has all of the node's history");
         }
+      } else if (log.keepers().isQuorum(copies::hasNotFailed)) {
+        gone.add(name);
       }
     }
   }

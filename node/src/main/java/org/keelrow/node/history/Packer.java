@@ -161,7 +161,7 @@ public final class Packer {
       if (expired
           || (lost != null
               && lost.contains(segment.name().number())
-              && history.isMissing(segment))) {
+              && history.isGone(segment))) {
         history.list(segment.retired());
       }
     }

@@ -212,10 +212,10 @@ class SegmentsTest {
     away.addAll(Set.of(4, 5));
     configured = keepers.subList(2, 6);
     for (int look = 0; look < 10; look++, Thread.sleep(50)) {
-      assertThat(history.keepersToUse()).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 4));
+      assertThat(history.isHistoryAt(new Membership(configured))).isFalse();
     }
     away.remove(4);
-    await(() -> history.keepersToUse().equals(configured));
+    await(() -> history.isHistoryAt(new Membership(configured)));
     assertThat(new SegmentFiles(folder.resolve("keeper-4")).names()).hasSize(1);
   }
 
@@ -229,7 +229,7 @@ class SegmentsTest {
     restartOn("empty");
     await(() -> String.valueOf(history.problem()).contains("1 segments"));
     for (int look = 0; look < 40; look++, Thread.sleep(50)) {
-      assertThat(history.keepersToUse()).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 4));
+      assertThat(history.isHistoryAt(new Membership(configured))).isFalse();
     }
   }
 
@@ -237,10 +237,28 @@ class SegmentsTest {
   void norWhileTheNewOnesLackASegmentThatCameAfterTheyWereAsked() throws Exception {
     pack(1, "one", 10);
     configured = keepers.subList(2, 6);
-    await(() -> history.keepersToUse().equals(configured));
+    await(() -> history.isHistoryAt(new Membership(configured)));
     away.addAll(Set.of(4, 5));
     pack(2, "two", 10);
-    assertThat(history.keepersToUse()).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 4));
+    assertThat(history.isHistoryAt(new Membership(configured))).isFalse();
+  }
+
+  @Test
+  void aSegmentIsGoneOnlyOnceAQuorumSaysThatItLacksIt() throws Exception {
+    pack(1, "one", 10);
+    Segment only = history.segments.listed().getFirst();
+    history.close();
+    away.addAll(Set.of(0, 1));
+    for (int keeper = 0; keeper < 4; keeper++) {
+      new SegmentFiles(folder.resolve("keeper-" + keeper)).delete(only.name());
+    }
+    startNode("empty");
+    await(() -> String.valueOf(history.problem()).contains("1 segments"));
+    for (int look = 0; look < 20; look++, Thread.sleep(50)) {
+      assertThat(history.isGone(only)).isFalse();
+    }
+    away.remove(0);
+    await(() -> history.isGone(only));
   }
 
   @Test
