@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.keeper.damage.Aside;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,13 +55,15 @@ final class Histories implements AutoCloseable {
   private static final int BLOCK_BYTES = 4096;
 
   private final Transport transport;
-  private final Path folder;
+  private final Path data;
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
   private final Map<Fingerprint, OfLog> logs = new ConcurrentHashMap<>();
 
-  /** One for the config's nodes and one for guests, whose keepers may be slow on purpose. */
+  private final GuestFetches guestFetches = new GuestFetches();
+
+  /** One for the config's nodes and one for guests, whose lists may be long on purpose. */
   private final ExecutorService threads =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("history-", 0).factory());
 
@@ -81,7 +84,7 @@ final class Histories implements AutoCloseable {
 
     OfLog(Fingerprint id) {
       this.id = id;
-      files = new SegmentFiles(folder.resolve(id.toString()));
+      files = new SegmentFiles(data.resolve("history").resolve(id.toString()));
       scrubber = new SegmentScrubber(files);
     }
 
@@ -132,7 +135,7 @@ final class Histories implements AutoCloseable {
       boolean due = glances++ % GLANCES_A_ROUND == 0;
       if (!scrubber.step() || due || !isWhole()) {
 
-        Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null));
+        Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null), () -> Aside.isAnyIn(data));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
         List<SegmentName> lacking =
@@ -140,8 +143,13 @@ final class Histories implements AutoCloseable {
                     tail.names().stream().filter(name -> !held.contains(name)),
                     findLacking(held).stream())
                 .toList();
-        fruitless.updateAndGet(looks -> lacking.isEmpty() ? 0 : looks + 1);
-        fetch(lacking);
+        if (lacking.isEmpty()) {
+          fruitless.set(0);
+        } else if (peers.roster().isGuest(id)) {
+          guestFetches.tryToBegin(id, () -> fetch(lacking));
+        } else {
+          fetch(lacking);
+        }
       }
     }
 
@@ -166,16 +174,23 @@ final class Histories implements AutoCloseable {
       return List.copyOf(lacking);
     }
 
-    private void fetch(List<SegmentName> lacking) throws IOException, InterruptedException {
+    private void fetch(List<SegmentName> lacking) {
+      fruitless.incrementAndGet();
       try (var others = new RemoteHolders(transport, id, loop.call(() -> keepersOf(id)))) {
         Copies copies = others.and(files);
         for (SegmentName name : lacking) {
-          if (room.test(id, name.size()) && copies.fetch(name)) {
+          if (Thread.currentThread().isInterrupted()) {
+            return;
+          } else if (room.test(id, name.size()) && copies.fetch(name)) {
             fruitless.set(0);
             bytes.addAndGet(Math.max(BLOCK_BYTES, name.size()));
             Thread.sleep(Duration.ofNanos(name.size() * NANOS_PER_BYTE));
           }
         }
+      } catch (IOException e) {
+        warn(id, e);
+      } catch (InterruptedException stopped) {
+        Thread.currentThread().interrupt();
       }
     }
 
@@ -200,7 +215,7 @@ final class Histories implements AutoCloseable {
 
   Histories(Transport transport, Path data, Vault vault, SyncLoop loop, Peers peers) {
     this.transport = transport;
-    this.folder = data.resolve("history");
+    this.data = data;
     this.vault = vault;
     this.loop = loop;
     this.peers = peers;
@@ -264,6 +279,7 @@ final class Histories implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
+    guestFetches.close();
   }
 
   private void run(boolean guests) {
@@ -271,11 +287,11 @@ final class Histories implements AutoCloseable {
       while (true) {
         for (Fingerprint log : peers.roster().byLog().keySet()) {
           try {
-            if (peers.roster().isGuest(log) == guests) {
+            if (peers.roster().isGuest(log) == guests && !guestFetches.isUnderWay(log)) {
               of(log).glance();
             }
           } catch (IOException e) {
-            WARNINGS.warn("Cannot keep the history of log {}: {}", log.brief(), e.toString());
+            warn(log, e);
           }
         }
         Thread.sleep(GLANCE);
@@ -283,6 +299,10 @@ final class Histories implements AutoCloseable {
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static void warn(Fingerprint log, IOException e) {
+    WARNINGS.warn("Cannot keep the history of log {}: {}", log.brief(), e.toString());
   }
 
   private OfLog of(Fingerprint log) {

@@ -1,5 +1,10 @@
 package org.keelrow.keeper;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.keelrow.net.Transport;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.keeper.history.SegmentCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -77,13 +82,80 @@ class KeeperHistoryTest {
     }
   }
 
+  @Test
+  void aGuestWhoseKeeperIsSlowOnPurposeHoldsUpNoOtherGuestsHistory() throws Exception {
+    byte[] large = new byte[SegmentName.MAX_BYTES];
+    var theirs = new SegmentFiles(folder.resolve("slow"));
+    theirs.put(1, large);
+    var asked = new CountDownLatch(1);
+    try (var keepers = new Keepers(folder);
+        var slow = new Transport(keepers.identity(3), null, 1)) {
+      keepers.get(0).serve(List.of(), keepers.served());
+      try (TestNode first = keepers.startNode(keepers.otherNode, new MapCache());
+          TestNode second = keepers.startNode(new MapCache())) {
+        keepers.awaitAllCurrent();
+        keepers.awaitAllCurrent(keepers.otherNode);
+        keepers.stop(3);
+        var _ =
+            slow.listen(
+                keepers.endpoints().get(3).address(),
+                keepers.identity(0).fingerprint()::equals,
+                (from, frame) -> {
+                  if (SegmentCall.isOne(frame)) {
+                    asked.countDown();
+                    var _ =
+                        slow.scheduler()
+                            .schedule(
+                                () -> from.send(SegmentCall.decode(frame).answer(theirs)),
+                                1,
+                                TimeUnit.SECONDS);
+                  }
+                });
+        list(first, large);
+        asked.await();
+
+        filesAt(keepers, 1).put(1, BYTES);
+        list(second, BYTES);
+        Keepers.await("it has come", () -> filesAt(keepers, 0).holds(SegmentName.of(1, BYTES)));
+      }
+    }
+  }
+
+  @Test
+  void aSegmentWhoseNumberIsUsedAgainStaysAsLongAsTheRecordsThatWereSetAside() throws Exception {
+    byte[] lost = {9};
+    SegmentName name = SegmentName.of(1, lost);
+    try (var keepers = new Keepers(folder)) {
+      filesAt(keepers, 0).put(1, lost);
+      var _ = keepers.get(0).vault().keepRecordsAside(keepers.node.fingerprint());
+      listASegmentThatNobodyHas(keepers);
+      keepers.stop(0);
+      filesAt(keepers, 1).put(1, BYTES);
+      keepers.start(0);
+      Keepers.await("it has looked", () -> filesAt(keepers, 0).holds(SegmentName.of(1, BYTES)));
+      assertThat(filesAt(keepers, 0).holds(name)).isTrue();
+
+      keepers.stop(0);
+      PlainFiles.deleteTree(keepers.data(0).resolve("replaced"));
+      keepers.start(0);
+      Keepers.await("it is deleted", () -> !filesAt(keepers, 0).holds(name));
+    }
+  }
+
+  private static SegmentFiles filesAt(Keepers keepers, int keeper) {
+    return new SegmentFiles(keepers.data(keeper).resolve("history/" + keepers.node.fingerprint()));
+  }
+
+  private static void list(TestNode node, byte[] bytes) throws InterruptedException {
+    node.append(List.of(new Segment(SegmentName.of(1, bytes), 1, Segment.Kind.EVENTS, 0).write()));
+    node.awaitSaved();
+    node.save(1);
+  }
+
   private static void listASegmentThatNobodyHas(Keepers keepers) throws InterruptedException {
     var disk = new MapCache();
     try (TestNode node = keepers.startNode(disk)) {
-      node.append(
-          List.of(new Segment(SegmentName.of(1, BYTES), 1, Segment.Kind.EVENTS, 0).write()));
-      node.awaitSaved();
-      node.save(1);
+      list(node, BYTES);
       keepers.awaitCommitted(disk.end());
       keepers.awaitAllCurrent();
     }

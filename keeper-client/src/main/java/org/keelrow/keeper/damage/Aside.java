@@ -16,6 +16,15 @@ import org.keelrow.net.PlainFiles;
  * copy, so the largest earlier set is kept beside the latest.
  */
 public record Aside(Path data, String name) {
+  public static final String REPLACED = "replaced";
+  public static final String DROPPED = "dropped";
+  static final String DAMAGED = "damaged";
+
+  /** Whether a node or keeper has set records aside, and its operator has yet to delete them. */
+  public static boolean isAnyIn(Path data) {
+    return Stream.of(REPLACED, DROPPED, DAMAGED).map(data::resolve).anyMatch(Files::exists);
+  }
+
   public Path folder() {
     return data.resolve(name);
   }

@@ -146,7 +146,7 @@ public record Damage(Path data) {
   }
 
   public Aside aside() {
-    return new Aside(data, "damaged");
+    return new Aside(data, Aside.DAMAGED);
   }
 
   /** Damage in files that are already aside says nothing against those in use. */

@@ -1,5 +1,6 @@
 package org.keelrow.keeper.history;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,12 +40,14 @@ public final class Copies {
    * still free stays, since its record may be on its way.
    *
    * @param saved gives only records that are known to be saved
+   * @param hasRecordsAside while it holds, only retired ones go, since those records may list the
+   *     rest
    */
-  public static void prune(Holder.Local own, LongFunction<@Nullable Segment> saved)
+  public static void prune(Holder.Local own, LongFunction<@Nullable Segment> saved, BooleanSupplier hasRecordsAside)
       throws IOException {
     for (SegmentName name : own.names()) {
       Segment listed = saved.apply(name.number());
-      if (listed != null && (listed.isRetired() || !listed.name().equals(name))) {
+      if (listed != null && (listed.name().equals(name) ? listed.isRetired() : !hasRecordsAside.getAsBoolean())) {
         own.delete(name);
       }
     }

@@ -31,6 +31,9 @@ public final class RemoteHolders implements AutoCloseable {
   /** A keeper gets one second more for each 250 kB. */
   private static final long BYTES_PER_MS = 250;
 
+  /** A quarter of a megabit a second. */
+  private static final long SLOWEST_BYTES_PER_MS = 32;
+
   private static final long POLL_MS = 50;
 
   /** A keeper that cannot send this much in one wait makes no progress. */
@@ -42,6 +45,7 @@ public final class RemoteHolders implements AutoCloseable {
   private final Fingerprint log;
   private final Consumer<Connection> opening;
   private final Map<Fingerprint, Remote> holders = new LinkedHashMap<>();
+  private long putBytesPerMs = BYTES_PER_MS;
 
   /** For reading only. */
   public RemoteHolders(Transport transport, Fingerprint log, List<Endpoint> keepers) {
@@ -58,6 +62,15 @@ public final class RemoteHolders implements AutoCloseable {
     this.transport = transport;
     this.log = log;
     keepers.forEach(keeper -> holders.putIfAbsent(keeper.fingerprint(), new Remote(keeper)));
+  }
+
+  /**
+   * Gives each put the time that the slowest line needs. A keeper that stalls gets that too, so it
+   * is only for when the quick ones have been too few.
+   */
+  public RemoteHolders patientIf(boolean needed) {
+    putBytesPerMs = needed ? SLOWEST_BYTES_PER_MS : BYTES_PER_MS;
+    return this;
   }
 
   /** A round between them and this disk. An interrupt fails every call to them. */
@@ -112,7 +125,7 @@ public final class RemoteHolders implements AutoCloseable {
     private byte @Nullable [] readPiece(SegmentName name, int offset, int length)
         throws IOException {
       try {
-        return SegmentCall.bytesIn(call(new SegmentCall.Read(name, offset, length), length));
+        return SegmentCall.bytesIn(call(new SegmentCall.Read(name, offset, length), length / BYTES_PER_MS));
       } catch (Malformed e) {
         throw new IOException(e);
       }
@@ -120,7 +133,7 @@ public final class RemoteHolders implements AutoCloseable {
 
     @Override
     public void put(long number, byte[] segment) throws IOException {
-      var _ = call(new SegmentCall.Put(number, new Blob(segment)), segment.length);
+      var _ = call(new SegmentCall.Put(number, new Blob(segment)), segment.length / putBytesPerMs);
     }
 
     @Override
@@ -140,11 +153,11 @@ public final class RemoteHolders implements AutoCloseable {
       closed = true;
     }
 
-    private byte[] call(SegmentCall.Verb verb, int bytes) throws IOException {
+    private byte[] call(SegmentCall.Verb verb, long carryingMs) throws IOException {
       link = link == null ? transport.connectOnDemand(keeper, this) : link;
       link.send(new SegmentCall(log, verb).encode());
       try {
-        long left = WAIT_MS + bytes / BYTES_PER_MS;
+        long left = WAIT_MS + carryingMs;
         for (; left > 0 && !closed && link.failure() == null; left -= POLL_MS) {
           byte[] reply = replies.poll(POLL_MS, TimeUnit.MILLISECONDS);
           if (reply != null) {

@@ -197,7 +197,7 @@ final class SimHistory {
     List<Segment> listed = Segment.all(saved);
     long number = listed.size() + 1L;
     if (calm || clock.percent(30)) {
-      Copies.prune(own, saved);
+      Copies.prune(own, saved, () -> false);
       fetch(own, copies(node.machine, mayDie), listed);
       var holdsAll = copies(node.machine, mayDie).fill(Segment.filesOf(listed), clock.random);
       for (SimKeeper keeper : world.keepers) {
@@ -227,7 +227,7 @@ final class SimHistory {
     Disk own = disks.get(keeper.index);
     List<Segment> listed = listedAt(process.replica.committed());
     if (process.saved().equals(process.replica.committed())) {
-      Copies.prune(own, number -> number > listed.size() ? null : listed.get((int) number - 1));
+      Copies.prune(own, number -> number > listed.size() ? null : listed.get((int) number - 1), () -> false);
     }
     fetch(own, copies(keeper.index, () -> SimSource.requireAlive(process.isAlive())), listed);
   }

@@ -24,7 +24,7 @@ final class DroppedEntries {
   private DroppedEntries() {}
 
   static void keep(Path data, Fingerprint node, List<Entry> entries) {
-    Aside aside = new Aside(data.resolve("dropped"), node.brief());
+    Aside aside = new Aside(data.resolve(Aside.DROPPED), node.brief());
     try {
       Path file = aside.take(Instant.now(), List.of()).resolve("entries");
       Message all = new Message.Entries(entries.getLast().position(), 0, entries);

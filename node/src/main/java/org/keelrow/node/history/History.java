@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import org.keelrow.keeper.damage.Aside;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.keeper.client.WantedKeepers;
 import com.google.common.collect.Maps;
@@ -65,6 +66,7 @@ public final class History implements WantedKeepers, AutoCloseable {
   final Segments segments;
   final Store live;
   final Log log;
+  private final Path data;
   private final LogKey key;
   private final Transport transport;
   private final SegmentScrubber scrubber;
@@ -91,6 +93,7 @@ public final class History implements WantedKeepers, AutoCloseable {
    */
   public History(
       Path data, LogKey key, Store live, Log log, Transport transport, LongSupplier height) {
+    this.data = data;
     this.key = key;
     this.live = live;
     this.log = log;
@@ -146,7 +149,7 @@ public final class History implements WantedKeepers, AutoCloseable {
     }
     long number = segments.listed().size() + 1L;
     byte[] bytes = new SegmentLayout(key, epoch, number).seal(draft.pieces);
-    while (!spread(number, bytes)) {
+    for (boolean again = false; !spread(number, bytes, again); again = true) {
       WARNINGS.warn("No quorum of the keepers takes segment {} of the history yet", number);
       Thread.sleep(GLANCE.multipliedBy(5));
     }
@@ -199,8 +202,8 @@ public final class History implements WantedKeepers, AutoCloseable {
     segments.openAll();
   }
 
-  private boolean spread(long number, byte[] bytes) throws IOException {
-    try (var keepers = new RemoteHolders(transport, key, everyKeeper())) {
+  private boolean spread(long number, byte[] bytes, boolean again) throws IOException {
+    try (var keepers = new RemoteHolders(transport, key, everyKeeper()).patientIf(again)) {
       Membership members = log.keepers();
       return keepers.and(segments.files).spread(number, bytes, members)
           && members.equals(log.keepers());
@@ -215,7 +218,9 @@ public final class History implements WantedKeepers, AutoCloseable {
     try {
       while (true) {
         List<Endpoint> all = everyKeeper();
-        try (var keepers = new RemoteHolders(transport, key, all)) {
+        boolean tooFew =
+            !lacking.isEmpty() && !new Membership(log.configured()).isQuorum(full::contains);
+        try (var keepers = new RemoteHolders(transport, key, all).patientIf(tooFew)) {
           mend(keepers.and(segments.files), all);
         } catch (IOException | UncheckedIOException | ConfigException e) {
           WARNINGS.warn("Cannot keep the history: {}", e.toString());
@@ -241,7 +246,8 @@ public final class History implements WantedKeepers, AutoCloseable {
         number -> {
           Segment one = number > listed.size() || number < 1 ? null : listed.get((int) number - 1);
           return one != null && (leading || one.isRetired()) ? one : null;
-        });
+        },
+        () -> Aside.isAnyIn(data));
     segments.openAll();
     // Commands wait for the records, so those come first.
     fetch(

@@ -259,7 +259,7 @@ public final class RocksCache implements Cache, AutoCloseable {
       db = null;
       if (why == null) {
         Path aside =
-            new Aside(damage.data(), "replaced")
+            new Aside(damage.data(), Aside.REPLACED)
                 .take(Instant.now(), List.of(folder.getFileName().toString()));
         LOG.warn("The keepers' copy replaces this disk's records, which are now in {}", aside);
       } else {

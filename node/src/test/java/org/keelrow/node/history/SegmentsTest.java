@@ -1,5 +1,8 @@
 package org.keelrow.node.history;
 
+import java.util.Base64;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +58,7 @@ import org.keelrow.protocol.store.Write;
 /** A node's history over a log in memory, with six keepers that hold only segments. */
 @Timeout(60)
 class SegmentsTest {
+  private static final int SLOW_BYTES_A_MS = 45;
   private static final LogKey KEY = new LogKey(Identity.generate());
   private static final AuditEntry FIRST =
       AuditEntry.newBuilder().setToken("operator").setParty("miller").build();
@@ -83,6 +87,7 @@ class SegmentsTest {
   private final List<Transport> transports = new ArrayList<>();
   private final List<Endpoint> keepers = new ArrayList<>();
   private final Set<Integer> away = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> slow = ConcurrentHashMap.newKeySet();
   private volatile List<Endpoint> configured = List.of();
   private volatile long height;
   private volatile boolean saves = true;
@@ -259,6 +264,33 @@ class SegmentsTest {
     }
     away.remove(0);
     await(() -> history.isGone(only));
+  }
+
+  @Test
+  void aNewSegmentReachesAQuorumOverASlowLine() throws Exception {
+    away.add(3);
+    slow.add(2);
+
+    pack(1, noise(), 10);
+
+    assertThat(new SegmentFiles(folder.resolve("keeper-2")).names()).hasSize(1);
+  }
+
+  @Test
+  void keepersThatLackTheHistoryGetItOverASlowLine() throws Exception {
+    pack(1, noise(), 10);
+    away.add(5);
+    slow.add(4);
+    configured = keepers.subList(2, 6);
+
+    await(() -> history.isHistoryAt(new Membership(configured)));
+    assertThat(new SegmentFiles(folder.resolve("keeper-4")).names()).hasSize(1);
+  }
+
+  private static String noise() {
+    byte[] bytes = new byte[400_000];
+    new Random(1).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   @Test
@@ -448,17 +480,20 @@ class SegmentsTest {
 
   private void startKeeper(int number) {
     var files = new SegmentFiles(folder.resolve("keeper-" + number));
-    transports.add(new Transport(Identity.generate(), null, 1));
+    var own = new Transport(Identity.generate(), null, 1);
+    transports.add(own);
     FrameHandler answer =
         (from, frame) -> {
           if (Pass.isOne(frame)) {
             return;
           }
-          try {
-            from.send(SegmentCall.decode(frame).answer(files));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
+          int ms = slow.contains(number) ? frame.length / SLOW_BYTES_A_MS : 0;
+          var _ =
+              own.scheduler()
+                  .schedule(
+                      () -> from.isOpen() && from.send(SegmentCall.decode(frame).answer(files)),
+                      ms,
+                      TimeUnit.MILLISECONDS);
         };
     keepers.add(
         transports
