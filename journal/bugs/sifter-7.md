@@ -16,3 +16,11 @@ A recovery could have begun with the survivors alone, but two keepers are too fe
 **Test.** `NodeStartTest.theKeepersThatARecoveryLeavesStayUntilTheNewOnesHaveTheHistory` failed without the fix.
 
 **Cost.** Saves need every survivor until the history is copied. If a segment is lost everywhere, that lasts until the operator gives it up.
+
+## A second cause
+
+With that fix alone the script still showed, and so did its control. The empty node had not read from the survivors before `keeper use` took them out of its
+config. Nothing named them any more, so `recover` offered to go on from nothing, with its warning, and a repeated transfer was paid again.
+
+On an empty disk, `keeper use` now leaves the list that it replaces in the data folder. A start takes that for its log's list until it has read one, and
+`recover` asks those keepers too. `LostSiteTest` covers it.

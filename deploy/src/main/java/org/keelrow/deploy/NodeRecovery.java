@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Recovery;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -24,9 +25,9 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     NodeData data = new NodeData(config.data());
     LastSave note = LastSave.decode(node.logId(), data.lastSave());
     byte[] believed = (config.standby() == null ? note : note.besideAnotherCopy()).encode();
+    var named = Membership.union(config.keepers(), data.formerKeepers());
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
-      Recovery found =
-          Recovery.survey(transport, node.logId(), config.keepers(), believed, data.watermark());
+      Recovery found = Recovery.survey(transport, node.logId(), named, believed, data.watermark());
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }

@@ -82,6 +82,7 @@ public record Rewiring(Site site) {
         () -> {
           List<Home> serving = addServed(node.asServed().withKeepers(keepers));
           ProcessConfig config = node.config();
+          new NodeData(config.data()).beforeLeaving(config.keepers());
           save(node, with(config, config.ledger(), keepers, config.serves()));
           moveNewLog(node);
           return serving;

@@ -50,9 +50,9 @@ final class GuestFetches implements AutoCloseable {
   public synchronized void close() {
     running.values().forEach(Thread::interrupt);
     try {
-    while (!running.isEmpty()) {
-      wait();
-    }
+      while (!running.isEmpty()) {
+        wait();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.damage.Aside;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.history.Copies;
 import org.keelrow.keeper.history.RemoteHolders;
@@ -135,7 +135,10 @@ final class Histories implements AutoCloseable {
       boolean due = glances++ % GLANCES_A_ROUND == 0;
       if (!scrubber.step() || due || !isWhole()) {
 
-        Copies.prune(files, number -> loop.call(() -> saved(number)).orElse(null), () -> Aside.isAnyIn(data));
+        Copies.prune(
+            files,
+            number -> loop.call(() -> saved(number)).orElse(null),
+            () -> Aside.isAnyIn(data));
         Set<SegmentName> held = files.names();
         bytes.set(held.stream().mapToLong(name -> Math.max(BLOCK_BYTES, name.size())).sum());
         List<SegmentName> lacking =

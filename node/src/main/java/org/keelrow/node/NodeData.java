@@ -9,10 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.node.store.FormerKeepers;
 import org.keelrow.node.store.LastSaveFile;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.codec.Malformed;
@@ -26,6 +28,17 @@ public record NodeData(Path folder) {
 
   public byte @Nullable [] lastSave() {
     return LastSaveFile.in(folder).read();
+  }
+
+  /** The config is to give up these keepers. An empty disk has no other record of them. */
+  public void beforeLeaving(List<Endpoint> keepers) {
+    if (lastSave() == null) {
+      new FormerKeepers(folder).note(new Membership(keepers));
+    }
+  }
+
+  public List<Endpoint> formerKeepers() {
+    return new FormerKeepers(folder).read().all();
   }
 
   /** The node must not be running. */
@@ -95,7 +108,9 @@ public record NodeData(Path folder) {
     return Files.exists(restoredFile());
   }
 
+  /** The log is open, so what commands left for this start is spent. */
   void forgetRestored() {
+    delete(new FormerKeepers(folder).file());
     delete(restoredFile());
   }
 

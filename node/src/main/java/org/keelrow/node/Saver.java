@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.keeper.client.WantedKeepers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +12,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.client.WantedKeepers;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.Digested;
 import org.keelrow.keeper.seal.LogKey;
@@ -86,8 +85,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    *
    * @return whether that took any writes
    */
-  boolean open(
-      Transport transport, LogKey key, WantedKeepers keepers, Cache cache, Takeover from)
+  boolean open(Transport transport, LogKey key, WantedKeepers keepers, Cache cache, Takeover from)
       throws InterruptedException {
     log = KeeperLog.open(transport, key, keepers, cache, from, store, this);
     long[] ticket = {0};

@@ -1,25 +1,25 @@
 package org.keelrow.keeper;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import org.keelrow.net.Transport;
-import org.keelrow.net.PlainFiles;
-import org.keelrow.keeper.history.SegmentCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.history.Segment;
+import org.keelrow.keeper.history.SegmentCall;
 import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.history.SegmentName;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Problem;
+import org.keelrow.net.Transport;
 
 @Timeout(180)
 class KeeperHistoryTest {

@@ -1,8 +1,5 @@
 package org.keelrow.keeper;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.keelrow.keeper.client.WantedKeepers;
-import org.keelrow.keeper.quorum.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -12,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.StartRefused;
+import org.keelrow.keeper.client.WantedKeepers;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.wire.Download;

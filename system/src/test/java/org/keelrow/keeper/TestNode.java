@@ -1,13 +1,12 @@
 package org.keelrow.keeper;
 
-import org.keelrow.keeper.client.WantedKeepers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.client.WantedKeepers;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Endpoint;
@@ -33,8 +32,7 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
     this(identity, () -> keepers, cache);
   }
 
-  TestNode(Identity identity, WantedKeepers keepers, MapCache cache)
-      throws InterruptedException {
+  TestNode(Identity identity, WantedKeepers keepers, MapCache cache) throws InterruptedException {
     this(identity, new LogKey(identity), keepers, cache);
   }
 

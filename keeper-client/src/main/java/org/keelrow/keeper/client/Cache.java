@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -24,6 +25,11 @@ public interface Cache extends Store {
   default Position end() {
     byte[] stored = watermark();
     return stored == null ? Position.START : Watermark.positionIn(stored);
+  }
+
+  /** Who had the log, if the config has left them while this was empty. */
+  default Membership formerKeepers() {
+    return Membership.NONE;
   }
 
   /** Where a full copy may wait, on the same disk and as private as the records. */

@@ -1,7 +1,6 @@
 package org.keelrow.keeper.client;
 
 import java.util.List;
-import java.util.function.Supplier;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;

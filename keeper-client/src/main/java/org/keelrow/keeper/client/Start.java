@@ -190,7 +190,7 @@ public final class Start {
     boolean isFinal = note.isFinalFor(at.position());
     return new Restored(
         at.position(),
-        at.members(),
+        at.position().equals(Position.START) ? cache.formerKeepers() : at.members(),
         at.savedOr(note),
         isFinal,
         note.sawLoss(),

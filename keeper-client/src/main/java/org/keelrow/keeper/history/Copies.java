@@ -1,6 +1,5 @@
 package org.keelrow.keeper.history;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -43,11 +43,13 @@ public final class Copies {
    * @param hasRecordsAside while it holds, only retired ones go, since those records may list the
    *     rest
    */
-  public static void prune(Holder.Local own, LongFunction<@Nullable Segment> saved, BooleanSupplier hasRecordsAside)
+  public static void prune(
+      Holder.Local own, LongFunction<@Nullable Segment> saved, BooleanSupplier hasRecordsAside)
       throws IOException {
     for (SegmentName name : own.names()) {
       Segment listed = saved.apply(name.number());
-      if (listed != null && (listed.name().equals(name) ? listed.isRetired() : !hasRecordsAside.getAsBoolean())) {
+      if (listed != null
+          && (listed.name().equals(name) ? listed.isRetired() : !hasRecordsAside.getAsBoolean())) {
         own.delete(name);
       }
     }

@@ -125,7 +125,8 @@ public final class RemoteHolders implements AutoCloseable {
     private byte @Nullable [] readPiece(SegmentName name, int offset, int length)
         throws IOException {
       try {
-        return SegmentCall.bytesIn(call(new SegmentCall.Read(name, offset, length), length / BYTES_PER_MS));
+        return SegmentCall.bytesIn(
+            call(new SegmentCall.Read(name, offset, length), length / BYTES_PER_MS));
       } catch (Malformed e) {
         throw new IOException(e);
       }

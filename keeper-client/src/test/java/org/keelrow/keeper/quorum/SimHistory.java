@@ -227,7 +227,8 @@ final class SimHistory {
     Disk own = disks.get(keeper.index);
     List<Segment> listed = listedAt(process.replica.committed());
     if (process.saved().equals(process.replica.committed())) {
-      Copies.prune(own, number -> number > listed.size() ? null : listed.get((int) number - 1), () -> false);
+      Copies.prune(
+          own, number -> number > listed.size() ? null : listed.get((int) number - 1), () -> false);
     }
     fetch(own, copies(keeper.index, () -> SimSource.requireAlive(process.isAlive())), listed);
   }

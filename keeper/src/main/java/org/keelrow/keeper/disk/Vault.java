@@ -366,7 +366,8 @@ public final class Vault implements AutoCloseable {
    * Only later sets for the same node displace it. Any thread may call it.
    */
   public synchronized Path keepRecordsAside(Fingerprint node) throws IOException {
-    Path set = new Aside(folder.resolve(Aside.REPLACED), node.brief()).take(Instant.now(), List.of());
+    Path set =
+        new Aside(folder.resolve(Aside.REPLACED), node.brief()).take(Instant.now(), List.of());
     database.linkInto(set.resolve("records"));
     return set;
   }

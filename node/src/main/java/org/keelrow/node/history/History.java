@@ -1,8 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.keeper.damage.Aside;
-import java.util.concurrent.ConcurrentHashMap;
-import org.keelrow.keeper.client.WantedKeepers;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,12 +10,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.WantedKeepers;
+import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.history.Copies;
 import org.keelrow.keeper.history.RemoteHolders;
 import org.keelrow.keeper.history.Segment;

@@ -159,9 +159,7 @@ public final class Packer {
     for (Segment segment : segments.listed()) {
       boolean expired = segment.kind() == Segment.Kind.RECORDS && height > segment.last();
       if (expired
-          || (lost != null
-              && lost.contains(segment.name().number())
-              && history.isGone(segment))) {
+          || (lost != null && lost.contains(segment.name().number()) && history.isGone(segment))) {
         history.list(segment.retired());
       }
     }

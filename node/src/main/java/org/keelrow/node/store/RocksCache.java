@@ -18,6 +18,7 @@ import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Descriptors;
 import org.keelrow.net.PlainFiles;
@@ -289,6 +290,11 @@ public final class RocksCache implements Cache, AutoCloseable {
         List.of(new Write(EPOCH_KEY, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array())),
         null);
     sync();
+  }
+
+  @Override
+  public Membership formerKeepers() {
+    return new FormerKeepers(damage.data()).read();
   }
 
   @Override

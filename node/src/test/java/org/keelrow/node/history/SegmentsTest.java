@@ -1,29 +1,28 @@
 package org.keelrow.node.history;
 
-import java.util.Base64;
-import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -267,6 +266,7 @@ class SegmentsTest {
   }
 
   @Test
+  @Timeout(180)
   void aNewSegmentReachesAQuorumOverASlowLine() throws Exception {
     away.add(3);
     slow.add(2);
@@ -277,6 +277,7 @@ class SegmentsTest {
   }
 
   @Test
+  @Timeout(180)
   void keepersThatLackTheHistoryGetItOverASlowLine() throws Exception {
     pack(1, noise(), 10);
     away.add(5);
