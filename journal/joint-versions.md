@@ -1,5 +1,7 @@
 # A mark in two saves
 
+The fix of [caveat-7](bugs/caveat-7.md) has since given back the round trip that this page gains for a reply.
+
 **Problem.** An update waits for three saves and two messages in a row. With 200 ms between all processes it took 843 ms, and the goal is 680. Nothing may
 be confirmed before both ends have it on their keepers' disks.
 

@@ -11,8 +11,11 @@
 **Tests.** `JointVersionsTest.aDoneMarkStaysDoneAfterARestartWhileTheOtherEndIsOff` and `anEarlierMarksRepeatDoesNotWaitBehindOneThatIsUnaccepted`
 failed before the fix.
 
-**Cost.** A joint version takes a fifth write, of about 60 bytes. Its reply does not wait for that.
+**A wrong guess.** At first the reply did not wait for that save, so a node that was killed between the two still asked again. The reply now waits, which
+`aDoneMarkStaysDoneThoughItsNodeIsKilledAsItReplies` tests. No quicker rule is sound: until that save, the proposer's disk is the same whether or not the
+acceptance came. To answer `DONE` from the version that it holds would confirm a mark that a read at the other end could miss.
 
-**What is left.** A node that is killed between the reply and that save still asks again, so that mark's repeat is `PENDING` until the other end is
-back. So is that of a contract's last mark from 0.7.0. Neither ever fails or acts twice. To wait for the save would take away all that joint versions gain.
-To answer `DONE` from the version that the node holds would confirm a mark that the other end may not have saved.
+**Cost.** A joint version takes a fifth write, of about 60 bytes. Its reply takes four round trips in place of three, as an ordinary one does. That was counted and
+not timed. So [joint versions](../joint-versions.md) no longer make a reply any sooner, and nodes could stop proposing them.
+
+**What is left.** 0.7.0 saved no acceptance. So the repeat of a contract's last joint mark from before the upgrade is `PENDING` until the other end answers.

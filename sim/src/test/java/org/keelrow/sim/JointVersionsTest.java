@@ -60,6 +60,28 @@ class JointVersionsTest {
   }
 
   @Test
+  void aDoneMarkStaysDoneThoughItsNodeIsKilledAsItReplies() {
+    for (int round = 1; round <= 8; round++) {
+      Host alice = world.host(ALICE);
+      var client = alice.onReply;
+      alice.onReply =
+          client.andThen(
+              (_, reply) -> {
+                if (reply instanceof Reply.Done) {
+                  List.of(ALICE, BOB).forEach(end -> world.clock.after(0, world.host(end)::kill));
+                }
+              });
+      Clients.Request mark = scene.done(mark(ALICE, PRICE + round));
+      assertThat(held(ALICE).joint()).isTrue();
+      alice.start();
+      assertThat(repeat(mark)).singleElement().isInstanceOf(Reply.Done.class);
+      alice.onReply = client;
+      world.host(BOB).start();
+      world.run(1);
+    }
+  }
+
+  @Test
   void anEarlierMarksRepeatDoesNotWaitBehindOneThatIsUnaccepted() {
     Clients.Request earlier = scene.done(mark(ALICE, PRICE + 2));
     world.run(1);

@@ -71,14 +71,14 @@ class LeaseWorkTest {
   }
 
   @Test
-  void withFarKeepersAMarkTakesASaveMoreAndARoundTripLess() {
+  void withFarKeepersAMarkTakesASaveMoreAndItsReplyWaitsForThat() {
     Hash contract = openForward();
     parties.get(0).party().onKeepers(true);
     parties.get(1).party().onKeepers(true);
     mark(contract, "mark");
 
     assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 4, "writes", 5, "saves", 5));
-    assertThat(network.confirmedAfter()).isEqualTo(3);
+    assertThat(network.confirmedAfter()).isEqualTo(4);
   }
 
   @Test

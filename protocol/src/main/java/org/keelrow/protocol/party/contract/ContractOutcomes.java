@@ -140,13 +140,18 @@ final class ContractOutcomes {
       if (reply == null || JointVersions.isUnaccepted(contract, next.number())) {
         continue;
       } else if (next.mark()) {
-        c.requests.resolveMark(next.id(), contract.address, reply, reply instanceof Reply.Done);
+        c.requests.resolveMark(next.id(), contract.address, reply, needsNoSave(reply));
       } else {
         // It waits for this batch, which has the step's event.
         c.requests.resolve(next.id(), reply);
       }
       all.remove();
     }
+  }
+
+  /** A joint version is done only once its acceptance is saved, or a repeat could not tell. */
+  private static boolean needsNoSave(Reply reply) {
+    return reply instanceof Reply.Done done && (done.version() == null || !done.version().joint());
   }
 
   /** What becomes of a reply that rests on a saved version. Null while a dispute is undecided. */

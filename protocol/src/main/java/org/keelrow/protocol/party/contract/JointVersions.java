@@ -13,12 +13,13 @@ import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.rules.Refused;
 
 /**
- * Marks that wait for two saves in a row, and not three, because the ends save side by side.
+ * Marks that both ends hold after two saves in a row, and not three, because they save side by
+ * side.
  *
  * <ol>
  *   <li>The proposer sends an unsigned draft, and both ends save their signatures on it.
  *   <li>Its proposal follows. The acceptor countersigns at once, and both save it complete.
- *   <li>The acceptance follows that save, and only then does the proposer confirm.
+ *   <li>The acceptance follows that save, and the proposer confirms once it has saved that.
  * </ol>
  *
  * <p>An acceptor that restarts in the second step has signed a version that only the proposer
@@ -80,7 +81,6 @@ final class JointVersions {
       contract.inFlight.unaccepted = 0;
       contract.markReady();
     }
-    // No reply waits for this save, or a joint version would gain nothing.
     if (version.number() == contract.heldRank()
         && holdsItsOwn(contract)
         && !wasAccepted(c, contract)) {
