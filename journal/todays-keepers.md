@@ -30,4 +30,4 @@ The latest seal says who the keepers are. A config says what its operator wishes
 for a guest and for a founder, another replica, a new identity, a standby, and a node's restore. All but the join have a random process killed beside them. After each, every
 member must have its last save and the right keepers, and must pay. It then stops everything, and starts all but the members. Each keeper must become current for each of its
 members, which is what it takes for "defended"; it sends no stale claim. It kills servers, and no command.
-On the code before these fixes, its first seed failed at the restored keeper.
+On the code before these fixes, its first seed failed at the restored keeper. With them, eight seeds passed before `replan` and the replacement were added, and three after.
