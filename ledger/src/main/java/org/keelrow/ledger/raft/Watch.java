@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /** Looks for disks and links with which Ratis runs on without being able to do its work. */
 final class Watch {
@@ -41,9 +42,6 @@ final class Watch {
 
   /** Whether the sync for which it gave up the lead is still under way. */
   private boolean gaveWay;
-
-  // Used by the pulse only.
-  private boolean termWasUnsaved;
 
   Watch(RaftServer.Division division, Standing standing, Peers peers, Delays delays, Path storage)
       throws IOException {
@@ -94,23 +92,24 @@ final class Watch {
       file.write(0);
       file.getFD().sync();
       delays.synced(started);
-      checkTermIsSaved();
+      saveTerm();
     } catch (IOException e) {
       standing.diskFailed(e);
     }
     Thread.sleep(PULSE);
   }
 
-  /** Ratis runs on after it has failed to write its term. It writes that under this lock. */
-  private void checkTermIsSaved() throws IOException {
-    boolean unsaved;
+  /**
+   * Ratis runs on after it has failed to write its term, so this writes it or finds the disk bad.
+   * It writes under this lock, and gives no vote before that, so there is none to keep.
+   */
+  private void saveTerm() throws IOException {
     synchronized (division) {
-      long saved = division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
-      unsaved = saved < division.getInfo().getCurrentTerm();
+      var file = division.getRaftStorage().getMetadataFile();
+      long term = division.getInfo().getCurrentTerm();
+      if (file.getMetadata().getTerm() < term) {
+        file.persist(RaftStorageMetadata.valueOf(term, null));
+      }
     }
-    if (unsaved && termWasUnsaved) {
-      throw new IOException("the term could not be written to raft-meta");
-    }
-    termWasUnsaved = unsaved;
   }
 }
