@@ -138,8 +138,7 @@ final class Desk implements AutoCloseable {
               reader);
       case Request.LiftHold(var forsaken) ->
           sync().thenApplyAsync(_ -> hold.liftWithout(forsaken), Thread::startVirtualThread);
-      case Request.AskTime _ ->
-          CompletableFuture.<Writable>completedFuture(out -> out.i64(clock.millis()));
+      case Request.AskTime _ -> CompletableFuture.completedFuture(time());
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
       case Request.AskPostings asked -> postings(asked);
@@ -172,6 +171,8 @@ final class Desk implements AutoCloseable {
       case ARCHIVE -> archive.serve(Call.body(call));
       case FINISHED ->
           cold.piece((ArchiveQuery.Finished) In.decode(Call.body(call), ArchiveQuery::read), true);
+      case PROBE -> probe().thenApply(Writable::encode);
+      case TIME -> CompletableFuture.completedFuture(time().encode());
       default -> log.serve(call);
     };
   }
@@ -182,7 +183,7 @@ final class Desk implements AutoCloseable {
    */
   CompletableFuture<byte[]> serveUnproven(byte[] call) {
     return switch (Call.of(call)) {
-      case TERM, DIGEST, ARCHIVE, FINISHED -> serveReplica(call);
+      case TERM, DIGEST, ARCHIVE, FINISHED, PROBE, TIME -> serveReplica(call);
       case PROPOSE ->
           CompletableFuture.supplyAsync(() -> ReplicatedLog.vetted(call, chain::audited), auditor)
               .thenCompose(this::serveReplica);
@@ -248,6 +249,10 @@ final class Desk implements AutoCloseable {
 
   private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {
     return sync().thenApplyAsync(_ -> chain.locked(query), reader).thenCompose(batcher::onceAgreed);
+  }
+
+  private Writable time() {
+    return out -> out.i64(clock.millis());
   }
 
   int listedNodes() {

@@ -141,11 +141,12 @@ final class ReplicaLinks implements Peers {
 
   /** Asks what a client asks to learn whether a replica can serve it. */
   CompletableFuture<ReplicaState> probe(int seat, Duration limit) {
-    return at(seat, holder -> holder.call(new Request.Probe(), ReplicaState::read, limit));
+    return call(seat, Call.PROBE.with(new byte[0]), limit)
+        .thenApply(reply -> In.decode(reply, ReplicaState::read));
   }
 
   CompletableFuture<Long> timeAt(int seat) {
-    return ask(seat, new Request.AskTime(), In::i64);
+    return call(seat, Call.TIME.with(new byte[0])).thenApply(reply -> In.decode(reply, In::i64));
   }
 
   List<Endpoint> outOfReach() {
@@ -187,18 +188,27 @@ final class ReplicaLinks implements Peers {
 
   @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
+    return call(peer, request, CALL_LIMIT);
+  }
+
+  private CompletableFuture<byte[]> call(int peer, byte[] request, Duration limit) {
     Caller holder = others.get(peer);
     Relay relay =
         holder == null || holder.isConnected() ? null : relays.get(holder.endpoint().fingerprint());
     return relay == null
-        ? ask(
+        ? at(
             peer,
-            Call.of(request) == Call.TERM ? new Request.Greet() : new Request.FromReplica(request),
-            in -> in.bytes(Frames.MAX_BYTES))
+            dialled ->
+                dialled.transfer(
+                    Call.of(request) == Call.TERM
+                        ? new Request.Greet()
+                        : new Request.FromReplica(request),
+                    in -> in.bytes(Frames.MAX_BYTES),
+                    limit))
         : relay
             .call(
                 request,
-                CALL_LIMIT.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
+                limit.plus(Caller.timeToCarry(request.length + Call.of(request).replyBytes())))
             .thenApply(reply -> believed(peer, relay, Call.of(request), reply));
   }
 

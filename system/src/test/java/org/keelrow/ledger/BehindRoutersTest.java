@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.net.Monitor;
 
 /** Replicas that cannot be dialled, and call from other hosts than their listed ones. */
@@ -91,6 +93,22 @@ class BehindRoutersTest {
     Disks.wipe(net.data(0));
     start(0);
     awaitDoubtOf("127.0.1.1");
+  }
+
+  @ParameterizedTest(name = "the leader: {0}")
+  @ValueSource(booleans = {true, false})
+  void blocksGoOnBesideAnUnprovenReplicaWhenAnotherDies(boolean leaderDies) throws Exception {
+    start(0, 1, 2);
+    net.settle();
+    routers.shut(0);
+    server(0).close();
+    Disks.wipe(net.data(0));
+    start(0);
+    int leader = net.settle();
+    int survivor = leaderDies ? 3 - leader : leader;
+    Objects.requireNonNull(servers.remove(3 - survivor)).close();
+    long height = server(survivor).chain().height();
+    Await.until("more blocks", () -> server(survivor).chain().height() > height + 10);
   }
 
   private void awaitDoubtOf(String host) throws Exception {

@@ -21,7 +21,11 @@ public enum Call {
   /** Seats for the leader to move to; the reply is empty, and does not wait for that. */
   CHANGE,
   /** No body; the reply is a {@link Progress}. */
-  PROGRESS;
+  PROGRESS,
+  /** What a client asks to learn whether a replica can serve it. The log does not serve this. */
+  PROBE,
+  /** The same, for the replica's clock. */
+  TIME;
 
   /** About the most that a reply holds. */
   public long replyBytes() {

@@ -152,7 +152,7 @@ public final class Membership {
     Map<Integer, Endpoint> entitled =
         switch (call) {
           case TERM, DIGEST, ARCHIVE, FINISHED -> dialled();
-          case VOTE, APPEND, SNAPSHOT, PROGRESS -> contacts();
+          case VOTE, APPEND, SNAPSHOT, PROGRESS, PROBE, TIME -> contacts();
           case PROPOSE, CHANGE -> cardsIn(Stream.of(settled()));
         };
     return entitled.values().stream().anyMatch(card -> card.fingerprint().equals(peer));

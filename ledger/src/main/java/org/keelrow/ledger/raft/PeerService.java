@@ -72,7 +72,7 @@ final class PeerService {
       case SNAPSHOT ->
           inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
-      case DIGEST, ARCHIVE, FINISHED, CHANGE, PROGRESS ->
+      case DIGEST, ARCHIVE, FINISHED, CHANGE, PROGRESS, PROBE, TIME ->
           throw new IllegalArgumentException("that is no business of Ratis");
     };
   }
