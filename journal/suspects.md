@@ -18,7 +18,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 
 | suspect | what it is | verdict | evidence |
 |---|---|---|---|
-| k3-1 | The audit of `naps.toml` found stale verdicts. | shown and fixed | The causes were a late claim of a pot ([sleep-3](bugs/sleep-3.md)) and the audit itself ([surge-5](bugs/surge-5.md), [unshown-versions](bugs/unshown-versions.md)). |
+| k3-1 | The audit of `naps.toml` found stale verdicts. | shown and fixed | The causes were a late claim of a pot ([sleep-3](bugs/sleep-3.md)) and the audit itself ([surge-5](bugs/surge-5.md), [unshown-versions](bugs/unshown-versions.md)). Two later runs had clean audits. |
 | k3-2 | `BooksOnNetworkTest` failed under load. | shown and fixed | Its blocks were too short ([ci-4](bugs/ci-4.md)). |
 | k3-3 | The browser check missed a returned redemption. | shown and fixed | [ci-5](bugs/ci-5.md), [console-8](bugs/console-8.md) |
 | k3-5 | `HistoryTest` and the demo timed out under heavy load. | not tried | Neither failure was traced. |
@@ -35,7 +35,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | k1-6 | A TLS identity is enough to spoil keepers' copies. | shown and fixed | [limit-1](bugs/limit-1.md) |
 | k1-7 | Views go stale as thousands of clients start. | not tried | |
 | k1-8 | Renewals collapse as many sleepers wake on full cores. | not tried | A mass waking showed another bug, [surge-1](bugs/surge-1.md). |
-| k1-9 | Honest channels close in an overloaded `naps.toml`. | not tried | [waking-ends](bugs/waking-ends.md) has the likely cause. |
+| k1-9 | Honest channels close in an overloaded `naps.toml`. | shown and open | One overloaded run closed four after the fix of [waking-ends](bugs/waking-ends.md), with no loss. A later run closed none, and the cause was not traced. |
 | k1-10 | Restarts keep putting off a claim. | shown and fixed | [restarted-waits](bugs/restarted-waits.md) |
 | k1-11 | An old node's stolen identity is also its log's key. | not tried | [log-key-1](bugs/log-key-1.md) |
 | k1-12, one account | A flood of claims crowds out honest ones. | shown and fixed | It was tested on the ledger's rules alone, and needs edition 4 ([read-2](bugs/read-2.md)). |
@@ -118,7 +118,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | late-boot, store-7, a slow clock | An older copy beats the replacement. | not tried | [store-7](bugs/store-7.md) |
 | converting-a-machine | The upgrade puts a keeper on its node's machine. | not tried | [converting-a-machine](bugs/converting-a-machine.md) |
 | one-shared-keeper | A liar hands over a state that was never saved. | not tried | [one-shared-keeper](bugs/one-shared-keeper.md) |
-| unshown-first-terms | Leases were judged on less than their first ends held. | shown and fixed | The audit was changed, and not the protocol ([unshown-versions](bugs/unshown-versions.md)). |
+| unshown-first-terms | Leases were judged on less than their first ends held. | shown and fixed | The audit was changed, and not the protocol ([unshown-versions](bugs/unshown-versions.md)). The latest run needed no such excuse. |
 | k2-14 | Hubs undo a lower rate by an old mandate. | shown and fixed | [caveat-11](bugs/caveat-11.md), from edition 4 |
 | read-12-freeze, path-1, books-2, step-2 | A short absence during a step freezes a contract. | not tried | [read-12-freeze](bugs/read-12-freeze.md) |
 | files, wordings | A cancellation or a currency slips past the reader. | shown and fixed | [caveat-5](bugs/caveat-5.md), [broker-2](bugs/broker-2.md). A remark with no listed word still passes. |
