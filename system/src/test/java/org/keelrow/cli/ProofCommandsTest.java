@@ -51,10 +51,11 @@ class ProofCommandsTest extends OnAMachineTestBase {
         .contains("blocks-seen saw");
     assertThat(Outcome.of(audit + folder).failed(1)).contains("is not a node's folder");
     assertThat(keelrow("ledger verify " + site.genesisFile()).failed(1)).contains("is no export");
-    // Its signers were ledger-0 and ledger-2, and one of them must keep its seat.
+    // One signer must keep its seat. The killed replica may have come back in time to be one.
     replace(site.home("ledger-0").endpoint(), "ab");
     keelrow(verify).done();
-    replace(site.home("ledger-2").endpoint(), "cd");
+    replace(site.home("ledger-1").endpoint(), "cd");
+    replace(site.home("ledger-2").endpoint(), "ef");
     assertThat(keelrow(verify).failed(1)).contains("no majority");
 
     Disks.damage(file, Files.size(file) - 1, 1);
