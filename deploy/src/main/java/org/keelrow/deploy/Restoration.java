@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.node.api.access.Tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -64,6 +65,7 @@ public record Restoration(Backup backup) {
               });
       NodeData data = new NodeData(made.data());
       data.noteRestored();
+      Tokens.noteCopied(made.config().nodeSettings().tokens());
       if (made.config().standby() != null) {
         data.notePaired();
       }

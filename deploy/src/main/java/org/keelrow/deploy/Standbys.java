@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.node.api.access.Tokens;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +81,8 @@ public final class Standbys {
         node.configFile(),
         config,
         config.withStandby(new OtherCopy(server.address(), apiOf(settings, sameHost))));
-    // Only from here on does the node confirm no change that is in its own file alone.
     copy(old.tokens(), home.tokensFile());
+    Tokens.noteCopied(home.tokensFile());
     Layout.configOf(
             site, ProcessConfig.Role.NODE, server, ledger, config.keepers(), List.of(), settings)
         .withStandby(new OtherCopy(dialled, apiOf(old, sameHost)))

@@ -48,6 +48,10 @@ final class Checkup implements AutoCloseable {
     thread.start();
   }
 
+  boolean lacksKey() {
+    return parties.missingKeys() != null;
+  }
+
   void useStandby(@Nullable Address other) {
     address.useStandby(other);
   }

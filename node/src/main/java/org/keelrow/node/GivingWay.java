@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import org.keelrow.keeper.client.FollowedLog;
 import org.keelrow.keeper.client.StandbyState;
@@ -14,11 +15,13 @@ final class GivingWay {
   private final Saver saver;
   private final Peers peers;
   private final Backoff backoff;
+  private final BooleanSupplier lacksKey;
   private int turnsUnfit;
   private int turnsWithNoQuorum;
   private boolean hasNotedIsolation;
 
-  GivingWay(Host host, Saver saver, Peers peers, Backoff backoff) {
+  GivingWay(Host host, Saver saver, Peers peers, Backoff backoff, BooleanSupplier lacksKey) {
+    this.lacksKey = lacksKey;
     this.host = host;
     this.saver = saver;
     this.peers = peers;
@@ -36,7 +39,7 @@ final class GivingWay {
     peers.doubt(turnsWithNoQuorum >= TURNS_FOR_DOUBT);
 
     boolean hasRelief = saver.standby() == StandbyState.READY;
-    boolean isUnfit = hasRelief && (!saver.seesLedger() || DiskSpace.isFull(host.config()));
+    boolean isUnfit = hasRelief && (!saver.seesLedger() || lacksKey.getAsBoolean() || DiskSpace.isFull(host.config()));
     if (isUnfit && turnsUnfit * 1000L >= backoff.waitMillis(FollowedLog.steadyMillis())) {
       // It goes on until it is fenced, since the standby may yet fail.
       saver.resign();

@@ -248,13 +248,13 @@ public final class Node implements Host, AutoCloseable {
             () -> keepers,
             standbyView::isFresh,
             history::couldLead,
-            () -> !DiskSpace.isFull(config),
+            new StandbyFitness(this, cache, Set.copyOf(signers.keySet()))::obstacle,
             config.standby() == null
                 ? _ -> data.wasRestored()
                 : new Relief(data, cache, peers)::isDue,
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
-    this.givingWay = new GivingWay(this, saver, peers, tenure.backoff());
+    this.givingWay = new GivingWay(this, saver, peers, tenure.backoff(), checkup::lacksKey);
     this.pairing = new Pairing(this, data, saver);
     problems.watch(pairing::problem);
     useStandby(config.standby());

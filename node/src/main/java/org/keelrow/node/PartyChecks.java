@@ -116,7 +116,7 @@ final class PartyChecks {
     }
   }
 
-  private @Nullable Problem missingKeys() {
+  @Nullable Problem missingKeys() {
     keyless.removeIf(host.accounts()::contains);
     if (!keyless.isEmpty()) {
       return Problem.fault(
@@ -182,7 +182,7 @@ final class PartyChecks {
     return listing == null ? "account " + account : listing.profile().name();
   }
 
-  private static boolean hasMoneyAtStake(Views party) {
+  static boolean hasMoneyAtStake(Views party) {
     boolean[] none = {true};
     party.channels(0, channel -> none[0] &= channel.status().closed());
     party.contracts(Hash.ZERO, contract -> none[0] &= OVER.contains(contract.phase()));

@@ -38,7 +38,7 @@ final class StandingBy implements FollowedLog.Copy {
   private final Supplier<List<Endpoint>> keepers;
   private final BooleanSupplier seesLedger;
   private final BooleanSupplier hasHistory;
-  private final BooleanSupplier hasRoom;
+  private final Supplier<@Nullable Problem> obstacle;
   private final LongPredicate isToRelieve;
   private final Supplier<Preload> loader;
   private final LongSupplier clock;
@@ -62,7 +62,7 @@ final class StandingBy implements FollowedLog.Copy {
       Supplier<List<Endpoint>> keepers,
       BooleanSupplier seesLedger,
       BooleanSupplier hasHistory,
-      BooleanSupplier hasRoom,
+      Supplier<@Nullable Problem> obstacle,
       LongPredicate isToRelieve,
       Supplier<Preload> loader,
       LongSupplier nanos) {
@@ -71,7 +71,7 @@ final class StandingBy implements FollowedLog.Copy {
     this.keepers = keepers;
     this.seesLedger = seesLedger;
     this.hasHistory = hasHistory;
-    this.hasRoom = hasRoom;
+    this.obstacle = obstacle;
     this.isToRelieve = isToRelieve;
     this.loader = loader;
     this.clock = nanos;
@@ -156,11 +156,12 @@ final class StandingBy implements FollowedLog.Copy {
     }
     isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
     Standby standby = follower.standby();
-    boolean isFit = isWarm && hasRoom.getAsBoolean();
+    Problem unfit = isWarm && seesLedger() ? obstacle.get() : null;
+    boolean isFit = isWarm && unfit == null;
     boolean isWanted = isToRelieve.test(standby.latestEpoch());
     standby.call(isWanted && (!isPaired || (isFit && follower.keepsUp())));
     if (standby.standsBy()) {
-      problem = describe(follower, isWanted);
+      problem = unfit != null ? unfit : describe(follower, isWanted);
     } else if (clock.getAsLong() - complainAt >= 0) {
       complainAt = clock.getAsLong() + LATE_NANOS;
       String needed =
@@ -199,9 +200,6 @@ final class StandingBy implements FollowedLog.Copy {
     }
     if (preload != null && !isWarm) {
       return Problem.waitingFor("history", "its history, as the standby");
-    }
-    if (!hasRoom.getAsBoolean()) {
-      return Problem.fault("standby", "is the standby, and is not ready while its disk is full");
     }
     return follower.keepsUp() && !isWanted
         ? READY

@@ -28,7 +28,7 @@ class StandingByTest implements LogFollower.Host {
             List::of,
             () -> true,
             () -> true,
-            () -> true,
+            () -> null,
             _ -> false,
             () -> {
               throw new AssertionError("only a standby preloads");

@@ -82,6 +82,23 @@ class CutOffCopyTest extends OnAMachineTestBase {
     await("the takeover", this::standbyServes);
   }
 
+  @Test
+  void aCopyThatLacksAKeyIsNoReadyStandbyAndGivesWay() throws Exception {
+    Home standby = home("alice-standby");
+    takeAway(standby);
+    Files.writeString(
+        standby.keysFile(),
+        Files.readString(standby.keysFile()).replaceFirst("(?m)^[0-9a-f]{64}$", "ab".repeat(32)));
+    bringBack(standby);
+    awaitStatus(4, "lacks the key");
+
+    takeAway(home("alice"));
+    awaitStatus(4, "no key that it can use");
+    bringBack(home("alice"));
+
+    awaitStatus(4, "lacks the key");
+  }
+
   private boolean standbyServes() {
     Condition now = Condition.of(new Site(folder), home("alice-standby"));
     return now.isReady() && !now.standsBy();

@@ -146,6 +146,27 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     assertThat(keelrow("status").out()).doesNotContain("[standby_");
   }
 
+  @Test
+  void aTokenThatIsDeletedBeforeARestoredPairsFirstStartIsRevoked(@TempDir Path spare) throws Exception {
+    Path secret = spare.resolve("passphrase");
+    PrivateFiles.write(secret, "a passphrase for this test");
+    String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);
+    takeAway(addStandby());
+    keelrow("backup --node alice " + files).done();
+    String leaked = node().operatorToken();
+    takeAway(node());
+    Folders.delete(node().folder());
+    Site machine = new Site(spare.resolve("machine"));
+    Outcome.of("restore %s --no-start --dir %s".formatted(files, machine.folder())).done();
+    Home restored = machine.home("alice");
+
+    Files.delete(restored.operatorTokenFile());
+    Files.move(restored.folder(), node().folder());
+
+    awaitServing(node());
+    assertThatThrownBy(() -> status(node(), leaked)).hasMessageContaining("UNAUTHENTICATED");
+  }
+
   /** The property {@code switchovers} makes it longer. */
   @Test
   void switchoversUnderLoadLeaveNoEndedTurnOnTheHeap() throws Exception {
@@ -202,7 +223,16 @@ class TwoCopiesTest extends OnOneNodeTestBase {
   }
 
   private void switchTo(Home standby) throws Exception {
-    keelrow("switchover alice").done();
+    await(
+        "a switchover that finds the standby ready",
+        () -> {
+          Outcome asked = keelrow("switchover alice");
+          if (asked.err().contains("this node has a standby, at")) {
+            return false;
+          }
+          asked.done();
+          return true;
+        });
     awaitServing(standby);
   }
 

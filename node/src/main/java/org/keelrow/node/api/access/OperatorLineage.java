@@ -40,6 +40,11 @@ final class OperatorLineage {
     note(own);
   }
 
+  /** Nobody can tell which token a damaged file had. */
+  void onUnreadable() {
+    note(ANY);
+  }
+
   /** Whether this copy's token, which the log lacks, is later than these, which it has in force. */
   boolean supersedes(Set<String> inForce) {
     return inForce.isEmpty() || replaced.equals(ANY) || inForce.contains(replaced);

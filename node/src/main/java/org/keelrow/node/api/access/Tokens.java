@@ -102,6 +102,18 @@ public final class Tokens {
     }
   }
 
+  /** For a new folder, so that to delete its operator's token before its first start revokes that. */
+  public static void noteCopied(Path file) {
+    Path operatorFile = file.resolveSibling(OPERATOR_FILE);
+    if (Files.exists(operatorFile)) {
+      try {
+        new OperatorLineage(file).onInForce(idOf(hashOf(readSecret(operatorFile))));
+      } catch (ConfigException damaged) {
+        new OperatorLineage(file).onUnreadable();
+      }
+    }
+  }
+
   private static String readSecret(Path operatorFile) {
     String secret = PrivateFiles.read(operatorFile).strip();
     if (secret.length() < SHORTEST_SECRET) {
