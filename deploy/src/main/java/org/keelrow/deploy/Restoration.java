@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.node.api.access.Tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -26,6 +25,7 @@ import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.node.NodeData;
 import org.keelrow.node.RestoredKeepers;
+import org.keelrow.node.api.access.Tokens;
 
 /** Turns a backup into a node's folder, which names nothing of the machine that it came from. */
 public record Restoration(Backup backup) {

@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.node.api.access.Tokens;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.ProcessConfig.OtherCopy;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.api.access.Tokens;
 
 /** Gives nodes their standbys. */
 public final class Standbys {

@@ -1,7 +1,7 @@
 package org.keelrow.node;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.keelrow.keeper.client.FollowedLog;
 import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.quorum.Backoff;
@@ -39,7 +39,9 @@ final class GivingWay {
     peers.doubt(turnsWithNoQuorum >= TURNS_FOR_DOUBT);
 
     boolean hasRelief = saver.standby() == StandbyState.READY;
-    boolean isUnfit = hasRelief && (!saver.seesLedger() || lacksKey.getAsBoolean() || DiskSpace.isFull(host.config()));
+    boolean isUnfit =
+        hasRelief
+            && (!saver.seesLedger() || lacksKey.getAsBoolean() || DiskSpace.isFull(host.config()));
     if (isUnfit && turnsUnfit * 1000L >= backoff.waitMillis(FollowedLog.steadyMillis())) {
       // It goes on until it is fenced, since the standby may yet fail.
       saver.resign();

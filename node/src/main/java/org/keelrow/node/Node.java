@@ -25,7 +25,6 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.seen.SeenBlocks;
-import org.keelrow.net.DiskSpace;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;

@@ -1,16 +1,16 @@
 package org.keelrow.node;
 
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.party.Views;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import org.keelrow.net.DiskSpace;
 import java.util.Set;
-import org.keelrow.protocol.codec.Blob;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.DiskSpace;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 

@@ -147,7 +147,8 @@ class TwoCopiesTest extends OnOneNodeTestBase {
   }
 
   @Test
-  void aTokenThatIsDeletedBeforeARestoredPairsFirstStartIsRevoked(@TempDir Path spare) throws Exception {
+  void aTokenThatIsDeletedBeforeARestoredPairsFirstStartIsRevoked(@TempDir Path spare)
+      throws Exception {
     Path secret = spare.resolve("passphrase");
     PrivateFiles.write(secret, "a passphrase for this test");
     String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);

@@ -1,9 +1,9 @@
 package org.keelrow.node.api.access;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
-import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 
 /**
@@ -18,7 +18,17 @@ final class OperatorLineage {
 
   OperatorLineage(Path tokens) {
     this.file = tokens.resolveSibling("operator.replaces");
-    this.replaced = Files.exists(file) ? PlainFiles.read(file).strip() : "";
+    this.replaced = read(file);
+  }
+
+  /** A note that is missing or damaged says nothing, and is written afresh. */
+  private static String read(Path file) {
+    try {
+      String noted = Files.readString(file).strip();
+      return noted.matches(ANY + "|[0-9a-f]{16}") ? noted : "";
+    } catch (IOException unreadable) {
+      return "";
+    }
   }
 
   /**

@@ -102,7 +102,9 @@ public final class Tokens {
     }
   }
 
-  /** For a new folder, so that to delete its operator's token before its first start revokes that. */
+  /**
+   * For a new folder, so that to delete its operator's token before its first start revokes that.
+   */
   public static void noteCopied(Path file) {
     Path operatorFile = file.resolveSibling(OPERATOR_FILE);
     if (Files.exists(operatorFile)) {

@@ -115,6 +115,15 @@ class StoppedTokensTest {
         .containsExactly(!wasReplaced);
   }
 
+  @Test
+  void aDamagedNoteOfTheOperatorsTokenIsWrittenAfresh(@TempDir Path folder) throws IOException {
+    String id = new Tokens(folder.resolve("tokens")).operatorId();
+    Path note = Files.write(folder.resolve("operator.replaces"), new byte[] {(byte) 0xE1, '0'});
+
+    assertThat(new Tokens(folder.resolve("tokens")).operatorId()).isEqualTo(id);
+    assertThat(note).hasContent(id);
+  }
+
   private static Tokens caughtUp(Host host, Path file) {
     Tokens tokens = new Tokens(file);
     try (TokenRecords records = new TokenRecords(host, tokens)) {
