@@ -10,7 +10,7 @@ member's saves with no warning.
 
 **Fix.** `ServedLogs.requireConsent` has the rule, and every keeper is checked before any is changed. A log that a keeper has gets another identity or key only
 if all of its keys have signed the new name. The same holds for a second key of a log that was forgotten. A node that is served gets no other log. The
-signatures are the line's `--proof`.
+signatures follow the name, after a colon.
 
 **Test.** `ServeLinesTest` tries each forged name with no proof, the stranger's own, the member's earlier one and both. `ProcessFilesTest` gave a guest a new
 identity with no proof, and now signs its line.
@@ -21,7 +21,7 @@ identity with no proof, and now signs its line.
 break the quota line of `keeper replace`, which is printed where the node's keys are not.
 
 **What failed.** I first signed the lines of `keeper replace` too. A repeat then printed other lines, since no two signatures are alike. They are for a new
-keeper, which needs no proof.
+keeper, which needs no proof. I also first made the proof an option. That broke the script of store-11, which copies only the name and `--keepers`.
 
 **What is left,** by reading alone:
 

@@ -70,7 +70,7 @@ record ServedLogs(
     if (displaces && !proof.isBy(node.logKeys(), node)) {
       throw new DeployException(
           "Nothing was changed, since this line gives a log that is kept here another identity or key,"
-              + " and that log's keys have not signed it. Use the whole line, with its --proof, that"
+              + " and that log's keys have not signed it. Use the whole line that"
               + " 'keelrow keys new-identity' or 'keelrow keeper use' prints on the node's machine.");
     }
   }

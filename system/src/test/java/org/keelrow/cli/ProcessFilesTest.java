@@ -74,8 +74,8 @@ class ProcessFilesTest {
     String proof = NameProof.sign(new Served(renewed, log, keepers, null), List.of(key)).text();
 
     Outcome.of(
-            "keeper serve %s/%s --keepers %s --proof %s --dir %s"
-                .formatted(renewed, log, cards, proof, folder))
+            "keeper serve %s/%s:%s --keepers %s --dir %s"
+                .formatted(renewed, log, proof, cards, folder))
         .done();
 
     assertThat(keeper.config().serves()).contains(new Served(renewed, log, keepers, 5));

@@ -65,7 +65,7 @@ class ServeLinesTest {
       NameProof own = NameProof.sign(forged, List.of(strangersKey));
       NameProof seen = NameProof.sign(name(member, logKey), List.of(logKey));
       var both = new NameProof(List.of(seen.proofs().getFirst(), own.proofs().getFirst()));
-      for (String proof : List.of("", option(own), option(seen), option(both))) {
+      for (String proof : List.of("", suffix(own), suffix(seen), suffix(both))) {
         assertThat(serve(forged, proof).failed(1)).contains("Nothing was changed");
       }
     }
@@ -78,12 +78,12 @@ class ServeLinesTest {
   void aLogMovesToItsSecondKeyAndTheFirstAloneThenSignsForNobody() {
     Identity second = Identity.generate();
     Served moved = name(other, logKey, second);
-    String proof = option(NameProof.sign(moved, List.of(logKey, second)));
+    String proof = suffix(NameProof.sign(moved, List.of(logKey, second)));
     assertThat(serve(moved, proof.substring(0, 200)).failed(2)).contains("cut short");
     serve(moved, proof).done();
 
     Served back = name(member, logKey, second);
-    serve(back, option(NameProof.sign(back, List.of(logKey)))).failed(1);
+    serve(back, suffix(NameProof.sign(back, List.of(logKey)))).failed(1);
 
     assertThat(keeper.config().serves()).contains(moved);
   }
@@ -142,14 +142,14 @@ class ServeLinesTest {
     return Served.withKeys(node, Stream.of(keys).map(Identity::fingerprint).toList(), keepers);
   }
 
-  private static String option(NameProof proof) {
-    return " --proof " + proof.text();
+  private static String suffix(NameProof proof) {
+    return ":" + proof.text();
   }
 
-  private Outcome serve(Served node, String options) {
+  private Outcome serve(Served node, String proof) {
     String keys = node.logKeys().stream().map(Fingerprint::toString).collect(joining("/"));
     return keelrow(
-        "keeper serve %s/%s --keepers %s%s".formatted(node.fingerprint(), keys, cards(), options));
+        "keeper serve %s/%s%s --keepers %s".formatted(node.fingerprint(), keys, proof, cards()));
   }
 
   private String cards() {

@@ -34,7 +34,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
   private static final String NODE =
-      "Its fingerprint and, to serve it, a slash and those of its log's keys";
+      "Its fingerprint and, to serve it, a slash and those of its log's keys, with any proof that was printed after them";
+  private static final String BEFORE_PROOF = ":";
 
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin OfferOptions offer, @Mixin Screen screen) {
@@ -106,12 +107,6 @@ public final class KeeperCommands {
               paramLabel = "KEEPER=MB",
               description = "A quota for the keeper with this fingerprint, if it has none yet")
           @Nullable Map<Fingerprint, Integer> quotas,
-      @Option(
-              names = "--proof",
-              paramLabel = "TEXT",
-              description =
-                  "The signature of its log's keys, from the printed line. Without it, no log that is kept here gets another identity or key")
-          @Nullable String proof,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Rewiring rewiring = new Rewiring(folder.existing());
@@ -125,7 +120,7 @@ public final class KeeperCommands {
     List<Served> before = rewiring.served();
     Served served = named(name, before).withKeepers(keepers);
     Fingerprint node = served.fingerprint();
-    List<Home> serving = rewiring.serve(served, proofIn(proof));
+    List<Home> serving = rewiring.serve(served, proofIn(name));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
@@ -147,9 +142,10 @@ public final class KeeperCommands {
     }
   }
 
-  private static NameProof proofIn(@Nullable String text) {
+  private static NameProof proofIn(String name) {
+    String[] parts = name.split(BEFORE_PROOF, 2);
     try {
-      return text == null ? NameProof.NONE : NameProof.parse(text);
+      return parts.length == 1 ? NameProof.NONE : NameProof.parse(parts[1]);
     } catch (IllegalArgumentException e) {
       throw Failure.usage("Copy the whole line again, since " + e.getMessage() + ".");
     }
@@ -159,7 +155,8 @@ public final class KeeperCommands {
   private static Served named(String name, List<Served> known) {
     List<Fingerprint> parts;
     try {
-      parts = Stream.of(name.split("/", 3)).map(Fingerprint::parse).toList();
+      parts =
+          Stream.of(name.split(BEFORE_PROOF, 2)[0].split("/", 3)).map(Fingerprint::parse).toList();
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
@@ -251,22 +248,27 @@ public final class KeeperCommands {
 
   /** Most keepers need no proof, so keys that do not open keep nobody from changing keepers. */
   static String signedServeCommand(Home node, Screen screen) {
-    String line = serveCommand(node.asServed());
+    Served served = node.asServed();
     try {
-      return line + " --proof " + node.signName().text();
+      return serveCommand(served, BEFORE_PROOF + node.signName().text());
     } catch (ConfigException e) {
       screen.note(
           "This line has no proof, which a keeper needs if it knows the node by an earlier identity. "
               + e.getMessage());
-      return line;
+      return serveCommand(served);
     }
   }
 
   static String serveCommand(Served node) {
+    return serveCommand(node, "");
+  }
+
+  private static String serveCommand(Served node, String proof) {
     return "keelrow keeper serve "
         + node.fingerprint()
         + "/"
         + node.logKeys().stream().map(Fingerprint::toString).collect(joining("/"))
+        + proof
         + " --keepers "
         + node.keepers().stream().map(Cards::of).collect(joining(","));
   }
