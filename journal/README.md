@@ -138,6 +138,7 @@ is a measurement, investigation or review, which decides no design.
 - [one-market](one-market.md): One market for trust, tokens and people. **Current.**
 - [proving-replicas](proving-replicas.md): Proving a replica that cannot be dialled. **Current.**
 - [strict-checks](strict-checks.md): Checks that can fail. **Current.**
+- [suspects](suspects.md): What became of the suspects of 0.7.0. **Current.**
 - [todays-keepers](todays-keepers.md): Who knows a node's keepers today. **Current.**
 - [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
 

@@ -9,6 +9,10 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-second-majority](a-second-majority.md): An election during `replica remove` could leave two majorities, and lose confirmed entries.
 - [a-trickling-replica](a-trickling-replica.md): A follower stayed with a very slow replica while others were fast.
 - [admitted-but-refused](admitted-but-refused.md): `replica admit` could ask for more approvals of a change that it had just made.
+- [anvil-1](anvil-1.md): An unproven replica made no majority for a block, so any one death stopped the ledger.
+- [anvil-2](anvil-2.md): Deleting `operator.token` before a restored pair's first start left the old token in force.
+- [anvil-3](anvil-3.md): A standby that lacked a party's key was ready, and then kept serving without that party.
+- [anvil-5](anvil-5.md): A damaged `operator.replaces` kept a node down.
 - [broker-1](broker-1.md): broker-1: `bulk` refused any file of over about 200 rows.
 - [broker-2](broker-2.md): broker-2, 3 and 5: three ways past a file's doubts.
 - [broker-4](broker-4.md): broker-4: any price passed as near the market if its loser had no collateral.
@@ -73,6 +77,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [gauge-6](gauge-6.md): gauge-6: trust sold at $0 while its publisher had posted nothing.
 - [herald-1](herald-1.md): While a change of keepers waited, notices named keepers that lacked them.
 - [herald-2](herald-2.md): A notice that was given before the open took confirmed payments back.
+- [history-leads](history-leads.md): History was held up by slow lines and slow guests, and deleted from under records that were set aside.
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
@@ -150,6 +155,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sifter-4](sifter-4.md): A replaced operator's token stopped other tokens while a restored node waited for its keepers.
 - [sifter-5](sifter-5.md): A node whose volumes all failed to mount over a planned folder began a second log.
 - [sifter-6](sifter-6.md): A node that was restored from a backup older than its standby refilled its keepers from an old disk.
+- [sifter-7](sifter-7.md): After `recover`, a node left the only keepers that had its history.
+- [sifter-8](sifter-8.md): An idle `lost_segments` line deleted a sound segment at every keeper.
 - [sifter-9](sifter-9.md): An honest export with two signers stopped verifying once one of them was replaced.
 - [sifter-10](sifter-10.md): `keeper serve` with the name that `keeper offer` lists shut an admitted member out.
 - [sifter-12](sifter-12.md): `replica upgrade --undefended` said "Nothing was changed" after it had lifted the hold for good.
@@ -167,6 +174,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [spec-5](spec-5.md): One frame of pings killed a hub's node.
 - [spec-6](spec-6.md): spec-6: a copy from a peer ignored the quota, and filled the keeper's disk.
 - [spec-7](spec-7.md): spec-7: keepers that a guest named could fill a keeper's memory for buffers.
+- [strict-1](strict-1.md): A replica on a healthy disk stopped, and said that it could not write its term.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
 - [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.
