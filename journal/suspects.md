@@ -244,7 +244,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | quorum lead 1 | A start lets a held change of keepers go on. | not tried | One run failed in its set-up. By reading, the fix of [sifter-7](bugs/sifter-7.md) covers it. |
 | quorum lead 2 | An unreadable old audit file blocks all packing. | not tried | It was fixed beside [quorum-6](bugs/quorum-6.md), whose script used a damaged file. |
 | quorum lead 3 | `recover` leaves the history at the old keepers. | shown and fixed | [sifter-7](bugs/sifter-7.md) |
-| quorum lead 4 | A token's deals wait for audit segments. | not tried | |
+| quorum lead 4 | A token's deals wait for audit segments. | not tried | It is open by reading, since its limits need the last day of the trail. |
 | quorum lead 5 | `lost_segments` deletes a sound segment. | shown and fixed | [sifter-8](bugs/sifter-8.md) |
 | quorum lead 6 | A segment never arrives over a slow line. | shown and fixed | [limit-4](bugs/limit-4.md), [history-leads](bugs/history-leads.md) |
 | quorum lead 7 | Records that are set aside lose their segments. | shown and fixed | A test showed it ([history-leads](bugs/history-leads.md)). |
