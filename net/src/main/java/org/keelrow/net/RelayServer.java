@@ -135,6 +135,7 @@ public final class RelayServer implements FrameHandler {
     bytes += frame.length;
     return from.inFlight <= RelayFrame.WINDOW_BYTES
         && to.inFlight >= 0
+        && (RelayFrame.kind(frame) == RelayFrame.DATA || frame.length == RelayFrame.HEADER_BYTES)
         && to.connection.send(RelayFrame.renumbered(frame, to.number));
   }
 

@@ -359,6 +359,25 @@ class RelayTest {
   }
 
   @Test
+  void aCreditWithABodyEndsItsTunnelAndIsNotPassedOn() throws Exception {
+    Relay relay = new Relay();
+    Member callee = new Member();
+    Link attached = callee.transport.connect(relay.endpoint, callee);
+    attached.send(RelayFrame.ATTACH.of(1, 0));
+    await(() -> relay.server.load().attached() == 1);
+    Member caller = new Member();
+    Link raw = caller.transport.connect(relay.endpoint, caller);
+    raw.send(RelayFrame.call(1, callee.id()));
+    long tunnel = RelayFrame.number(next(callee.frames));
+    attached.send(RelayFrame.DATA.of(tunnel, RelayFrame.CREDIT_BYTES));
+    assertThat(RelayFrame.kind(next(caller.frames))).isEqualTo(RelayFrame.DATA);
+
+    raw.send(RelayFrame.CREDIT.of(1, 100));
+
+    assertThat(next(callee.frames)).isEqualTo(RelayFrame.CLOSE.of(tunnel, 0));
+  }
+
+  @Test
   void onlyAConnectionThatLeavesItsPrivateNetworkIsTakenToCrossNat() {
     InetAddress home = InetAddress.ofLiteral("192.168.1.2");
     InetAddress open = InetAddress.ofLiteral("192.0.2.1");
