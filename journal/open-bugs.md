@@ -20,6 +20,7 @@
 | Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
 | Seed 4280 of the standby's simulator fails with "needless takeover". The trace points at the scenario. | Seen, and later seeds were not run |
 | The promise check failed a renewal that ended 50 blocks after its contract had settled (strict-2). It seems to have been drafted before, so the judge may be too strict. | Seen once, with seed 102 at a load of over 200 |
+| One of a run of 100 switchovers was refused, since the keepers did not hear the standby. A second run passed, but asked again after such a refusal. | Seen once at a load near 190, and not traced |
 | Two stale keepers can get a signed move's lease handed off in a narrow race. | By reading |
 | A log that `recover` rolls back may revive an earlier operator's token. | By reading |
 | A copy that still hears one other node is not replaced by its standby. | By reading |
@@ -36,6 +37,10 @@
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
 - A stale claim at the end of `RandomProceduresTest`, which checks only that each keeper has caught up.
 - The drill's audit excuses a lost close by its own record of outages, and not by what keepers held.
+- No test drives the guard of the history at the start of a change of keepers, or its wiring to the real `History`.
+- `ProofCommandsTest` tests sifter-9 only if its export happens to have two signers.
+- No test has a revocation that 0.7.0 saved overrule an older `tokens` file.
+- The promise check's `CostRises` excuses `STALE` after any posting of the index, and after any larger request, even the asker's own.
 - A second reader for the tests that the fixes of porter-1 and of outcomes changed.
 - A tester for `replica admit` and `remove` behind routers, for the keepers' lists, and for the console across a takeover.
 - Tests that are expected to fail, for what is left of limit-7, read-2, caveat-7, member-9, audit-8-stale, ops-13, clerk-3, broker-8, sifter-1 and sifter-5.

@@ -192,7 +192,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | seam lead 7 | One peer crowds out others' early mail. | not tried | |
 | seam lead 8 | A hub pays twice to prove one proxy. | shown and fixed | Tests showed it, and edition 4 refuses the repeat ([seam-1](bugs/seam-1.md)). |
 | spec lead 1 | A huge entry number makes summaries unreadable. | shown and fixed | A test showed it ([spec-7](bugs/spec-7.md)). |
-| spec lead 2 | A large `CREDIT` frame cuts a callee from its relay. | shown and open | It was seen once on 0.7.0, and no fix is reported. |
+| spec lead 2 | A large `CREDIT` frame cuts a callee from its relay. | shown and fixed | A test showed it ([a-credit-with-a-body](bugs/a-credit-with-a-body.md)). |
 | spec lead 3 | Millions of segment records fill a keeper's heap. | not tried | It was changed by reading, so that the list is streamed. |
 | spec lead 4 | A slow guest holds up everyone's history. | shown and fixed | A test showed it ([history-leads](bugs/history-leads.md)). |
 | spec lead 5 | Slow guests hold every place for copies. | not tried | It was changed by reading, so that guests take turns ([spec-6](bugs/spec-6.md)). |
@@ -284,7 +284,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | caller lead 8 | A starting node denies a newer token. | not tried | It showed at a standby, and by reading that fix covers it ([twin-8](bugs/twin-8.md)). |
 | caller lead 9 | An invalid request by reference uses up its id. | shown and fixed | [broker-9](bugs/broker-8.md) |
 | caller lead 10 | It is caveat lead 5 again. | shown and fixed | [empty-request-id](bugs/empty-request-id.md) |
-| tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and open | It was seen 18 times on 0.7.0, with the money right. No fix is reported. |
+| tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and open | It was seen 18 times on 0.7.0, with the money right. The manual's recipe now covers it, and the events are unchanged. |
 | tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and open | It was seen once on 0.7.0. [endless-rebalancing](bugs/endless-rebalancing.md) fixes only the policy's withdrawals. |
 | tape lead 3 | A passing error is saved as an unknown reference. | did not show | Payments by reference held in one run with no quorum of keepers. |
 | tape lead 4 | A party pays itself. | did not show | Two testers got `INVALID`. |

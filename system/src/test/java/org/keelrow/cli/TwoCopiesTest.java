@@ -224,16 +224,7 @@ class TwoCopiesTest extends OnOneNodeTestBase {
   }
 
   private void switchTo(Home standby) throws Exception {
-    await(
-        "a switchover that finds the standby ready",
-        () -> {
-          Outcome asked = keelrow("switchover alice");
-          if (asked.err().contains("this node has a standby, at")) {
-            return false;
-          }
-          asked.done();
-          return true;
-        });
+    keelrow("switchover alice").done();
     awaitServing(standby);
   }
 
