@@ -21,6 +21,10 @@
 | Seed 4280 of the standby's simulator fails with "needless takeover". The trace points at the scenario. | Seen, and later seeds were not run |
 | The promise check failed a renewal that ended 50 blocks after its contract had settled (strict-2). It seems to have been drafted before, so the judge may be too strict. | Seen once, with seed 102 at a load of over 200 |
 | One of a run of 100 switchovers was refused, since the keepers did not hear the standby. A second run passed, but asked again after such a refusal. | Seen once at a load near 190, and not traced |
+| The other end might chain inquiries, so that a sleeper's notice for a lease never gets in. | By reading |
+| With terms of over 48 hours, `LockGate` may allow no top-up of a reserve, so that the lease never renews. | By reading |
+| One log's records that are set aside keep every log's orphaned segments at that keeper, against their quotas. | By reading |
+| After `recover`, if the new keepers cannot take the history, another `keeper use` may have no effect. | By reading |
 | Two stale keepers can get a signed move's lease handed off in a narrow race. | By reading |
 | A log that `recover` rolls back may revive an earlier operator's token. | By reading |
 | A copy that still hears one other node is not replaced by its standby. | By reading |
@@ -43,4 +47,4 @@
 - The promise check's `CostRises` excuses `STALE` after any posting of the index, and after any larger request, even the asker's own.
 - A second reader for the tests that the fixes of porter-1 and of outcomes changed.
 - A tester for `replica admit` and `remove` behind routers, for the keepers' lists, and for the console across a takeover.
-- Tests that are expected to fail, for what is left of limit-7, read-2, caveat-7, member-9, audit-8-stale, ops-13, clerk-3, broker-8, sifter-1 and sifter-5.
+- Tests that are expected to fail, for what is left of limit-7, read-2, caveat-7, member-9, audit-8-stale, ops-13, clerk-3, broker-8, latch-1, latch-2, sifter-1 and sifter-5.

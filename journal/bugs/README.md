@@ -79,6 +79,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-1](herald-1.md): While a change of keepers waited, notices named keepers that lacked them.
 - [herald-2](herald-2.md): A notice that was given before the open took confirmed payments back.
 - [history-leads](history-leads.md): History was held up by slow lines and slow guests, and deleted from under records that were set aside.
+- [latch-1](latch-1.md): latch-1 and 2: two things that an unsigned `keeper serve` line can still do (open).
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
 - [ledgerbook-3](ledgerbook-3.md): A standby whose folder's disk is full says that it is ready, takes over, and fails every call.
