@@ -41,6 +41,7 @@
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
 - A stale claim at the end of `RandomProceduresTest`, which checks only that each keeper has caught up.
 - The drill's audit excuses a lost close by its own record of outages, and not by what keepers held.
+- No test forces [strict-3](bugs/strict-3.md) or [strict-1](bugs/strict-1.md), and strict-2 can fail `PromisesOnNetworkTest` by chance.
 - No test drives the guard of the history at the start of a change of keepers, or its wiring to the real `History`.
 - `ProofCommandsTest` tests sifter-9 only if its export happens to have two signers.
 - No test has a revocation that 0.7.0 saved overrule an older `tokens` file.

@@ -177,6 +177,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [spec-6](spec-6.md): spec-6: a copy from a peer ignored the quota, and filled the keeper's disk.
 - [spec-7](spec-7.md): spec-7: keepers that a guest named could fill a keeper's memory for buffers.
 - [strict-1](strict-1.md): A replica on a healthy disk stopped, and said that it could not write its term.
+- [strict-3](strict-3.md): strict-3: a lease was renewed 100 blocks after its contract had settled.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
 - [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.

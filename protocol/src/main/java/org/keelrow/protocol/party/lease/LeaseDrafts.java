@@ -111,6 +111,7 @@ final class LeaseDrafts {
         lease.wakeBy(draftAt(c, lease, term));
       } else if (!lease.round.isDeclined()
           && !(next instanceof LeaseVersion.Closed)
+          && !c.contractOf(lease).isSettled()
           && !wouldBackdateARise(c, lease, term)) {
         boolean renews =
             RenewalPrices.clear(c, lease, term)
