@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /** Looks for disks and links with which Ratis runs on without being able to do its work. */
 final class Watch {
@@ -29,6 +28,7 @@ final class Watch {
   private final Peers peers;
   private final Delays delays;
   private final ElectionTimeout timeout;
+  private final SavedTerm term;
   private final Path pulse;
 
   // Used by the glances only.
@@ -51,6 +51,7 @@ final class Watch {
     this.peers = peers;
     this.delays = delays;
     this.timeout = new ElectionTimeout(division);
+    this.term = new SavedTerm(division.getRaftStorage().getMetadataFile(), division.getId());
     this.pulse = storage.resolve("pulse");
   }
 
@@ -92,24 +93,12 @@ final class Watch {
       file.write(0);
       file.getFD().sync();
       delays.synced(started);
-      saveTerm();
+      synchronized (division) {
+        term.keepUpWith(division.getInfo().getCurrentTerm());
+      }
     } catch (IOException e) {
       standing.diskFailed(e);
     }
     Thread.sleep(PULSE);
-  }
-
-  /**
-   * Ratis runs on after it has failed to write its term, so this writes it or finds the disk bad.
-   * It writes under this lock, and gives no vote before that, so there is none to keep.
-   */
-  private void saveTerm() throws IOException {
-    synchronized (division) {
-      var file = division.getRaftStorage().getMetadataFile();
-      long term = division.getInfo().getCurrentTerm();
-      if (file.getMetadata().getTerm() < term) {
-        file.persist(RaftStorageMetadata.valueOf(term, null));
-      }
-    }
   }
 }
