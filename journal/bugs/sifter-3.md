@@ -14,4 +14,4 @@ overrules every file. That removed the special rules for a node with no party or
 **Cost.** The records have a new place.
 
 **Tests.** `StoppedTokensTest.noOldFileUndoesAChangeThatANodeWithNoPartyConfirmed` replaces four tests of the rules that are gone. Rivet-6's tests cover
-the operator's token.
+the operator's token. `StoppedTokensTest.noOldFileUndoesARevocationThatRelease07SavedAmongAPartysNotes` has the earlier notes.

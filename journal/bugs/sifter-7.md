@@ -14,6 +14,7 @@ surveyed the keepers. By reading, that also closes a gap at each start, when the
 A recovery could have begun with the survivors alone, but two keepers are too few for a list. That was not tried.
 
 **Test.** `NodeStartTest.theKeepersThatARecoveryLeavesStayUntilTheNewOnesHaveTheHistory` failed without the fix.
+`NodeStartTest.noChangeBeginsUntilTheKeepersThatStayHaveTheHistory` has the first step, and `KeeperChangeOnNetworkTest` has a whole node with its history.
 
 **Cost.** Saves need every survivor until the history is copied. If a segment is lost everywhere, that lasts until the operator gives it up.
 

@@ -10,7 +10,7 @@
 **Fix.** Each way in which a machine hears of a replacement keeps the list from before it. `KnownSeats.learn` does so for a member that the ledger tells.
 `replica replace` writes `earlier-replicas.toml` before it edits any config. An earlier list still counts only if one signer has a seat.
 
-**Tests.** `ProofCommandsTest` replaces one signer and then the rest. `KnownSeatsTest.aMemberRemembersWhomAReplacementDisplacedAndTakesItsUndoing` has the
+**Tests.** `ProofCommandsTest` replaces every replica but one signer, and then that one. `KnownSeatsTest.aMemberRemembersWhomAReplacementDisplacedAndTakesItsUndoing` has the
 member.
 
 **Cost.** A machine has one more small file. One whose configs are edited by hand, or that replaced a replica on 0.7.0, still needs a kept invitation.

@@ -1,9 +1,11 @@
 package org.keelrow.cli;
 
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,11 +53,17 @@ class ProofCommandsTest extends OnAMachineTestBase {
         .contains("blocks-seen saw");
     assertThat(Outcome.of(audit + folder).failed(1)).contains("is not a node's folder");
     assertThat(keelrow("ledger verify " + site.genesisFile()).failed(1)).contains("is no export");
-    // One signer must keep its seat. The killed replica may have come back in time to be one.
-    replace(site.home("ledger-0").endpoint(), "ab");
+    // One signer with a seat is enough. Any two replicas may have signed, or all three.
+    String report = keelrow(verify).done();
+    List<Endpoint> signersLast =
+        IntStream.range(0, 3)
+            .mapToObj(seat -> site.home("ledger-" + seat).endpoint())
+            .sorted(comparing(replica -> report.contains(replica.fingerprint().toString())))
+            .toList();
+    replace(signersLast.get(0), "ab");
+    replace(signersLast.get(1), "cd");
     keelrow(verify).done();
-    replace(site.home("ledger-1").endpoint(), "cd");
-    replace(site.home("ledger-2").endpoint(), "ef");
+    replace(signersLast.get(2), "ef");
     assertThat(keelrow(verify).failed(1)).contains("no majority");
 
     Disks.damage(file, Files.size(file) - 1, 1);

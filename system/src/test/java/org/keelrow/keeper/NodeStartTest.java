@@ -191,20 +191,8 @@ class NodeStartTest {
     keepers.replace(1);
     List<Endpoint> named = keepers.endpoints().subList(0, 3);
     AtomicBoolean copied = new AtomicBoolean();
-    var wanted =
-        new WantedKeepers() {
-          @Override
-          public List<Endpoint> keepers() {
-            return named;
-          }
-
-          @Override
-          public boolean isHistoryAt(Membership list) {
-            return copied.get();
-          }
-        };
     disk.noteLastSave(keepers.survey(disk).decision());
-    try (var node = new TestNode(keepers.node, wanted, disk)) {
+    try (var node = new TestNode(keepers.node, wanted(named, copied), disk)) {
       for (int save = 0; save < 5; save++) {
         node.save(1);
       }
@@ -213,6 +201,36 @@ class NodeStartTest {
       copied.set(true);
       node.awaitKeepers(named);
     }
+  }
+
+  @Test
+  void noChangeBeginsUntilTheKeepersThatStayHaveTheHistory() throws Exception {
+    List<Endpoint> named = keepers.endpoints().subList(0, 3);
+    AtomicBoolean copied = new AtomicBoolean();
+    try (var node = new TestNode(keepers.node, wanted(named, copied), disk)) {
+      Keepers.await("all are in step", () -> node.log.keepersOutOfStep().isEmpty());
+      for (int save = 0; save < 5; save++) {
+        node.save(1);
+      }
+      assertThat(node.log.keepers()).isEqualTo(new Membership(keepers.endpoints()));
+
+      copied.set(true);
+      node.awaitKeepers(named);
+    }
+  }
+
+  private static WantedKeepers wanted(List<Endpoint> named, AtomicBoolean haveTheHistory) {
+    return new WantedKeepers() {
+      @Override
+      public List<Endpoint> keepers() {
+        return named;
+      }
+
+      @Override
+      public boolean isHistoryAt(Membership list) {
+        return haveTheHistory.get();
+      }
+    };
   }
 
   @Test

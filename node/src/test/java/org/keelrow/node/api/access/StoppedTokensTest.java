@@ -1,16 +1,22 @@
 package org.keelrow.node.api.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +28,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 class StoppedTokensTest {
   private static final ProcessConfig.OtherCopy STANDBY =
@@ -79,6 +86,43 @@ class StoppedTokensTest {
     }
 
     assertThat(caughtUp(host, file).all()).map(AccessToken::getDailyLimit).containsExactly(7L);
+  }
+
+  @Test
+  void noOldFileUndoesARevocationThatRelease07SavedAmongAPartysNotes(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    Tokens old = new Tokens(file);
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    String revoked = old.create(wanted).getId();
+    String kept = old.create(wanted).getId();
+    byte[] key = Bytes.concat(HexFormat.of().parseHex("0000000006fe"), revoked.getBytes(UTF_8));
+    Store store = storeOf(key, HexFormat.of().parseHex("010003010100"));
+    ScriptedHost scripted = new ScriptedHost(folder);
+    Host upgraded =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) ->
+                    method.getName().equals("store") ? store : method.invoke(scripted, args));
+
+    assertThat(caughtUp(upgraded, file).byId()).containsOnlyKeys(kept);
+  }
+
+  private static Store storeOf(byte[] key, byte[] value) {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] wanted) {
+        return Arrays.equals(wanted, key) ? value : null;
+      }
+
+      @Override
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        if (Bytes.indexOf(key, prefix) == 0 && Arrays.compareUnsigned(key, from) >= 0) {
+          var _ = visitor.test(key, value);
+        }
+      }
+    };
   }
 
   @ParameterizedTest
