@@ -126,4 +126,19 @@ class ManualTest {
     }
     return sources;
   }
+
+  @Test
+  void theGuideImportsThisRelease() throws IOException {
+    Pattern version = Pattern.compile("<version>[^<]+</version>");
+    List<String> inThePom =
+        version
+            .matcher(Files.readString(ROOT.resolve("pom.xml")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(version.matcher(Files.readString(ROOT.resolve("docs/programs.md"))).results())
+        .extracting(MatchResult::group)
+        .containsOnly(inThePom.getFirst());
+  }
 }
