@@ -275,7 +275,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | member lead 7 | A founder's node gets a guest's limits. | not tried | |
 | member lead 8 | `keeper forget` of an old identity claims to have worked. | shown and fixed | [sifter-10](bugs/sifter-10.md) |
 | caller lead 1 | A date with a month's name ignores the stated order. | shown and fixed | [caveat-10](bugs/caveat-10.md) |
-| caller lead 2 | A respelt posting counts as a correction. | shown and open | A fix would change when signed contracts mature ([broker-8](bugs/broker-8.md)). |
+| caller lead 2 | A respelt posting counts as a correction. | shown and fixed | [broker-8](bugs/broker-8.md) |
 | caller lead 3 | An old view gives an early cut-off. | not tried | By reading, the fix of [caller-7](bugs/caller-7.md) covers it. |
 | caller lead 4 | A waiting month locks a strip's later ones. | shown and fixed | [broker-10](bugs/broker-8.md) |
 | caller lead 5 | `bulk approve` opens at any price. | shown and fixed | [caveat-8](bugs/caveat-8.md) |

@@ -12,11 +12,27 @@
 
 **Cost.** A first try by reference is read twice.
 
+## broker-8: an unchanged value put off maturity
+
+**How it showed.** Just before a cut-off, a value of `RS` was posted again as `rs`, with `confirm`. The forward matured one correction time later. The test
+showed the same with one spelling, if a value in another unit had come between.
+
+**Cause.** `forward.1` reads the last value with its exact spelling, in any unit, so it needed a new revision. `forward.2` read that revision too, and took it
+for a correction.
+
+| option | verdict |
+|---|---|
+| `forward.2` passes over a revision that changes nothing | It would change when signed contracts mature. For that reason the bug was at first left open. |
+| The same from edition 4 on | Every node would have to know under which edition each fixing was posted. |
+| **The publisher's node posts that revision without its unit** | Chosen. Only `forward.1` has ever read such a bare fixing, so no rule or format changes. |
+
+**Tests.** `MaturityTest.anUnchangedValuePutsNothingOffAfterAnotherSpellingOrUnit` and `eachKindOfForwardReadsTheLastValueHoweverSpellingsAlternate` failed
+without the fix.
+
+**Cost.** The bare fixing is paid for, as the revision was. The list of fixings leaves it out, and goes on showing the revision that counts. Its spelling needs
+no `confirm` afterwards. A value that is still on its way to the ledger is posted again with its unit, since the first may never arrive.
+
 ## What is left
 
 A payment that reuses the id of one of its contract's last eight steps gets `REQUEST_REUSED`, however old that step is. That refusal is true, and it keeps a
 late repeat from paying twice.
-
-broker-8 is open. An unchanged value that is posted again in another spelling, with `confirm`, counts as a correction, and so puts off maturity by one
-correction time. The new revision is for `forward.1`, which matches names by their case. Ignoring it in `forward.2` would change when signed contracts mature,
-and the publisher can put maturity off by a true correction anyway.

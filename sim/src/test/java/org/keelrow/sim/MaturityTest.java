@@ -13,10 +13,12 @@ import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -112,6 +114,43 @@ class MaturityTest {
     }
     assertThat(world.chain.fixings.size()).isEqualTo(4);
     assertAliceGained(contract, 1_000_00);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c7", "C7"})
+  void anUnchangedValuePutsNothingOffAfterAnotherSpellingOrUnit(String index) {
+    Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));
+    scene.done(post(false, day(100, 2_100_00), day(101, 2_100_00), day(103, 2_100_00)));
+    scene.done(post(true, new Value("C7", 100, 21_00, "tonne", false)));
+    FixingBook book = world.chain.fixings;
+    var listed = book.all();
+    runTo(CUT_OFF - 2);
+    Value again = new Value(index, 100, 2_100_00, "day", false);
+    scene.done(post(true, again));
+    scene.done(post(true, again));
+
+    assertThat(book.postings(PUBLISHER, "C7", "day", 100)).hasSize(1);
+    assertThat(book.all()).hasSize(listed.size() + 1).filteredOn(book::isLatest).isEqualTo(listed);
+    assertThat(book.valueBefore(PUBLISHER, index, 100, CUT_OFF))
+        .as("for forward.1")
+        .hasValue(2_100_00);
+    world.run(2 * WINDOW);
+    assertAliceGained(contract, 1_000_00);
+  }
+
+  @Test
+  void eachKindOfForwardReadsTheLastValueHoweverSpellingsAlternate() {
+    FixingBook book = world.chain.fixings;
+    Random random = new Random(1);
+    for (int step = 0; step < 100; step++) {
+      String index = random.nextBoolean() ? "c7" : "C7";
+      long value = PRICE + random.nextInt(2);
+      scene.done(post(true, new Value(index, 100, value, "day", false)));
+      assertThat(book.latest(PUBLISHER, index)).as("for forward.1").hasValue(value);
+      var postings = book.postings(PUBLISHER, index, "day", 100).reversed();
+      assertThat(postings.getFirst().value()).hasValue(value);
+      assertThat(postings.stream().limit(2).map(Fixings.Posting::value)).doesNotHaveDuplicates();
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -173,11 +174,17 @@ public final class FixingBook implements Fixings {
     return found == null ? -1 : found.getValue().height();
   }
 
-  /** A date's fixings that any contract on this index could read, by revision. */
-  public NavigableMap<Long, Status.Fixing> revisions(int publisher, String index, int date) {
-    var all = new TreeMap<>(asSpelt.revisions(publisher, index, date));
-    all.putAll(byKey.revisions(publisher, IndexNames.key(index), date));
-    return all;
+  /**
+   * A date's fixings that any contract on this index could read, by revision. A bare one may share
+   * its number with one in another spelling.
+   */
+  public List<Status.Fixing> revisions(int publisher, String index, int date) {
+    return Stream.concat(
+            asSpelt.revisions(publisher, index, date).values().stream()
+                .filter(Status.Fixing::isBare),
+            byKey.revisions(publisher, IndexNames.key(index), date).values().stream())
+        .sorted(Comparator.comparingLong(Status.Fixing::revision))
+        .toList();
   }
 
   @Override
@@ -211,17 +218,33 @@ public final class FixingBook implements Fixings {
         .toList();
   }
 
-  /** Whether nothing later takes its place, for the contracts that read it. */
+  /**
+   * Whether it is no mere repeat, and nothing later takes its place for the contracts that read it.
+   */
   public boolean isLatest(Status.Fixing fixing) {
     int publisher = fixing.publisher();
     var revisions =
         fixing.isBare()
             ? asSpelt.revisions(publisher, fixing.index(), fixing.date())
             : byKey.revisions(publisher, IndexNames.key(fixing.index()), fixing.date());
-    return revisions.tailMap(fixing.revision(), false).values().stream()
-        .noneMatch(
-            later ->
-                fixing.unit().isEmpty() || later.holiday() || later.unit().equals(fixing.unit()));
+    return !isARepeat(fixing)
+        && revisions.tailMap(fixing.revision(), false).values().stream()
+            .noneMatch(
+                later ->
+                    fixing.unit().isEmpty()
+                        || later.holiday()
+                        || later.unit().equals(fixing.unit()));
+  }
+
+  /** Whether it only gives {@code forward.1} a value that was posted with its unit before. */
+  private boolean isARepeat(Status.Fixing fixing) {
+    return fixing.isBare()
+        && byKey
+            .revisions(fixing.publisher(), IndexNames.key(fixing.index()), fixing.date())
+            .headMap(fixing.revision())
+            .values()
+            .stream()
+            .anyMatch(earlier -> !earlier.holiday() && earlier.value() == fixing.value());
   }
 
   /** Each date's latest bare value, under exactly this name. */

@@ -1,12 +1,11 @@
 package org.keelrow.protocol.party.account;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item.PostFixing;
@@ -29,7 +28,7 @@ final class FixingRevisions {
   private final int publisher;
 
   /** Those that are on their way, or earlier in this request. */
-  private final Map<Day, NavigableMap<Long, PostFixing>> coming = new HashMap<>();
+  private final Map<Day, List<PostFixing>> coming = new HashMap<>();
 
   private long highest;
 
@@ -54,7 +53,7 @@ final class FixingRevisions {
       if (later.stream().noneMatch(other -> other.holiday() || replaces(other, value))) {
         boolean lastAsSpelt =
             later.stream().noneMatch(other -> other.index().equals(value.index()));
-        items.add(revisions.standing(value, lastAsSpelt).orElseGet(() -> revisions.add(value)));
+        items.add(revisions.repeat(value, lastAsSpelt).orElseGet(() -> revisions.add(value)));
       }
     }
     return items;
@@ -65,33 +64,46 @@ final class FixingRevisions {
   }
 
   /**
-   * The revision from which contracts already read this value. {@code forward.2} reads the last in
-   * its unit, and {@code forward.1} the last with its spelling.
+   * An item by which contracts read this value, and which corrects nothing. {@code forward.2} reads
+   * the last revision in its unit, and {@code forward.1} the last with its spelling. If only the
+   * second lacks it, the item is a new bare one, which the first does not read.
    */
-  private Optional<PostFixing> standing(Value value, boolean lastAsSpelt) {
-    NavigableMap<Long, PostFixing> all = new TreeMap<>();
-    for (Status.Fixing f : fixings.revisions(publisher, value.index(), value.date()).values()) {
-      all.put(
-          f.revision(),
-          new PostFixing(f.index(), f.date(), f.revision(), f.value(), f.unit(), f.holiday()));
-    }
-    all.putAll(coming.getOrDefault(Day.of(value.index(), value.date()), new TreeMap<>()));
+  private Optional<PostFixing> repeat(Value value, boolean lastAsSpelt) {
+    List<PostFixing> all = posted(value);
+    all.addAll(coming.getOrDefault(Day.of(value.index(), value.date()), List.of()));
+    all.sort(Comparator.comparingLong(PostFixing::revision));
     if (value.holiday()) {
       return last(all, item -> !item.isBare()).filter(PostFixing::holiday);
     }
     Optional<PostFixing> asSpelt =
         last(all, item -> !item.holiday() && item.index().equals(value.index()))
             .filter(item -> item.value() == value.value());
-    if (value.unit().isEmpty() || (lastAsSpelt && asSpelt.isEmpty())) {
+    if (value.unit().isEmpty()) {
       return asSpelt;
     }
-    return last(all, item -> item.holiday() || item.unit().equals(value.unit()))
-        .filter(item -> !item.holiday() && item.value() == value.value());
+    Optional<PostFixing> inItsUnit =
+        last(all, item -> item.holiday() || item.unit().equals(value.unit()))
+            .filter(item -> !item.holiday() && item.value() == value.value());
+    if (!lastAsSpelt || asSpelt.isPresent()) {
+      return inItsUnit;
+    }
+    // One that is only on its way may never arrive.
+    return inItsUnit
+        .filter(posted(value)::contains)
+        .map(_ -> add(new Value(value.index(), value.date(), value.value(), "", false)));
   }
 
-  private static Optional<PostFixing> last(
-      NavigableMap<Long, PostFixing> all, Predicate<PostFixing> isRead) {
-    return all.reversed().values().stream().filter(isRead).findFirst();
+  private List<PostFixing> posted(Value value) {
+    List<PostFixing> posted = new ArrayList<>();
+    for (Status.Fixing f : fixings.revisions(publisher, value.index(), value.date())) {
+      posted.add(
+          new PostFixing(f.index(), f.date(), f.revision(), f.value(), f.unit(), f.holiday()));
+    }
+    return posted;
+  }
+
+  private static Optional<PostFixing> last(List<PostFixing> all, Predicate<PostFixing> isRead) {
+    return all.reversed().stream().filter(isRead).findFirst();
   }
 
   private PostFixing add(Value value) {
@@ -105,8 +117,6 @@ final class FixingRevisions {
 
   private void note(PostFixing item) {
     highest = Math.max(highest, item.revision());
-    coming
-        .computeIfAbsent(Day.of(item.index(), item.date()), _ -> new TreeMap<>())
-        .put(item.revision(), item);
+    coming.computeIfAbsent(Day.of(item.index(), item.date()), _ -> new ArrayList<>()).add(item);
   }
 }
