@@ -8,7 +8,7 @@ import org.keelrow.protocol.codec.Writable;
 /**
  * What the ledger holds of the issuers' business, for one account.
  *
- * @param redemptions the oldest open ones that it asked for, or may sign for
+ * @param redemptions the open ones that it asked for, and the oldest that it may sign for
  * @param redemptionsOpen how many of those there are in all
  * @param endorsements those of the issuers that it is, or signs for
  * @param carriedOut the orders that have used a bank reference that was asked about

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -271,7 +272,7 @@ final class Issuers {
     return new IssuerBook(
         all,
         all.stream().map(issuer -> turnoverOf(issuer.account())).toList(),
-        open.stream().limit(IssuerBook.MOST_REDEMPTIONS).toList(),
+        shownTo(account, open),
         open.size(),
         all.stream()
             .filter(issuer -> own.contains(issuer.account()))
@@ -283,6 +284,18 @@ final class Issuers {
             .filter(Objects::nonNull)
             .map(Used::by)
             .toList());
+  }
+
+  /** All of the account's own, and the oldest of the others that fit. */
+  private List<IssuerBook.Redemption> shownTo(int account, List<IssuerBook.Redemption> open) {
+    int room = IssuerBook.MOST_REDEMPTIONS - redemptions.of(account).size();
+    List<IssuerBook.Redemption> shown = new ArrayList<>();
+    for (IssuerBook.Redemption one : open) {
+      if (one.asked().from() == account || room-- > 0) {
+        shown.add(one);
+      }
+    }
+    return shown;
   }
 
   private Stream<IssuerBook.Endorsement> countingFor(Issuer issuer) {

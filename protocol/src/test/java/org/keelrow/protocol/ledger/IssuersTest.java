@@ -9,12 +9,14 @@ import static org.keelrow.protocol.ledger.Market.H1;
 import static org.keelrow.protocol.ledger.Market.H2;
 import static org.keelrow.protocol.ledger.Market.STRANGER;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Issuer;
+import org.keelrow.protocol.chain.IssuerBook;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -92,6 +94,31 @@ class IssuersTest {
       assertThat(copy.nextBlock()).isEqualTo(m.block());
     }
     assertThat(m.gain(A)).isEqualTo(-50);
+  }
+
+  @Test
+  void aSignerSeesItsOwnRedemptionsHoweverManyOlderOnesWait() {
+    int accounts = 135;
+    Market busy =
+        new Market(
+            new Params(2000, 30, 6, 86_400, Params.AS_MANY_AS_FIT, 1, 500),
+            m.directory.edition(),
+            Bet.BOOK,
+            Collections.nCopies(accounts, FUNDS),
+            List.of());
+    Item[] eight =
+        IntStream.range(0, 8).mapToObj(n -> new Item.Redeem(n, BANK, 50, "")).toArray(Item[]::new);
+    IntStream.range(BANK + 1, accounts).forEach(member -> busy.run(member, eight));
+    busy.run(B, eight);
+
+    IssuerBook book = busy.ledger.issuerBook(B, "");
+    assertThat(book.redemptionsOpen()).isEqualTo(1048);
+    assertThat(book.redemptions())
+        .hasSize(IssuerBook.MOST_REDEMPTIONS)
+        .map(open -> open.asked().from())
+        .startsWith(BANK + 1)
+        .filteredOn(member -> member == B)
+        .hasSize(8);
   }
 
   @Test
