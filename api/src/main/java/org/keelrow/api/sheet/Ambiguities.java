@@ -49,13 +49,16 @@ final class Ambiguities {
 
   private static final Pattern NUMBERED = Pattern.compile("\\d+[-/., ]+\\d");
 
+  private static final int RECENT_DAYS = 31;
+
   private final List<Row> rows;
   private final Notation stated;
   private final Mark bySeparator;
   private final Supplier<Evidence<Mark>> marks;
   private final Map<String, Evidence<Dates.Order>> orders = new HashMap<>();
-  private final Map<String, Boolean> yearsFirst = new HashMap<>();
+  private final Map<String, Long> leads = new HashMap<>();
   private final Map<List<String>, LocalDate> dates = new HashMap<>();
+  private final Map<String, List<LocalDate>> namedReadings = new HashMap<>();
 
   /** The rows may be added later, before any is read. */
   Ambiguities(List<Row> rows, Layout layout, char separator, Notation stated) {
@@ -104,7 +107,7 @@ final class Ambiguities {
   private LocalDate readDate(String column, String text) {
     boolean named = NAMED.matcher(text).lookingAt();
     Set<Dates.Order> possible =
-        named && !yearsFirst.computeIfAbsent(column, this::seemsYearFirst)
+        named && leadOfDayFirst(column) >= 0
             ? Set.of(Dates.Order.DAY_FIRST)
             : EnumSet.allOf(Dates.Order.class);
     List<LocalDate> readings = Dates.readings(text, stated.order().map(Set::of).orElse(possible));
@@ -121,9 +124,34 @@ final class Ambiguities {
         return Dates.readings(text, Set.of(order)).getFirst();
       }
     }
-    throw new SheetException(
+    throw ambiguous(readings.get(0), readings.get(1), others.examples());
+  }
+
+  /**
+   * In a file of one day, only custom puts the day of 27-Jan-08 first. That is too little if the
+   * other reading is a date of the last month.
+   */
+  LocalDate unlessRecentByItsYear(String column, String text, LocalDate read, LocalDate today) {
+    if (stated.order().isEmpty()
+        && NAMED.matcher(text).lookingAt()
+        && leadOfDayFirst(column) == 0) {
+      for (LocalDate other :
+          namedReadings.computeIfAbsent(
+              text, _ -> Dates.readings(text, EnumSet.allOf(Dates.Order.class)))) {
+        long age = today.toEpochDay() - other.toEpochDay();
+        // Further east it is tomorrow already.
+        if (!other.equals(read) && age >= -1 && age <= RECENT_DAYS) {
+          throw ambiguous(read, other, "");
+        }
+      }
+    }
+    return read;
+  }
+
+  private static SheetException ambiguous(LocalDate one, LocalDate other, String examples) {
+    return new SheetException(
         "is ambiguous: it could be %s or %s%s; correct the file, or give its order (--date-order)"
-            .formatted(readings.get(0), readings.get(1), others.examples()));
+            .formatted(one, other, examples));
   }
 
   /** A date with a month's name says nothing about the order of those with three numbers. */
@@ -131,16 +159,25 @@ final class Ambiguities {
     return NUMBERED.matcher(text).lookingAt() ? Dates.ordersOf(text) : Set.of();
   }
 
-  /** Whether a column's dates like 25-Dec-01 lie closer together if their years come first. */
-  private boolean seemsYearFirst(String column) {
-    List<String> cells =
-        rows.stream()
-            .map(row -> row.optional(column))
-            .distinct()
-            .filter(text -> NAMED.matcher(text).lookingAt() && Dates.ordersOf(text).size() > 1)
-            .toList();
-    return !cells.isEmpty()
-        && span(cells, Dates.Order.YEAR_FIRST) < span(cells, Dates.Order.DAY_FIRST);
+  /**
+   * How much closer together a column's dates like 25-Dec-01 lie with their days first than with
+   * their years first.
+   */
+  private long leadOfDayFirst(String column) {
+    return leads.computeIfAbsent(
+        column,
+        _ -> {
+          List<String> cells =
+              rows.stream()
+                  .map(row -> row.optional(column))
+                  .distinct()
+                  .filter(
+                      text -> NAMED.matcher(text).lookingAt() && Dates.ordersOf(text).size() > 1)
+                  .toList();
+          return cells.isEmpty()
+              ? 0
+              : span(cells, Dates.Order.YEAR_FIRST) - span(cells, Dates.Order.DAY_FIRST);
+        });
   }
 
   private static long span(List<String> cells, Dates.Order order) {

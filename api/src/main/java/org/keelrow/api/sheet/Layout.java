@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * The columns that one kind of file is read by. Any others can only cancel or refuse their row.
  *
+ * @param required the first of them names the row
  * @param numeric those of the columns that hold amounts
  * @param labels those of the optional columns in which a desk may have noted a cancellation
  */

@@ -81,6 +81,12 @@ public final class Row {
     return read(column, text -> ambiguities.date(column, text));
   }
 
+  /** The same, for a date that is usually today's or a little earlier. */
+  public LocalDate recentDate(String column, LocalDate today) {
+    LocalDate date = date(column);
+    return read(column, text -> ambiguities.unlessRecentByItsYear(column, text, date, today));
+  }
+
   /** An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it. */
   public boolean fitsHeader() {
     return cells.size() >= header.named()
@@ -137,6 +143,11 @@ public final class Row {
         .filter(cell -> !Wording.isBlank(cell))
         .findFirst()
         .orElse("");
+  }
+
+  /** Under a second header, a place may be another column's. */
+  boolean hasItsHeadingAt(int place) {
+    return sections.stream().allMatch(section -> section.keeps(place));
   }
 
   String cellAt(int place) {

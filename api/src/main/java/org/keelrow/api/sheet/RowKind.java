@@ -249,7 +249,7 @@ final class RowKind {
 
   private static int find(Row row, List<Integer> places, Predicate<String> says) {
     return places.stream()
-        .filter(place -> says.test(words(row.cellAt(place))))
+        .filter(place -> row.hasItsHeadingAt(place) && says.test(words(row.cellAt(place))))
         .findFirst()
         .orElse(-1);
   }

@@ -1,22 +1,31 @@
 package org.keelrow.api.sheet;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the titles, captions and headers around a row have against it.
  *
  * @param doubts each with the texts that raised it, and their lines
  * @param acceptAt the line by which the user can lift them all
- * @param otherHeader the line of a header that differs from the first, or 0
+ * @param otherHeader a header that differs from the first
  */
-record Section(Map<Doubt, List<String>> doubts, long acceptAt, long otherHeader) {
-  static final Section PLAIN = new Section(Map.of(), 0, 0);
+record Section(Map<Doubt, List<String>> doubts, long acceptAt, @Nullable OtherHeader otherHeader) {
+  /**
+   * @param kept the places at which a cell still says the same of the same trade
+   */
+  record OtherHeader(long line, Set<Integer> kept) {}
+
+  static final Section PLAIN = new Section(Map.of(), 0, null);
   static final int MOST_NAMED = 8;
 
   Section withCaption(long line, String text, Accepted accepted) {
@@ -37,15 +46,28 @@ record Section(Map<Doubt, List<String>> doubts, long acceptAt, long otherHeader)
     return new Section(all, line, otherHeader);
   }
 
-  Section withHeader(long line, boolean likeTheFirst) {
-    return new Section(doubts, acceptAt, likeTheFirst ? 0 : line);
+  /**
+   * @param idAt the place of the column that names a row under the first header
+   */
+  Section withHeader(long line, List<String> columns, List<String> first, int idAt) {
+    Set<Integer> kept =
+        IntStream.range(0, Math.min(columns.size(), first.size()))
+            .filter(place -> columns.get(place).equals(first.get(place)))
+            .boxed()
+            .collect(toSet());
+    var other = new OtherHeader(line, kept.contains(idAt) ? kept : Set.of());
+    return new Section(doubts, acceptAt, columns.equals(first) ? null : other);
+  }
+
+  boolean keeps(int place) {
+    return otherHeader == null || otherHeader.kept.contains(place);
   }
 
   /** A row that says itself that it is cancelled opens nothing, so no doubt stands in its way. */
   Optional<String> objection(Row row) {
-    if (otherHeader != 0) {
+    if (otherHeader != null) {
       return Optional.of(
-          "is under another header, on line %d; give it its own file".formatted(otherHeader));
+          "is under another header, on line %d; give it its own file".formatted(otherHeader.line));
     }
     if (doubts.isEmpty() || row.isCancelled()) {
       return Optional.empty();

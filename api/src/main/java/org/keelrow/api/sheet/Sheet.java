@@ -132,7 +132,9 @@ public final class Sheet {
         rows.add(asRow.apply(line, List.of(section, footer)));
       }
       if (line.names(required)) {
-        section = section.withHeader(line.number, line.columns().equals(columns));
+        section =
+            section.withHeader(
+                line.number, line.columns(), columns, names.placeOf(required.getFirst()));
       } else if (isCaption.test(line) && !isSum.test(line)) {
         section = section.withCaption(line.number, line.text(), accepted);
       }

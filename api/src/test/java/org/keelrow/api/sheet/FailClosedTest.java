@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -250,5 +251,20 @@ class FailClosedTest {
         "Cancelled trades",
         "Errors excepted");
     assertBad(rows("id,price,a,b\nT1,5,no errors,in EUR").getFirst(), "no errors", "in EUR");
+  }
+
+  @Test
+  void oneDaysDateIsAmbiguousIfItWouldBeRecentWithItsYearFirst() {
+    LocalDate today = LocalDate.of(2027, 1, 9);
+    assertThatThrownBy(
+            () -> rows("id,price\n27-Jan-08,5\n27-Jan-08,6").getFirst().recentDate("id", today))
+        .hasMessageContainingAll("line 2", "2008-01-27", "2027-01-08", "--date-order");
+    assertThat(dated("27-Jan-08", Dates.Order.DAY_FIRST).recentDate("id", today))
+        .isEqualTo("2008-01-27");
+    assertThat(dated("27-Jan-08", Dates.Order.YEAR_FIRST).recentDate("id", today))
+        .isEqualTo("2027-01-08");
+    assertThat(List.of("08-Jan-27,5", "27-Jun-08,5", "27-Jan-08,5\n28-Jan-08,5"))
+        .map(lines -> rows("id,price\n" + lines).getFirst().recentDate("id", today).toString())
+        .containsExactly("2027-01-08", "2008-06-27", "2008-01-27");
   }
 }

@@ -145,6 +145,20 @@ class GuardsTest {
     assertThat(rows.get(4).text("id")).isEqualTo("3");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,price,confirmed|false",
+        "replaced by,price,cancelled,id|false",
+        "ID,Price,Cancelled|true",
+        "id,price,cancelled,reason|true"
+      })
+  void underAnotherHeaderARowCancelsOnlyByColumnsThatStayed(String header, boolean cancels) {
+    List<Row> rows = rows(Kind.TRADES, "id,price,cancelled\nT1,5,no\n" + header + "\nT2,6,yes\n");
+    assertThat(rows.getLast().isCancelled()).isEqualTo(cancels);
+  }
+
   @Test
   void aTitleHoldsForAllRowsButDoesNotStopACancellation() {
     String table = "\nid,price,status\nT1,5,\nT2,5,void\n";

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,7 +81,7 @@ final class FixingsFile {
   }
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
-    LocalDate date = row.date("date");
+    LocalDate date = row.recentDate("date", LocalDate.now(ZoneOffset.UTC));
     // A forward curve has a price for each later month, and none of them is the date's value.
     row.mustFit(
         Term.MONTH,

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.blotter;
 
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -121,7 +123,9 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   private static String date(Row row) {
     String written = row.optional("trade_time");
     try {
-      return written.isEmpty() ? "" : row.date("trade_time").toString();
+      return written.isEmpty()
+          ? ""
+          : row.recentDate("trade_time", LocalDate.now(ZoneOffset.UTC)).toString();
     } catch (SheetException _) {
       return Inputs.text("trade_time", written, TradeNote.MAX_LABEL);
     }

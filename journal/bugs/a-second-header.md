@@ -1,0 +1,16 @@
+# A row under a second header cancelled a trade by the first header's columns
+
+**Found by** a model, by reading.
+
+**How it showed.** A blotter's first header had `cancelled` where its second had `confirmed`. A `yes` under the second cancelled its trade. That needs
+`--skip-bad-rows`, since the second header's own line is bad.
+
+**Cause.** Such a row is bad, but a cancellation counts even if its other cells cannot be read. So it was found by the first header's places alone.
+
+**Fix.** Under another header, a cell cancels only if it and the trade's id have the same headings as under the first. Refusing every such cancellation would be
+simpler, but would leave a trade on offer where the second header only adds a column.
+
+**Test.** `GuardsTest.underAnotherHeaderARowCancelsOnlyByColumnsThatStayed` failed without the fix. On real processes, that import cancelled the
+trade before the fix and not after it.
+
+**Cost.** None is known.
