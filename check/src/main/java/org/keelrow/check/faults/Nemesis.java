@@ -339,6 +339,8 @@ final class Nemesis implements Faults {
             });
     if (diskInDoubt) {
       record.note(Entry.TROUBLE, "the network did not come back");
+    } else {
+      record.note(Entry.WHOLE, "");
     }
     return !diskInDoubt;
   }

@@ -39,6 +39,8 @@ final class Onlooker implements Faults {
         });
     if (!Tasks.await(Testbed.PATIENCE, network::isWhole)) {
       record.note(Entry.TROUBLE, "the network did not come back");
+    } else {
+      record.note(Entry.WHOLE, "");
     }
   }
 

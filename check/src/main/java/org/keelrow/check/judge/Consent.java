@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
@@ -103,31 +104,23 @@ final class Consent {
     };
   }
 
-  /** A frozen contract that matured and paid by its rules has also met a request for that gain. */
+  /** A contract that matured and paid by its rules has also met a request for that gain. */
   private static boolean isPaidAnyway(Order order, History history, Events events) {
     String id = order.contract();
-    if (!order.request().hasSettle() || !Contracts.frozenAt(history).containsKey(id)) {
+    if (!order.request().hasSettle() || history.readsOf(id).isEmpty()) {
       return false;
     }
-    Contract last =
-        history.contracts.stream()
-            .map(History.Seen::value)
-            .filter(contract -> contract.getId().equals(id))
-            .toList()
-            .getLast();
-    boolean matured =
-        events.of(order.party()).values().stream()
-            .filter(event -> event.getKind() == PartyEvent.Kind.POT_PAID)
-            .anyMatch(
-                event ->
-                    event.getSubject().equals(last.getState().getLease())
-                        && event.getHeight() >= last.getMaturity());
-    long byRules =
-        new Model(last.getTerms(), last.getFirst().getName(), history.posts)
-            .outcome(last.getState());
-    return matured
-        && !last.getState().getSettled()
-        && byRules == order.request().getSettle().getGain();
+    Contract last = history.readsOf(id).getLast().value();
+    ContractState state = last.getState();
+    Model model = new Model(last.getTerms(), last.getFirst().getName(), history.posts);
+    // A frozen contract is paid from its pot, with no version that settles it.
+    var kind = state.getSettled() ? PartyEvent.Kind.CONTRACT_SETTLED : PartyEvent.Kind.POT_PAID;
+    String subject = state.getSettled() ? id : state.getLease();
+    return model.outcome(state) == order.request().getSettle().getGain()
+        && (state.getSettled() || Contracts.frozenAt(history).containsKey(id))
+        && events.of(order.party()).values().stream()
+            .filter(event -> event.getKind() == kind && event.getSubject().equals(subject))
+            .anyMatch(event -> event.getHeight() >= model.maturity(state));
   }
 
   private static boolean isFor(@Nullable ContractAsk ask, Request request) {

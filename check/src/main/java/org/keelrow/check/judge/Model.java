@@ -58,6 +58,13 @@ record Model(Terms terms, String firstEnd, Fixings fixings) {
     return state.getBalance() < -stakes.getFirst() || state.getBalance() > stakes.getSecond();
   }
 
+  long maturity(ContractState state) {
+    if (terms.hasBalance()) {
+      return terms.getBalance().getMaturity();
+    }
+    return isStrip() ? strip().maturity(state.getForward()) : fixings.maturity(terms.getForward());
+  }
+
   /** What the first end gains at maturity. */
   long outcome(ContractState state) {
     if (terms.hasBalance()) {

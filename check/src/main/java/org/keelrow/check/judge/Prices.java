@@ -1,7 +1,6 @@
 package org.keelrow.check.judge;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +8,6 @@ import java.util.stream.Collectors;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.OpenContract;
-import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.Result;
@@ -21,7 +19,7 @@ import org.keelrow.api.v1.Result;
 final class Prices {
   private Prices() {}
 
-  static void check(History history, Events events, Verdict verdict) {
+  static void check(History history, Verdict verdict) {
     Map<String, List<History.Seen<Contract>>> reads =
         history.contracts.stream()
             .filter(seen -> seen.value().hasAcceptedRatePpm())
@@ -38,7 +36,6 @@ final class Prices {
         checkTerm(seen, reads.getOrDefault(seen.value().getContract(), List.of()), verdict);
       }
     }
-    checkRenewals(history, events, verdict);
     for (Order open : history.done(Request::hasOpen)) {
       String id = open.contract();
       mostFor(open, history)
@@ -141,33 +138,6 @@ final class Prices {
           && read.value().getState().getLease().equals(lease.getId())) {
         verdict.that(Promise.PRICE, price <= accepted, "only", accepted, "was accepted for", lease);
         return;
-      }
-    }
-  }
-
-  /** A renewal that was under way when its contract ended has a window to finish. */
-  private static void checkRenewals(History history, Events events, Verdict verdict) {
-    Map<String, String> contracts = new HashMap<>();
-    history.leases.forEach(seen -> contracts.put(seen.value().getId(), seen.value().getContract()));
-    for (String party : history.summaries.stream().map(History.Seen::party).distinct().toList()) {
-      Map<String, Long> ended = new HashMap<>();
-      for (PartyEvent event : events.of(party).values()) {
-        switch (event.getKind()) {
-          case CONTRACT_SETTLED, CONTRACT_ENDED, CONTRACT_FAILED ->
-              ended.putIfAbsent(event.getSubject(), event.getHeight());
-          case LEASE_RENEWED -> {
-            Long at = ended.get(contracts.get(event.getSubject()));
-            verdict.that(
-                Promise.PRICE,
-                at == null || event.getHeight() <= at + history.params().getWindowBlocks(),
-                party,
-                "had a contract end at",
-                at,
-                "and then",
-                event);
-          }
-          default -> {}
-        }
       }
     }
   }

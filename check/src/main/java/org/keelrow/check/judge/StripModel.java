@@ -81,6 +81,14 @@ record StripModel(Forward terms, Fixings fixings) {
     return positions;
   }
 
+  /** The height at which every month that has lots has matured. */
+  long maturity(ForwardPosition held) {
+    return withLots(held).stream()
+        .mapToLong(n -> fixings.maturity(month(n).terms()))
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** What the buyer gains once every month has matured. */
   long outcome(ForwardPosition held) {
     return IntStream.range(0, held.getMonthsCount())

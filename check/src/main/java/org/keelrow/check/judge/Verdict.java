@@ -25,7 +25,8 @@ public final class Verdict {
     Consent.check(history, events, verdict);
     Consent.checkWithdrawals(history, verdict);
     Asks.check(history, events, verdict);
-    Prices.check(history, events, verdict);
+    Prices.check(history, verdict);
+    Renewals.check(history, events, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, events, verdict);
     history.posts.check(history, verdict);

@@ -25,6 +25,9 @@ public record Entry(
   /** A note of a fault, or of its end. */
   public static final String FAULT = "fault";
 
+  /** The faults so far are over: every process serves, and every keeper has caught up. */
+  public static final String WHOLE = "whole";
+
   /** A note of a process that stopped by itself or never came back, or of a wait that ran out. */
   public static final String TROUBLE = "trouble";
 

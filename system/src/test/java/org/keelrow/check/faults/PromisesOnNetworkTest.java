@@ -47,6 +47,7 @@ class PromisesOnNetworkTest {
         await(node + " packs", () -> segmentsOf(network.rig.member(node)) >= FIRST_SEGMENTS);
       }
       Tasks.forEach(network.paired, node -> loseTheDiskAndMoveBack(network, node, record));
+      record.note(Entry.WHOLE, "");
       Faults faults = network.faults(record, new Random(random.nextLong()), System.out::println);
       faults.run(Duration.ofSeconds(40));
       day.end();
