@@ -23,8 +23,5 @@ break the quota line of `keeper replace`, which is printed where the node's keys
 **What failed.** I first signed the lines of `keeper replace` too. A repeat then printed other lines, since no two signatures are alike. They are for a new
 keeper, which needs no proof. I also first made the proof an option. That broke the script of store-11, which copies only the name and `--keepers`.
 
-**What is left,** by reading alone:
-
-- A signed line does not expire. An old one puts the old identity back, until the latest is run again.
-- A keeper that has never had a log takes the first line for it on trust. A stranger's line could so spoil that keeper for a member that comes later.
-- A line with a member's true name needs no proof to change whom the keeper asks for that log after a loss of its disk.
+**What it left.** A signed line did not expire, a keeper took the first line for a log on trust, and anyone could change whom it asks for a log.
+[A later fix](latch-1.md) has the node sign the whole line and the time.

@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -167,14 +168,14 @@ public record Home(Path folder) {
     return Served.withKeys(endpoint().fingerprint(), logKeys(), config().keepers());
   }
 
-  /**
-   * Its log's signature of {@link #asServed}. Throws {@link ConfigException} if its keys do not
-   * open.
-   */
+  /** Its signature of {@link #asServed}. Throws {@link ConfigException} if its keys do not open. */
   public NameProof signName() {
     ProcessConfig config = config();
     PartyKeys keys = PartyKeys.read(config.nodeSettings().keys());
-    return NameProof.sign(asServed(), keys.logKeysUnder(Identity.read(config.identity())));
+    Identity identity = Identity.read(config.identity());
+    List<Identity> signers =
+        Stream.concat(Stream.of(identity), keys.logKeysUnder(identity).stream()).toList();
+    return NameProof.sign(asServed(), signers, Instant.now());
   }
 
   /** The token that acts for every party that it hosts. */

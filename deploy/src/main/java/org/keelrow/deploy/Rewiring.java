@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,15 +45,14 @@ public record Rewiring(Site site) {
     return EditLock.during(site, () -> addServed(node));
   }
 
-  /**
-   * The same for a name that anyone may have sent, which displaces only a log that has signed it.
-   */
+  /** The same for a line that anyone may have sent, which needs its node's consent. */
   public List<Home> serve(Served node, NameProof proof) {
     checkKeepers(node.keepers());
     return EditLock.during(
         site,
         () -> {
-          keepersOf(node).forEach(keeper -> ServedLogs.at(keeper).requireConsent(node, proof));
+          keepersOf(node)
+              .forEach(keeper -> ServedLogs.at(keeper).requireConsent(node, proof, Instant.now()));
           return addServed(node);
         });
   }
@@ -133,6 +133,10 @@ public record Rewiring(Site site) {
 
   /** A log has one identity, and an identity one log. */
   private static void put(Home keeper, Served node) {
+    ServedLogs.at(keeper)
+        .withLogOf(node)
+        .filter(known -> !known.fingerprint().equals(node.fingerprint()))
+        .ifPresent(known -> FormerNames.add(keeper, known));
     ProcessConfig config = keeper.config();
     List<Served> serves = new ArrayList<>(config.serves());
     serves.removeIf(
@@ -170,13 +174,39 @@ public record Rewiring(Site site) {
     return EditLock.during(
         site,
         () -> {
-          Optional<Home> found =
-              keepers().stream()
-                  .filter(home -> home.endpoint().fingerprint().equals(keeper))
-                  .findAny();
+          Optional<Home> found = keeperWith(keeper);
           found.ifPresent(home -> addQuota(home, node));
           return found.isPresent();
         });
+  }
+
+  /** Sets the quota of a node that a keeper here serves, and returns that keeper. */
+  public Home setQuota(Fingerprint keeper, Fingerprint node, int megabytes) {
+    return EditLock.during(
+        site,
+        () -> {
+          Home home =
+              keeperWith(keeper)
+                  .orElseThrow(
+                      () -> new DeployException("Keeper " + keeper.brief() + " is not here."));
+          ServedLogs logs = ServedLogs.at(home);
+          Served known =
+              logs.withIdentity(node)
+                  .filter(logs::isServed)
+                  .orElseThrow(
+                      () ->
+                          new DeployException(
+                              "%s does not serve node %s. Run that node's 'keelrow keeper serve' line first."
+                                  .formatted(home.name(), node.brief())));
+          put(home, known.withQuota(megabytes));
+          return home;
+        });
+  }
+
+  private Optional<Home> keeperWith(Fingerprint identity) {
+    return keepers().stream()
+        .filter(home -> home.endpoint().fingerprint().equals(identity))
+        .findAny();
   }
 
   private static void addQuota(Home keeper, Served node) {
@@ -202,6 +232,7 @@ public record Rewiring(Site site) {
       // It comes first, or the node would apply and be served again. With an offer, even of no
       // places, the keeper still tells a node that is restored from an old backup where it went.
       if (known.isPresent()) {
+        FormerNames.add(home, known.get());
         requireNonNullElse(offer, OfferSettings.NO_PLACES)
             .refusing(known.get().logId())
             .writeIn(home.folder());

@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,13 @@ import org.keelrow.net.ProcessConfig.Served;
  * @param forgotten the logs that it no longer admits, whose records it still has
  */
 record ServedLogs(
-    List<Served> configured, Map<Fingerprint, Served> byLog, List<Fingerprint> forgotten) {
+    List<Served> configured,
+    Map<Fingerprint, Served> byLog,
+    List<Fingerprint> forgotten,
+    FormerNames former) {
+  private static final String ADVICE =
+      " Use the whole line that 'keelrow keeper use' now prints on the node's machine.";
+
   static ServedLogs at(Home keeper) {
     List<Served> configured = keeper.config().serves();
     Map<Fingerprint, Served> byLog = new LinkedHashMap<>();
@@ -29,7 +36,8 @@ record ServedLogs(
     return new ServedLogs(
         configured,
         byLog,
-        requireNonNullElse(OfferSettings.in(keeper.folder()), OfferSettings.NO_PLACES).refuses());
+        requireNonNullElse(OfferSettings.in(keeper.folder()), OfferSettings.NO_PLACES).refuses(),
+        FormerNames.at(keeper));
   }
 
   Optional<Served> withLogOf(Served node) {
@@ -44,38 +52,77 @@ record ServedLogs(
 
   /** Refuses a name that would take a log back to a key which may have leaked. */
   void requireKeys(Served node) {
-    if (withLogOf(node).filter(known -> !node.logKeys().containsAll(known.logKeys())).isPresent()) {
+    if (Stream.concat(withLogOf(node).stream(), former.of(node.logId()).stream())
+        .anyMatch(known -> !node.logKeys().containsAll(known.logKeys()))) {
       throw new DeployException(
           "That log has moved to a key which this line lacks, so nothing was changed. Use the node's"
               + " latest line, made with the party.keys that it backed up after its upgrade.");
     }
   }
 
-  /** Refuses a name that gives a node another log, or a log an identity or key without its word. */
-  void requireConsent(Served node, NameProof proof) {
+  /** Refuses a line that changes anything for a node, unless that node has lately signed it. */
+  void requireConsent(Served node, NameProof proof, Instant now) {
     requireKeys(node);
-    if (withIdentity(node.fingerprint())
-        .filter(known -> !known.logId().equals(node.logId()) && isServed(known))
-        .isPresent()) {
-      throw new DeployException(
-          "Nothing was changed, since node %s is served here with another log, which this line would shut it out of."
-              .formatted(node.fingerprint().brief()));
+    if (isServedAs(node) || isNewAndItsOwnLog(node)) {
+      return;
     }
-    Served known = byLog.get(node.logId());
-    boolean displaces =
-        known == null
-            ? forgotten.contains(node.logId()) && node.secondKey() != null
-            : !known.fingerprint().equals(node.fingerprint())
-                || !known.logKeys().equals(node.logKeys());
-    if (displaces && !proof.isBy(node.logKeys(), node)) {
-      throw new DeployException(
-          "Nothing was changed, since this line gives a log that is kept here another identity or key,"
-              + " and that log's keys have not signed it. Use the whole line that"
-              + " 'keelrow keys new-identity' or 'keelrow keeper use' prints on the node's machine.");
+    if (!proof.isBy(node)) {
+      throw refusal("the node has not signed this line as it stands." + ADVICE);
+    }
+    if (!proof.isFreshAt(now)) {
+      throw refusal("this line was not signed within a day of this machine's time." + ADVICE);
+    }
+    if (wasReplaced(node)) {
+      throw refusal("that log has had a later identity here." + ADVICE);
+    }
+    // An identity may have leaked, so it cannot give up a log that has a key of its own.
+    if (withIdentity(node.fingerprint())
+        .filter(known -> !known.logId().equals(node.logId()))
+        .filter(known -> isServed(known) && !isItsOwnLog(known))
+        .isPresent()) {
+      throw refusal(
+          "node %s is served here with another log, which this line would shut it out of."
+              .formatted(node.fingerprint().brief()));
     }
   }
 
-  private boolean isServed(Served known) {
+  /** A line lists this keeper, which its own config need not. */
+  private boolean isServedAs(Served node) {
+    return byLog.get(node.logId()) instanceof Served known
+        && isServed(known)
+        && known.fingerprint().equals(node.fingerprint())
+        && known.logKeys().equals(node.logKeys())
+        && node.keepers().containsAll(known.keepers())
+        && node.keepers().size() <= known.keepers().size() + 1;
+  }
+
+  /** Such a name lets in only the holder of the log's key. */
+  private boolean isNewAndItsOwnLog(Served node) {
+    return isItsOwnLog(node)
+        && withLogOf(node).isEmpty()
+        && withIdentity(node.fingerprint()).isEmpty()
+        && !forgotten.contains(node.logId());
+  }
+
+  private static boolean isItsOwnLog(Served node) {
+    return node.logKeys().equals(List.of(node.fingerprint()));
+  }
+
+  private boolean wasReplaced(Served node) {
+    List<Served> earlier = former.of(node.logId());
+    return earlier.stream().anyMatch(one -> one.fingerprint().equals(node.fingerprint()))
+        && !withLogOf(node)
+            .filter(this::isServed)
+            .orElseGet(earlier::getLast)
+            .fingerprint()
+            .equals(node.fingerprint());
+  }
+
+  private static DeployException refusal(String reason) {
+    return new DeployException("Nothing was changed, since " + reason);
+  }
+
+  boolean isServed(Served known) {
     return configured.contains(known) || !forgotten.contains(known.logId());
   }
 }

@@ -107,7 +107,7 @@ class KeptMachineTest extends KeptMachineTestBase {
 
     assertThat(node.keysFile()).hasContent(backup);
     assertThat(new NodeRecovery(node, List.of()).survey().reachable().isRekeyed()).isTrue();
-    String withoutSecondKey = serve.replaceFirst("/\\w+:\\S+", "");
+    String withoutSecondKey = serve.replaceFirst("/\\w+ ", " ");
     assertThat(keelrow(withoutSecondKey).failed(1)).contains("has moved to a key");
   }
 

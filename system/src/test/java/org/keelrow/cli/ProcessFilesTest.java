@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,18 +65,22 @@ class ProcessFilesTest {
     List<Endpoint> keepers = site.home("alice").config().keepers();
     Identity key = Identity.generate();
     Fingerprint log = key.fingerprint();
-    Fingerprint renewed = Identity.generate().fingerprint();
+    Identity identity = Identity.generate();
+    Fingerprint renewed = identity.fingerprint();
     Home keeper = site.home("keeper-0");
     new Guest(7, new Served(Identity.generate().fingerprint(), log, keepers, 5))
         .writeIn(keeper.folder());
     String cards =
         keepers.stream().map(one -> one.fingerprint() + "@" + one.address()).collect(joining(","));
 
-    String proof = NameProof.sign(new Served(renewed, log, keepers, null), List.of(key)).text();
+    String proof =
+        NameProof.sign(
+                new Served(renewed, log, keepers, null), List.of(identity, key), Instant.now())
+            .text();
 
     Outcome.of(
-            "keeper serve %s/%s:%s --keepers %s --dir %s"
-                .formatted(renewed, log, proof, cards, folder))
+            "keeper serve %s/%s --keepers %s+%s --dir %s"
+                .formatted(renewed, log, cards, proof, folder))
         .done();
 
     assertThat(keeper.config().serves()).contains(new Served(renewed, log, keepers, 5));

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,8 +34,11 @@ class ServeLinesTest {
   @TempDir Path folder;
   private final Identity logKey = Identity.generate();
   private final Identity strangersKey = Identity.generate();
-  private final Fingerprint member = Identity.generate().fingerprint();
-  private final Fingerprint other = Identity.generate().fingerprint();
+  private final Identity members = Identity.generate();
+  private final Identity others = Identity.generate();
+  private final Fingerprint member = members.fingerprint();
+  private final Fingerprint other = others.fingerprint();
+  private final Instant now = Instant.now();
   private Site site;
   private Home keeper;
   private List<Endpoint> keepers;
@@ -52,7 +58,7 @@ class ServeLinesTest {
   @ValueSource(booleans = {true, false})
   void noStrangerDisplacesAMember(boolean inTheConfig) {
     if (inTheConfig) {
-      serve(name(member, logKey), "").done();
+      new Rewiring(site).serve(name(member, logKey));
     }
     List<ProcessConfig> before = configs();
 
@@ -62,9 +68,12 @@ class ServeLinesTest {
             name(other, logKey, strangersKey),
             name(member, logKey, strangersKey),
             name(member, strangersKey))) {
-      NameProof own = NameProof.sign(forged, List.of(strangersKey));
-      NameProof seen = NameProof.sign(name(member, logKey), List.of(logKey));
-      var both = new NameProof(List.of(seen.proofs().getFirst(), own.proofs().getFirst()));
+      NameProof own = NameProof.sign(forged, List.of(others, strangersKey), now);
+      NameProof seen = NameProof.sign(name(member, logKey), List.of(logKey, members), now);
+      var both =
+          new NameProof(
+              own.signedAt(),
+              List.of(seen.proofs().getFirst(), own.proofs().getFirst(), own.proofs().getLast()));
       for (String proof : List.of("", suffix(own), suffix(seen), suffix(both))) {
         assertThat(serve(forged, proof).failed(1)).contains("Nothing was changed");
       }
@@ -78,12 +87,12 @@ class ServeLinesTest {
   void aLogMovesToItsSecondKeyAndTheFirstAloneThenSignsForNobody() {
     Identity second = Identity.generate();
     Served moved = name(other, logKey, second);
-    String proof = suffix(NameProof.sign(moved, List.of(logKey, second)));
+    String proof = signed(moved, others, logKey, second);
     assertThat(serve(moved, proof.substring(0, 200)).failed(2)).contains("cut short");
     serve(moved, proof).done();
 
-    Served back = name(member, logKey, second);
-    serve(back, suffix(NameProof.sign(back, List.of(logKey)))).failed(1);
+    Served back = name(strangersKey.fingerprint(), logKey, second);
+    serve(back, signed(back, strangersKey, logKey)).failed(1);
 
     assertThat(keeper.config().serves()).contains(moved);
   }
@@ -96,11 +105,14 @@ class ServeLinesTest {
     List<Fingerprint> keys = List.of(alice.logId(), strangersKey.fingerprint());
     serve(Served.withKeys(other, keys, keepers), "").failed(1);
 
-    serve(alice, "").done();
+    serve(alice, suffix(site.home("alice").signName())).done();
   }
 
   @Test
   void aGuestsIdentityAloneNamesItsLog() {
+    for (int i = 0; i < 3; i++) {
+      new Guest(7, name(member, logKey)).writeIn(site.home("keeper-" + i).folder());
+    }
     keelrow("keeper serve %s --keepers %s".formatted(member, cards())).done();
 
     assertThat(keeper.config().serves()).contains(name(member, logKey));
@@ -126,12 +138,126 @@ class ServeLinesTest {
         Files.writeString(Files.createTempFile(folder, "pass", ""), "a long passphrase");
     keelrow("keys encrypt alice --passphrase-file " + passphrase).done();
     String unsigned = lineIn(keelrow(use).done());
-    keelrow(unsigned).done();
 
-    new Rewiring(site).serve(Served.withKeys(other, alice.logKeys(), keepers));
+    String config = Files.readString(keeper.configFile());
+    Files.writeString(
+        keeper.configFile(), config.replace(alice.fingerprint().toString(), other.toString()));
 
     keelrow(unsigned).failed(1);
     assertThat(keelrow(signed).done()).contains("shut out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noStrangerTakesALogOrIdentityThatIsNewOrForgotten(boolean forgotten) {
+    Identity key = Identity.generate();
+    Identity identity = Identity.generate();
+    Served own = name(identity.fingerprint(), key);
+    if (forgotten) {
+      new Rewiring(site).serve(own);
+      keelrow("keeper forget " + own.fingerprint()).done();
+    }
+    List<ProcessConfig> before = configs();
+    for (Served forged :
+        List.of(
+            name(other, key),
+            name(other, key, strangersKey),
+            name(own.fingerprint(), strangersKey),
+            own)) {
+      serve(forged, "").failed(1);
+      serve(forged, signed(forged, others, strangersKey)).failed(1);
+    }
+    assertThat(configs()).isEqualTo(before);
+    serve(own, signed(own, identity, key)).done();
+  }
+
+  @Test
+  void bareNamesThatAStrangerSentFirstGiveWayToTheNodesOwnLine() {
+    Identity key = Identity.generate();
+    Served own = name(other, key);
+    for (Fingerprint bare : List.of(other, key.fingerprint())) {
+      keelrow("keeper serve %s --keepers %s".formatted(bare, cards())).done();
+    }
+    serve(own, signed(own, others, key)).done();
+    assertThat(keeper.config().serves())
+        .filteredOn(one -> List.of(other, key.fingerprint()).contains(one.logId()))
+        .containsExactly(own);
+  }
+
+  @Test
+  void aLeakedIdentityGivesItsNodeNoOtherLog() {
+    Served forged = name(member, strangersKey);
+    assertThat(serve(forged, signed(forged, members, strangersKey)).failed(1))
+        .contains("another log");
+  }
+
+  @Test
+  void aForgottenLogDoesNotGoBackToItsFirstKey() {
+    new Rewiring(site).serve(name(other, logKey, Identity.generate()));
+    keelrow("keeper forget " + other).done();
+    Served back = name(logKey.fingerprint(), logKey);
+    assertThat(serve(back, signed(back, logKey)).failed(1)).contains("has moved to a key");
+  }
+
+  @Test
+  void noLineSetsAQuota() {
+    Served alice = site.home("alice").asServed();
+    List<ProcessConfig> before = configs();
+    String quota = " --quota-mb " + keeper.endpoint().fingerprint() + "=1";
+    serve(alice, quota).failed(2);
+    serve(alice, suffix(site.home("alice").signName()) + quota).failed(2);
+    assertThat(configs()).isEqualTo(before);
+  }
+
+  @Test
+  void theOwnerSetsAQuotaOnlyForANodeThatIsServed() {
+    String quota = "keeper quota " + keeper.endpoint().fingerprint() + " ";
+    assertThat(keelrow(quota + member + " 64").done()).contains("64 MB");
+    keelrow(quota + member + " 0").failed(2);
+    assertThat(keeper.config().serves()).contains(name(member, logKey).withQuota(64));
+    keelrow("keeper forget " + member).done();
+    assertThat(keelrow(quota + member + " 64").failed(1)).contains("does not serve");
+  }
+
+  @Test
+  void noStrangerChangesWhomAKeeperAsksForALog() {
+    Served alice = site.home("alice").asServed();
+    serve(alice, "").done();
+    List<ProcessConfig> before = configs();
+    keepers = new ArrayList<>(keepers);
+    keepers.set(0, new Endpoint(keepers.getFirst().address(), other));
+    serve(alice, "").failed(1);
+    serve(alice, suffix(site.home("alice").signName())).failed(1);
+    assertThat(configs()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-48, 48})
+  void aLineExpiresAndCannotBeRedated(int hours) {
+    Served renewed = name(other, logKey);
+    NameProof old =
+        NameProof.sign(renewed, List.of(others, logKey), now.plus(Duration.ofHours(hours)));
+    assertThat(serve(renewed, suffix(old)).failed(1)).contains("within a day");
+    assertThat(serve(renewed, suffix(new NameProof(now.getEpochSecond(), old.proofs()))).failed(1))
+        .contains("not signed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLineThatIsStillFreshBringsNoEarlierIdentityBack(boolean forgotten) {
+    Served first = name(member, logKey);
+    Served renewed = name(other, logKey);
+    serve(first, signed(first, members, logKey)).done();
+    serve(renewed, signed(renewed, others, logKey)).done();
+    if (forgotten) {
+      keelrow("keeper forget " + other).done();
+    }
+    assertThat(serve(first, signed(first, members, logKey)).failed(1)).contains("later identity");
+    serve(renewed, signed(renewed, others, logKey)).done();
+  }
+
+  private String signed(Served node, Identity... keys) {
+    return suffix(NameProof.sign(node, List.of(keys), now));
   }
 
   private static String lineIn(String printed) {
@@ -143,13 +269,13 @@ class ServeLinesTest {
   }
 
   private static String suffix(NameProof proof) {
-    return ":" + proof.text();
+    return "+" + proof.text();
   }
 
   private Outcome serve(Served node, String proof) {
     String keys = node.logKeys().stream().map(Fingerprint::toString).collect(joining("/"));
     return keelrow(
-        "keeper serve %s/%s%s --keepers %s".formatted(node.fingerprint(), keys, proof, cards()));
+        "keeper serve %s/%s --keepers %s%s".formatted(node.fingerprint(), keys, cards(), proof));
   }
 
   private String cards() {

@@ -11,13 +11,16 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
@@ -142,8 +145,11 @@ class WithoutANetworkTest {
     String replace =
         "keeper replace %s@%s %s@e:7400 --dir %s"
             .formatted(old.fingerprint(), old.address(), "ab".repeat(32), site.folder());
-    String first = Outcome.of(replace).done();
-    assertThat(Outcome.of(replace).done()).endsWith(first.substring(first.indexOf("For hubs-0")));
+    String proof = "\\+\\S+";
+    String first = Outcome.of(replace).done().replaceAll(proof, "+PROOF");
+    assertThat(Outcome.of(replace).done().replaceAll(proof, "+PROOF"))
+        .contains("+PROOF")
+        .endsWith(first.substring(first.indexOf("For hubs-0")));
   }
 
   @ParameterizedTest
@@ -168,9 +174,14 @@ class WithoutANetworkTest {
         "keeper replace %s@%s %s --dir %s"
             .formatted(was.fingerprint(), was.address(), card, site.folder());
 
+    if (!onItsMachine) {
+      List<Endpoint> next =
+          Stream.concat(node.keepers().stream(), Stream.of(Cards.parse(card))).toList();
+      new Rewiring(target).serve(node.withKeepers(next));
+    }
     Outcome.of(replace).done();
     for (String line : Outcome.of(replace).done().lines().map(String::strip).toList()) {
-      if (line.startsWith("keelrow keeper serve")) {
+      if (line.startsWith("keelrow keeper ")) {
         Outcome.of(line.substring("keelrow ".length()) + " --dir " + target.folder()).done();
       }
     }

@@ -100,7 +100,7 @@ public final class JoinCommands {
     screen.say("     keelrow channel open HUB DOLLARS");
     if (given != null) {
       screen.say("The owner of any keeper that has no place on offer runs:");
-      screen.say("     " + KeeperCommands.serveCommand(site.home(server.name()).asServed()));
+      screen.say("     " + ServeLine.of(site.home(server.name()), screen));
     }
     if (!noStart) {
       Background.startUntilItAnswers(site, site.home(server.name()));

@@ -1,14 +1,10 @@
 package org.keelrow.cli.network;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -18,9 +14,7 @@ import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.admission.Guest;
-import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.keeper.admission.OfferSettings;
-import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig;
@@ -34,8 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "keeper", description = "Add, replace and remove keepers, and say whom they serve")
 public final class KeeperCommands {
   private static final String NODE =
-      "Its fingerprint and, to serve it, a slash and those of its log's keys, with any proof that was printed after them";
-  private static final String BEFORE_PROOF = ":";
+      "Its fingerprint and, to serve it, a slash and those of its log's keys";
 
   @Command(description = "Make a keeper on this machine, and print its card")
   void add(@Mixin NewProcess process, @Mixin OfferOptions offer, @Mixin Screen screen) {
@@ -100,36 +93,20 @@ public final class KeeperCommands {
               paramLabel = "CARD",
               split = ",",
               required = true,
-              description = "The cards of all of its keepers")
-          List<Endpoint> keepers,
-      @Option(
-              names = "--quota-mb",
-              paramLabel = "KEEPER=MB",
-              description = "A quota for the keeper with this fingerprint, if it has none yet")
-          @Nullable Map<Fingerprint, Integer> quotas,
+              description =
+                  "The cards of all of its keepers, with the proof that was printed after them")
+          List<String> keepers,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Rewiring rewiring = new Rewiring(folder.existing());
-    Map<Fingerprint, Integer> given = requireNonNullElse(quotas, Map.of());
-    given.forEach(
-        (keeper, mb) -> {
-          if (mb <= 0 || keepers.stream().noneMatch(card -> card.fingerprint().equals(keeper))) {
-            throw Failure.refused("--quota-mb takes one of those keepers, and a size above 0.");
-          }
-        });
     List<Served> before = rewiring.served();
-    Served served = named(name, before).withKeepers(keepers);
+    ServeLine line = ServeLine.parse(name, keepers, before);
+    Served served = line.node();
     Fingerprint node = served.fingerprint();
-    List<Home> serving = rewiring.serve(served, proofIn(name));
+    List<Home> serving = rewiring.serve(served, line.proof());
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
-    given.forEach(
-        (keeper, mb) -> {
-          if (!rewiring.giveQuota(keeper, served.withQuota(mb))) {
-            throw Failure.refused("Keeper " + keeper.brief() + " is not here, so it got no quota.");
-          }
-        });
     serving.forEach(keeper -> screen.say(keeper.name() + " serves node " + node.brief() + "."));
     before.stream()
         .filter(old -> old.logId().equals(served.logId()) && !old.fingerprint().equals(node))
@@ -142,32 +119,21 @@ public final class KeeperCommands {
     }
   }
 
-  private static NameProof proofIn(String name) {
-    String[] parts = name.split(BEFORE_PROOF, 2);
-    try {
-      return parts.length == 1 ? NameProof.NONE : NameProof.parse(parts[1]);
-    } catch (IllegalArgumentException e) {
-      throw Failure.usage("Copy the whole line again, since " + e.getMessage() + ".");
+  @Command(description = "Limit what a node may store at a keeper of this machine")
+  void quota(
+      @Parameters(paramLabel = "KEEPER", description = "Its fingerprint, which begins its card")
+          Fingerprint keeper,
+      @Parameters(paramLabel = "NODE", description = "Its fingerprint") Fingerprint node,
+      @Parameters(paramLabel = "MB", description = "Too few stop the node's saves") int megabytes,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    if (megabytes <= 0) {
+      throw Failure.usage("A quota must be above 0.");
     }
-  }
-
-  /** A name with no log's id means the log that is served here for that node, if any. */
-  private static Served named(String name, List<Served> known) {
-    List<Fingerprint> parts;
-    try {
-      parts =
-          Stream.of(name.split(BEFORE_PROOF, 2)[0].split("/", 3)).map(Fingerprint::parse).toList();
-    } catch (IllegalArgumentException e) {
-      throw Failure.usage(String.valueOf(e.getMessage()));
-    }
-    Fingerprint node = parts.getFirst();
-    return parts.size() > 1
-        ? Served.withKeys(node, parts.subList(1, parts.size()), List.of())
-        : known.stream()
-            .filter(one -> one.fingerprint().equals(node))
-            .findAny()
-            .orElse(new Served(node, List.of()))
-            .withQuota(null);
+    Home home = new Rewiring(folder.existing()).setQuota(keeper, node, megabytes);
+    screen.say(
+        "%s lets node %s store %s MB."
+            .formatted(home.name(), node.brief(), Words.number(megabytes)));
   }
 
   @Command(description = "Give a node of this machine another list of keepers, longer or shorter")
@@ -185,7 +151,7 @@ public final class KeeperCommands {
     Home home = folder.node(node);
     if (new Rewiring(folder.existing()).use(home, keepers).size() < keepers.size()) {
       screen.say("Run on the machine of each of those keepers:");
-      screen.say("  " + signedServeCommand(home, screen));
+      screen.say("  " + ServeLine.of(home, screen));
     }
     screen.say(
         "Keep the old keepers until 'keelrow status' shows no keeper_change for "
@@ -198,7 +164,7 @@ public final class KeeperCommands {
       @Parameters(paramLabel = "NODE", description = NODE) String name,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    Fingerprint node = named(name, List.of()).fingerprint();
+    Fingerprint node = ServeLine.named(name, List.of()).fingerprint();
     List<Home> keepers = new Rewiring(folder.existing()).forget(node);
     if (keepers.isEmpty()) {
       screen.say("No keeper here serves node " + node.brief() + ".");
@@ -229,8 +195,8 @@ public final class KeeperCommands {
                 + node.fingerprint().brief()
                 + "'s quota, run on the new keeper's machine:");
         screen.say(
-            "  %s --quota-mb %s=%d"
-                .formatted(serveCommand(node), next.fingerprint(), node.quotaMb()));
+            "  keelrow keeper quota %s %s %d"
+                .formatted(next.fingerprint(), node.fingerprint(), node.quotaMb()));
       }
     }
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
@@ -240,36 +206,9 @@ public final class KeeperCommands {
         if (rewiring.serve(node).stream()
             .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
-          screen.say("  " + serveCommand(node));
+          screen.say("  " + ServeLine.of(home, screen));
         }
       }
     }
-  }
-
-  /** Most keepers need no proof, so keys that do not open keep nobody from changing keepers. */
-  static String signedServeCommand(Home node, Screen screen) {
-    Served served = node.asServed();
-    try {
-      return serveCommand(served, BEFORE_PROOF + node.signName().text());
-    } catch (ConfigException e) {
-      screen.note(
-          "This line has no proof, which a keeper needs if it knows the node by an earlier identity. "
-              + e.getMessage());
-      return serveCommand(served);
-    }
-  }
-
-  static String serveCommand(Served node) {
-    return serveCommand(node, "");
-  }
-
-  private static String serveCommand(Served node, String proof) {
-    return "keelrow keeper serve "
-        + node.fingerprint()
-        + "/"
-        + node.logKeys().stream().map(Fingerprint::toString).collect(joining("/"))
-        + proof
-        + " --keepers "
-        + node.keepers().stream().map(Cards::of).collect(joining(","));
   }
 }

@@ -89,7 +89,7 @@ public final class KeyCommands {
         () -> screen.effects().sending("The change has begun. Run this again to finish it."));
     screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
     screen.say("1. On the machine of each of its keepers, which shuts the old identity out:");
-    screen.say("     " + KeeperCommands.signedServeCommand(home, screen));
+    screen.say("     " + ServeLine.of(home, screen));
     screen.say("2. Here, if it still runs with the old one:");
     screen.say("     keelrow restart " + node);
     if (home.config().standby() != null) {
