@@ -16,7 +16,8 @@ for the first end to repeat its close. The second end may hear late of either ki
 
 **Test.** `RenewalsTest` plants each kind a block outside its allowance. The four records now hold on this promise.
 
-**Cost.** The judge no longer fails an extension during an outage. No read tells whether the close had reached the hub by then.
+**Cost.** The judge no longer fails an extension while faults follow each other, whichever processes they hit. No read tells whether the close had
+reached the hub by then, so `SettledLeasesTest` checks that in the simulator.
 
 **What failed.** The first guess was a renewal that had been drafted before the settlement, from its deadline less a lease length. Deadlines are spread
 and cut to the mandates, so they do not date a draft.

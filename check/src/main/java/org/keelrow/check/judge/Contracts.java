@@ -46,7 +46,8 @@ final class Contracts {
       String id = open.contract();
       Contracts contract = new Contracts(verdict, open, new Replay(history, open));
       contract.compare(stood.getOrDefault(id, Long.MAX_VALUE), thaws);
-      long gain = contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()));
+      long gain =
+          contract.checkEnding(history, Objects.requireNonNullElse(closing.remove(id), List.of()));
       gains.add(new Gain(open.party(), id, gain));
       gains.add(new Gain(open.request().getOpen().getPeer(), id, -gain));
     }
@@ -136,7 +137,7 @@ final class Contracts {
   }
 
   /** Returns what the first end should have gained. */
-  private long checkEnding(List<Contract> ends) {
+  private long checkEnding(History history, List<Contract> ends) {
     verdict.that(
         Promise.KEPT, ends.size() == 2, id, "of", open, "is known to", ends.size(), "ends");
     if (ends.isEmpty()) {
@@ -165,7 +166,7 @@ final class Contracts {
     for (Contract end : ends) {
       verdict.that(
           Promise.ONE_HISTORY,
-          end.getState().equals(last),
+          LastStates.agree(history, ends.getFirst(), end),
           id,
           "ended as",
           last,

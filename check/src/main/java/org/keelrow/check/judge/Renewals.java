@@ -36,9 +36,7 @@ final class Renewals {
       Lease lease = seen.value();
       contracts.put(lease.getId(), lease.getContract());
       terms.add(new Term(lease.getId(), lease.getTerm(), lease.getDeadline()));
-      if (lease.getPosition() == 0) {
-        firstEnds.put(lease.getId(), seen.party());
-      }
+      lease.getPathList().forEach(party -> firstEnds.putIfAbsent(lease.getId(), party.getName()));
     }
     for (String lease : contracts.keySet()) {
       for (History.Seen<PartyEvent> seen : history.eventsOf(lease)) {

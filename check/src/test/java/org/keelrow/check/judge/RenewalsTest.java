@@ -11,6 +11,7 @@ import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.LeasePage;
 import org.keelrow.api.v1.LedgerStatus;
 import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.PartyRef;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.check.record.Entry;
 
@@ -77,7 +78,7 @@ class RenewalsTest {
         .addLeasesBuilder()
         .setId("lease")
         .setContract("contract")
-        .setPosition(late == Late.NEWS ? 2 : 0)
+        .addPath(PartyRef.newBuilder().setName(late == Late.NEWS ? "bob" : "ann"))
         .setTerm(late == Late.EXTENSION ? 1 : 2)
         .setDeadline(height + 160);
     EventPage.Builder events = EventPage.newBuilder();

@@ -67,12 +67,13 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
       return;
     }
     if (strip.isStrip()) {
-      boolean agreed = view.reason().equals(ContractView.BY_AGREEMENT);
+      // A later claim replaces the reason, and a frozen contract settles with no version.
+      boolean settled = view.version().settled() || view.reason().equals(ContractView.BY_AGREEMENT);
       addMonths(
           shown.getStateBuilder().getForwardBuilder(),
           state,
-          agreed,
-          agreed ? view.progressedAt() : fixings.height());
+          settled,
+          settled ? view.progressedAt() : fixings.height());
     }
     addMarket(shown, state);
     if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {

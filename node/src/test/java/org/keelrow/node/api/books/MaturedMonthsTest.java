@@ -51,9 +51,27 @@ class MaturedMonthsTest {
     host.directory().apply(new Block(400, false, List.of(), List.of()));
     long gain = 1_000_00 + 20 * 30_00;
     ContractView ended =
-        strip(Side.FIRST, ContractView.Phase.ENDED, STAKE + gain, ContractView.BY_AGREEMENT, 120);
+        strip(
+            Side.FIRST,
+            ContractView.Phase.ENDED,
+            STAKE + gain,
+            ContractView.BY_AGREEMENT,
+            120,
+            false);
     Contract shown = new ViewMapping(host, new Names(host.directory())).show(ended, false);
     assertThat(shown.getOutcome().getPrice()).isEqualTo(2_030_00);
+    assertThat(shown.getState().getForward().getMonthsList())
+        .map(ForwardPosition.Month::hasOutcome)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void aClaimAfterTheSettlementLetsTheIndexPriceNoLaterMonth() {
+    ScriptedHost host = withJanuaryPosted();
+    host.directory().apply(new Block(400, false, List.of(), List.of()));
+    ContractView ended =
+        strip(Side.FIRST, ContractView.Phase.ENDED, STAKE, "claimed on the ledger", 120, true);
+    Contract shown = new ViewMapping(host, new Names(host.directory())).show(ended, false);
     assertThat(shown.getState().getForward().getMonthsList())
         .map(ForwardPosition.Month::hasOutcome)
         .containsExactly(true, false, false);
@@ -73,7 +91,7 @@ class MaturedMonthsTest {
   private static void assertMonth(ScriptedHost host, long lots, long gain) {
     Names names = new Names(host.directory());
     for (Side side : Side.values()) {
-      ContractView strip = strip(side, ContractView.Phase.FROZEN, 0, "", 0);
+      ContractView strip = strip(side, ContractView.Phase.FROZEN, 0, "", 0, false);
       long sign = side.pick(1, -1);
       PositionBook book = new PositionBook(names);
       book.add(strip);
@@ -88,7 +106,12 @@ class MaturedMonthsTest {
   }
 
   private static ContractView strip(
-      Side side, ContractView.Phase phase, long payout, String reason, long progressedAt) {
+      Side side,
+      ContractView.Phase phase,
+      long payout,
+      String reason,
+      long progressedAt,
+      boolean settled) {
     var first =
         new ForwardTerms(
             Side.FIRST,
@@ -106,7 +129,7 @@ class MaturedMonthsTest {
     var strip = new StripTerms(first, List.of(200L, 300L));
     var terms = new ContractTerms(0, 1, StripRules.NAME, strip.toBlob(), Hash.ZERO);
     Hash address = terms.address();
-    var version = new ContractVersion(address, 1, 1, address, false, 0, strip.opening().toBlob());
+    var version = new ContractVersion(address, 1, 1, address, settled, 0, strip.opening().toBlob());
     return new ContractView(
         address,
         terms,

@@ -1,0 +1,19 @@
+# strict-5: a strip that was settled early and then claimed showed index prices for its later months
+
+**Found by** a model, in a run of `PromisesOnNetworkTest`.
+
+**How it showed.** Both ends settled a strip by agreement in its second month, and one then asked to settle alone. That end later showed an outcome by
+the index for all three months, and the other only for the first. The money was right.
+
+**Cause.** `ForwardReport` knew a settlement only by the contract's reason, which the claim had replaced.
+
+**Fix.** It also goes by the version, which says that it is settled.
+
+By reading, the judge could fail by chance here too. A settlement has no date, so each end shows the months that had matured when it took the
+settlement in. `LastStates` now lets the ends differ on a month that matured between the request and then, and on nothing else.
+
+**Test.** `MaturedMonthsTest.aClaimAfterTheSettlementLetsTheIndexPriceNoLaterMonth` fails without the fix. `LastStatesTest` plants months a block outside
+the allowance.
+
+**What is left.** A claim also moves the contract's height of last progress to the end of its window. A month that matures in that minute still shows
+as priced by the index, and the judge allows for it. A cure needs the settlement's height in the stored record.
