@@ -1,6 +1,6 @@
 # A file of one day, dated 27-Jan-08, was read as 2008
 
-**Found by** a model, in a dry run of `fixings post`.
+**Found by** a model, in a dry run of `fixings post`. Another showed it on real processes, as plumb-3.
 
 **How it showed.** The values for 8 January 2027 would have been posted for 27 January 2008, with no doubt. A blotter's `trade_time` was read in the same way.
 

@@ -59,7 +59,7 @@ final class RowKind {
   private static final Predicate<String> NOT_OF_THE_PRICE =
       like(".*(broker|commission|fee(?!d)|reporting|region|route|vessel|desk|trader(s|id|name|code)?\\b|initials).*")
           .and(
-              like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price|(?<!(fee|commission|brokerage) ?)rate).*")
+              like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price|px|quote|collateral|(?<!(fee|commission|brokerage) ?)rate).*")
                   .negate());
 
   private static final String NOT_LIVE =

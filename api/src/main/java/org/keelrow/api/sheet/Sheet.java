@@ -26,6 +26,8 @@ public final class Sheet {
 
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
   private static final Pattern BETWEEN_CELLS = Pattern.compile("[,;\\t\"]");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)\\b((sub)?tota+l[es]?|sum(me)?|(gesamt)?ergebnis|gesamt)\\b");
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
@@ -50,6 +52,22 @@ public final class Sheet {
               .filter(place -> place < cells.size() && !cells.get(place).isEmpty())
               .count();
       return !isOneCell() && 2 * filled >= required.size();
+    }
+
+    Line without(int place) {
+      List<String> rest = new ArrayList<>(cells);
+      if (place >= 0) {
+        rest.remove(place);
+      }
+      return new Line(number, rest, broken);
+    }
+
+    /** Whether every cell that a row needs has words and no figure, as in a header. */
+    boolean isAllWords(Header header, List<String> required) {
+      return required.stream()
+          .map(header::placeOf)
+          .map(place -> place < cells.size() ? cells.get(place) : "")
+          .allMatch(cell -> !Wording.isBlank(cell) && DIGIT.matchesNoneOf(cell));
     }
 
     boolean isOneCell() {
@@ -121,17 +139,30 @@ public final class Sheet {
     // Sums, and captions with no row under them, may be about any row above.
     Predicate<Line> isSum =
         line ->
-            !line.isOneCell() && isCaption.test(line) && isTotal.test(asRow.apply(line, List.of()));
+            isTotal.test(asRow.apply(line, List.of()))
+                && (!line.isOneCell() || saysTotal(line.text()));
     long lastRow =
         body.reversed().stream().dropWhile(isCaption).mapToLong(Line::number).findFirst().orElse(0);
     Section footer =
-        captions(body.stream().filter(isSum.or(line -> line.number > lastRow)).toList(), accepted);
+        captions(
+            body.stream()
+                .filter(isSum.or(line -> line.number > lastRow))
+                // A cancellation can look like a sum, and a sum of 1 like a cancellation.
+                .map(
+                    line ->
+                        line.isOneCell()
+                            ? line
+                            : line.without(kind.cancelledAt(asRow.apply(line, List.of()))))
+                .toList(),
+            accepted);
     Section section = captions(records.subList(0, header), accepted);
     for (Line line : body) {
       if (!(line.isOneCell() && accepted.lines().contains(line.number))) {
         rows.add(asRow.apply(line, List.of(section, footer)));
       }
-      if (line.names(required)) {
+      // Only trades can be entered past a bad line, which a header with other names would be.
+      if (line.names(required)
+          || (layout.kind() == Layout.Kind.TRADES && line.isAllWords(names, required))) {
         section =
             section.withHeader(
                 line.number, line.columns(), columns, names.placeOf(required.getFirst()));
@@ -140,6 +171,11 @@ public final class Sheet {
       }
     }
     return rows;
+  }
+
+  /** Whether it has a word that labels a line of sums. */
+  public static boolean saysTotal(String cell) {
+    return TOTAL.matcher(cell).find();
   }
 
   private static Section captions(List<Line> lines, Accepted accepted) {

@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -223,7 +224,13 @@ class FailClosedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Total (EUR),9", "All in EUR\nTotal,9", "Total (EUR),9\nT2,5"})
+  @ValueSource(
+      strings = {
+        "Total (EUR),9",
+        "All in EUR\nTotal,9",
+        "Total (EUR),9\nT2,5",
+        "Total: EUR 9\nT2,5"
+      })
   void aLineOfTotalsIsACaption(String end) {
     byte[] file = ("id,price\nT1,5\n" + end).getBytes(UTF_8);
     assertBad(
@@ -238,6 +245,9 @@ class FailClosedTest {
     "TradeRef,in EUR",
     "Price Feed,EUR",
     "Route Rate Ccy,EUR",
+    "Route Px Ccy,EUR",
+    "Broker Quote Currency,EUR",
+    "Desk Collateral Ccy,EUR",
     "Rejected By,Ann"
   })
   void aHeadingIsNotHarmlessForAPartOfItsWords(String heading, String cell) {
@@ -266,5 +276,25 @@ class FailClosedTest {
     assertThat(List.of("08-Jan-27,5", "27-Jun-08,5", "27-Jan-08,5\n28-Jan-08,5"))
         .map(lines -> rows("id,price\n" + lines).getFirst().recentDate("id", today).toString())
         .containsExactly("2027-01-08", "2008-06-27", "2008-01-27");
+  }
+
+  @Test
+  void aTotalThatSeemsToCancelStillSpeaksForAllRowsByItsOtherCells() {
+    Function<String, Row> above =
+        end ->
+            Sheet.read(
+                    ("id,price,cancelled\nT1,5,0\n" + end).getBytes(UTF_8),
+                    LAYOUT,
+                    Notation.UNSTATED,
+                    row -> row.optional("id").startsWith("Total"))
+                .getFirst();
+    assertBad(above.apply("Total (EUR),9,1"), "EUR");
+    assertThat(above.apply("Total-7,,cancelled").text("id")).isEqualTo("T1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price,ref", "Preis,Nummer"})
+  void aSecondHeaderIsOneWhateverItCallsItsColumns(String header) {
+    assertBad(rows("id,price\n1,5\n" + header + "\n6,2").getLast(), "another header, on line 3");
   }
 }

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.keelrow.api.sheet.Accepted;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
@@ -61,8 +60,6 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
 
   private static final List<String> NAMING =
       List.of("trade_id", "counterparty", "side", "index", "month", "unit");
-  private static final Pattern TOTAL =
-      Pattern.compile("(?i)\\b((sub)?tota+l[es]?|sum(me)?|(gesamt)?ergebnis|gesamt)\\b");
 
   List<Row> rows() {
     names.optional("publisher", upload.getPublisher());
@@ -116,7 +113,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   static boolean looksLikeATotal(Row row) {
     return NAMING.stream()
         .map(row::optional)
-        .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
+        .allMatch(cell -> cell.isEmpty() || Sheet.saysTotal(cell));
   }
 
   /** Nothing depends on it, so one that is no clear date is kept as it was written. */
