@@ -18,5 +18,5 @@ handed off only if the version shown does not name it. Any other notice takes an
 
 **Tests.** In `NoticesTest`, `staleNoticesOfAMoveThatFailedUnsignedStopNothing` and `noticesThatAwaitNothingKeepNoOtherOut` failed before the fix.
 
-**Cost.** The ledger keeps one more height for a contract that has had a notice. By reading, two stale keepers can still have the lease of a signed move
-handed off, if that move lost a crossing and a liar's answer gets into a block before any honest one. The contract goes on.
+**Cost.** The ledger keeps one more height for a contract that has had a notice. This fix left [three ways round an inquiry](inquiry-cut-short.md), which
+were closed later.

@@ -25,7 +25,6 @@ final class LedgerChecks {
   private final Map<Object, Long> answered = new HashMap<>();
 
   private final Map<Object, Status.Window> windows = new HashMap<>();
-  private final Map<Hash, Long> awaited = new HashMap<>();
   private final Map<Hash, Verdict> verdicts = new HashMap<>();
 
   LedgerChecks(World world, Ledger ledger) {
@@ -58,9 +57,6 @@ final class LedgerChecks {
     for (Status status : block.statuses()) {
       count(status);
       Subject.Dispute dispute = Subject.dispute(status);
-      if (status instanceof Status.Contract contract && hasLapsed(contract, block.height())) {
-        windows.remove(contract.address());
-      }
       if (dispute != null) {
         checkWindow(dispute, block.height());
       }
@@ -72,19 +68,6 @@ final class LedgerChecks {
     if (!block.statuses().isEmpty()) {
       Check.MONEY_CONSERVED.that(total() == supply, "the supply is off by %d", total() - supply);
     }
-  }
-
-  /** Only a notice's window ends early, and only by showing what it awaited as it opened. */
-  private boolean hasLapsed(Status.Contract contract, long height) {
-    if (contract.window() instanceof Status.Window window) {
-      if (window.opened() == height) {
-        awaited.put(
-            contract.address(), contract.noticed() == null ? 0 : contract.noticed().awaited());
-      }
-      return false;
-    }
-    long number = awaited.getOrDefault(contract.address(), 0L);
-    return number > 0 && contract.shown().number() >= number && !contract.isFrozen();
   }
 
   private void checkWindow(Subject.Dispute dispute, long height) {

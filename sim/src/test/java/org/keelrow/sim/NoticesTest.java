@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.chain.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -121,11 +122,7 @@ class NoticesTest {
   @Test
   void theLeaseOfAMoveThatWaitsBehindAMarkStopsEarning() {
     Hash contract = scene.openForward(LIFE);
-    isLost = letter -> letter.message() instanceof ContractMessage;
-    scene.clients.ask(
-        ALICE, new Command.Update(contract, new ForwardOperation.Mark(Scene.PRICE).toBlob()));
-    world.run(1);
-    scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    askToMoveBehindAMark(contract);
     switchOffFor(16 * WINDOW);
 
     assertThat(scene.view(ALICE, contract).leases())
@@ -149,11 +146,7 @@ class NoticesTest {
 
   private void sendStaleNoticesOfAMoveThatWaited(boolean fails) {
     Hash contract = scene.openForward(LIFE);
-    isLost = letter -> letter.message() instanceof ContractMessage;
-    scene.clients.ask(
-        ALICE, new Command.Update(contract, new ForwardOperation.Mark(Scene.PRICE).toBlob()));
-    world.run(1);
-    Clients.Request move = scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    Clients.Request move = askToMoveBehindAMark(contract);
     world.run(1);
     if (!fails) {
       isLost = _ -> false;
@@ -249,6 +242,69 @@ class NoticesTest {
   }
 
   @Test
+  void aChainOfInquiriesKeepsOutNoNoticeOnALease() {
+    Hash contract = scene.openForward(LIFE);
+    askToMoveBehindAMark(contract);
+    switchOffFor(1);
+    var terms = scene.view(BOB, contract).terms();
+    world.chain.watchers.add(
+        _ ->
+            world.chain.submitNow(
+                BOB, new Item.ContractNotice(terms, null, Item.ContractNotice.INQUIRY, dueNow())));
+    world.run(17 * WINDOW);
+
+    assertThat(scene.view(ALICE, contract).leases())
+        .map(this::isHandedOff)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void anOldVersionThatCutsAnInquiryShortGetsNoBackingLeaseHandedOff() {
+    answerFirstWithAnOldVersion(false);
+  }
+
+  @Test
+  void norDoesOneThatAnswersTheNoticeOfASignedMove() {
+    answerFirstWithAnOldVersion(true);
+  }
+
+  /** Stale keepers send a move's notices, and a liar's answer is the first to get into a block. */
+  private void answerFirstWithAnOldVersion(boolean wasSigned) {
+    Hash contract = scene.open(LIFE);
+    scene.done(scene.pay(BOB, contract, 500));
+    Answer old = world.defences.of(BOB, contract).lastEntry().getValue();
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH)));
+    world.run(14 * WINDOW);
+    Hash backing = scene.view(ALICE, contract).version().lease();
+    var onTheLease =
+        new Item.LeaseNotice(
+            world.archive.terms(backing),
+            wasSigned ? old.rank() : Item.LeaseNotice.ON_INQUIRY,
+            dueNow());
+
+    for (int end : List.of(ALICE, BOB)) {
+      world.host(end).keepers.watching = false;
+      world.host(end).kill();
+    }
+    if (!wasSigned) {
+      giveNotice(ALICE, contract, Item.ContractNotice.INQUIRY);
+      world.run(1);
+    }
+    giveNotice(wasSigned ? ALICE : BOB, contract, old.rank());
+    world.run(1);
+    assertThat(world.chain.submitNow("a liar", old)).isNull();
+    world.run(1);
+    world.host(ALICE).start();
+    for (int block = 0; block < 3 * WINDOW; block++) {
+      world.chain.submitNow(ALICE, onTheLease);
+      world.run(1);
+    }
+
+    assertThat(isHandedOff(backing)).isFalse();
+    assertNobodyHeardOfADispute();
+  }
+
+  @Test
   void noCrashDuringASettlementLeavesANotice() {
     boolean crashed = true;
     for (int effects = 0; crashed; effects++) {
@@ -264,10 +320,21 @@ class NoticesTest {
     }
   }
 
+  private Clients.Request askToMoveBehindAMark(Hash contract) {
+    isLost = letter -> letter.message() instanceof ContractMessage;
+    scene.clients.ask(
+        ALICE, new Command.Update(contract, new ForwardOperation.Mark(Scene.PRICE).toBlob()));
+    world.run(1);
+    return scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+  }
+
   private void giveNotice(int sender, Hash contract, long awaited) {
-    var due = new Item.Notice.Due(world.height(), List.of());
-    var notice = new Item.ContractNotice(scene.view(sender, contract).terms(), null, awaited, due);
+    var notice = new Item.ContractNotice(scene.view(sender, contract).terms(), null, awaited, dueNow());
     assertThat(world.chain.submitNow(sender, notice)).isNull();
+  }
+
+  private Item.Notice.Due dueNow() {
+    return new Item.Notice.Due(world.height(), List.of());
   }
 
   private void assertNobodyHeardOfADispute() {

@@ -467,13 +467,20 @@ public sealed interface Status extends Writable
    * What notices have done to a contract that is still unclaimed.
    *
    * @param floor the number that its last thaw gave, or 0. What is shown may now be higher
-   * @param awaited the lowest number that ends the last notice's window with no freeze, or 0 if
-   *     that was an inquiry
-   * @param inquiredAt the height of the last inquiry, or 0
+   * @param awaited the lowest number that keeps the open notice from freezing the contract, or 0
+   *     if none is needed
+   * @param inquiredAt the height at which the last inquiry that ran to its end opened, or 0
    */
   record Noticed(long floor, long awaited, long inquiredAt) {
     public boolean mayFreeze() {
       return awaited != Item.ContractNotice.INQUIRY;
+    }
+
+    /** A notice lapses into an inquiry once what it awaits is shown. */
+    public Noticed once(ContractVersion shown) {
+      return shown.number() < awaited
+          ? this
+          : new Noticed(floor, Item.ContractNotice.INQUIRY, inquiredAt);
     }
   }
 

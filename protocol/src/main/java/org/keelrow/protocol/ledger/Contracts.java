@@ -89,21 +89,20 @@ final class Contracts {
     ContractVersion shown = toShow(sender, item.terms(), item.version());
     Held held = find(shown.contract());
     Status.Noticed last = held == null ? null : held.status.noticed();
-    boolean isInquiry = item.awaited() == Item.ContractNotice.INQUIRY;
-    long inquiredAt = last == null ? 0 : last.inquiredAt();
+    Status.Noticed noticed =
+        new Status.Noticed(
+                held == null ? 0 : held.status.floor(),
+                item.awaited(),
+                last == null ? 0 : last.inquiredAt())
+            .once(shown);
     Refusal.ALREADY_DONE.unless(
-        isInquiry ? inquiredAt < item.due().height() : shown.number() < item.awaited(),
+        noticed.mayFreeze() || noticed.inquiredAt() < item.due().height(),
         "that step has been decided");
     Refusal.ALREADY_DONE.unless(
         held == null
             || held.status.window() == null
-            || (!isInquiry && last != null && !last.mayFreeze()),
+            || (noticed.mayFreeze() && last != null && !last.mayFreeze()),
         "a notice is open");
-    var noticed =
-        new Status.Noticed(
-            held == null ? 0 : held.status.floor(),
-            item.awaited(),
-            isInquiry ? height : inquiredAt);
     return opening(sender, item.terms(), shown, item.version(), noticed, height);
   }
 
@@ -149,19 +148,12 @@ final class Contracts {
         .rationedIf(!accounts.directory().edition().isFirst());
   }
 
-  /** A notice lapses as soon as what it awaits is shown. */
+  /** No answer ends the window, since a higher one may be on its way. */
   void show(Cosigned<ContractVersion> version) {
     Held held = get(version.body().contract());
-    Status.Noticed noticed = held.status.noticed();
-    boolean lapses =
-        noticed != null && noticed.mayFreeze() && version.body().number() >= noticed.awaited();
-    if (lapses) {
-      disputes.end(held.status.address());
-    }
-    save(
-        held.terms,
-        showing(held.terms, version.body(), lapses ? null : held.status.window(), noticed),
-        version);
+    Status.Noticed noticed =
+        held.status.noticed() instanceof Status.Noticed open ? open.once(version.body()) : null;
+    save(held.terms, showing(held.terms, version.body(), held.status.window(), noticed), version);
   }
 
   private static Status.Contract showing(
@@ -187,7 +179,9 @@ final class Contracts {
     disputes.end(address);
     Status.Contract was = held.status;
     if (was.noticed() != null && !was.noticed().mayFreeze()) {
-      save(held.terms, showing(held.terms, was.shown(), null, was.noticed()), held.signed);
+      var inquired =
+          new Status.Noticed(was.floor(), Item.ContractNotice.INQUIRY, claim.window().opened());
+      save(held.terms, showing(held.terms, was.shown(), null, inquired), held.signed);
       return;
     }
 

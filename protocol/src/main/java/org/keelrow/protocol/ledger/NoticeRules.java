@@ -30,6 +30,7 @@ final class NoticeRules {
     };
   }
 
+  /** Only a settlement is sure to be the latest version before a whole window has passed. */
   private boolean isLeft(Item.LeaseNotice notice) {
     Contracts.Held held = contracts.find(notice.terms().contract());
     if (held == null) {
@@ -37,11 +38,10 @@ final class NoticeRules {
     }
     ContractVersion shown = held.status().shown();
     boolean inquired =
-        held.status().window() == null
-            && held.status().noticed() instanceof Status.Noticed noticed
+        held.status().noticed() instanceof Status.Noticed noticed
             && noticed.inquiredAt() >= notice.due().height();
     return held.status().isFrozen()
-        || ((inquired || shown.number() >= notice.leftBy())
-            && (shown.settled() || !shown.lease().equals(notice.terms().address())));
+        || (shown.settled() && shown.number() >= notice.leftBy())
+        || (inquired && (shown.settled() || !shown.lease().equals(notice.terms().address())));
   }
 }

@@ -31,7 +31,7 @@ final class Repeats {
                   ? claim.floor() >= held.status().floor()
                       && claim.floor() <= held.status().shown().number()
                   : claim.floor() == 0);
-      // Each ends in a freeze or with its awaited number shown, or else its height is kept.
+      // Each ends in a freeze, or else a height is kept that is no earlier than its own.
       case Item.ContractNotice _, Item.LeaseNotice _ -> true;
       case Item.ProveProxy proof ->
           proof.version() == state.channels.get(proof.channel()).status().shown();

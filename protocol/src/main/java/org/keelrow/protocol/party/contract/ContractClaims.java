@@ -68,8 +68,7 @@ final class ContractClaims {
   private static void onNotice(
       ContractContext c, ContractState contract, Status.Contract status, Status.Noticed noticed) {
     contract.markReady();
-    Status.Window window = status.window();
-    if (window == null) {
+    if (!noticed.mayFreeze()) {
       Proposal<ContractVersion, Step> signed = contract.versions.awaited(status.shown().number());
       if (!contract.isDisputed()
           && signed != null
@@ -79,11 +78,11 @@ final class ContractClaims {
         contract.adopt(status.shown());
         ContractOutcomes.completed(c, contract, before, signed.changes());
       }
-      return;
     }
     answer(c, contract);
     contract.inFlight.isHaltedByANotice =
         noticed.mayFreeze()
+            && status.window() instanceof Status.Window window
             && (!contract.isSaved(noticed.awaited())
                 || c.height() > window.opened() + c.margins.window() / 3);
   }
