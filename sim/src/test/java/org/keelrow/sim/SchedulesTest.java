@@ -128,6 +128,18 @@ class SchedulesTest {
     passes(91038820);
   }
 
+  /** A notice takes an inquiry's place, and is answered in the same block. */
+  @Test
+  void noAnswerCutsAnInquiryShort() {
+    passes(1808);
+  }
+
+  /** A cheat shows a half-signed proxy as its channel closes, and its lease has no verdict yet. */
+  @Test
+  void aPromisedHeightLeavesTimeForAVerdictAfterTheChannelCloses() {
+    passes(7006838);
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

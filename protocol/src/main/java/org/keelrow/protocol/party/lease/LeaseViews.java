@@ -228,7 +228,8 @@ public final class LeaseViews implements SavedProxies {
       if (lease.proxy(hop) != null && !channel(id).isUsable()) {
         Status.Window claim = channel(id).status().window();
         long at = claim == null ? channel(id).claimedAt() : claim.opened();
-        claimed = Math.max(claimed, at - params.window());
+        // A proxy that first counts as its channel closes needs another window for its verdict.
+        claimed = Math.max(claimed, lease.verdict() == null ? at : at - params.window());
       }
     }
     return claimed + turn + 3L * params.window();
