@@ -28,6 +28,14 @@ final class FundsAudit {
   /** The withdrawals that the ledger paid at the end of a window, and that no client asked for. */
   private final List<Long> alone = new ArrayList<>();
 
+  /** Each movement whose amount a client had asked for by then. */
+  private final List<Command> made = new ArrayList<>();
+
+  /** The last lone withdrawal that this party began, by the totals withdrawn before and after. */
+  private long loneFrom;
+
+  private long loneTo;
+
   FundsAudit(World world, List<Clients.Request> requests, int account, Status.Channel channel) {
     this.world = world;
     this.requests = requests;
@@ -39,11 +47,10 @@ final class FundsAudit {
     readTheLedger();
     for (Clients.Request request : requests) {
       if (request.command instanceof Command.Deposit(int id, long cents) && id == channel.id()) {
-        checkCount(request.command, "deposits of " + cents, Collections.frequency(deposits, cents));
+        checkCount(request.command, "deposits of " + cents);
       } else if (request.command instanceof Command.Withdraw(int id, long cents)
           && id == channel.id()) {
-        checkCount(
-            request.command, "withdrawals of " + cents, Collections.frequency(withdrawals, cents));
+        checkCount(request.command, "withdrawals of " + cents);
       }
     }
     if (!isFundedByPolicy()) {
@@ -57,46 +64,73 @@ final class FundsAudit {
         isFromGenesis() ? world.genesis.channels().get(channel.id()).deposits().of(side) : -1;
     long withdrawn = 0;
     long askedAlone = 0;
-    for (var posting : world.chain.postings.after(account, 0)) {
-      for (Status.Channel now : In.decode(posting.bytes(), Posting::read).channels()) {
+    for (var encoded : world.chain.postings.after(account, 0)) {
+      Posting posting = In.decode(encoded.bytes(), Posting::read);
+      for (Status.Channel now : posting.channels()) {
         if (now.id() != channel.id()) {
           continue;
         }
         if (deposited >= 0 && now.deposited().of(side) > deposited) {
           deposits.add(now.deposited().of(side) - deposited);
+          noteIfAsked(new Command.Deposit(channel.id(), deposits.getLast()), posting.height());
         }
         long paid = now.withdrawn().of(side) - withdrawn;
         deposited = now.deposited().of(side);
         withdrawn += paid;
         if (paid > 0) {
           withdrawals.add(paid);
-          if (now.lone().count() > askedAlone
-              && !asked(new Command.Withdraw(channel.id(), paid)::equals)) {
+          if (!noteIfAsked(new Command.Withdraw(channel.id(), paid), posting.height())
+              && now.lone().count() > askedAlone) {
             alone.add(paid);
             askedAlone = now.lone().count();
           }
+        }
+        if (now.lone().window() instanceof Status.Window window
+            && window.sender() == account
+            && now.lone().total() != loneTo) {
+          loneFrom = withdrawn;
+          loneTo = now.lone().total();
         }
       }
     }
   }
 
+  private boolean noteIfAsked(Command command, long height) {
+    return requests.stream().anyMatch(one -> one.command.equals(command) && one.sentIn < height)
+        && made.add(command);
+  }
+
+  /** A close pays the rest of a client's lone withdrawal, if the ledger has paid a part of it. */
+  private long restPaidByTheClose() {
+    long paid = sum(withdrawals);
+    Command whole = new Command.Withdraw(channel.id(), loneTo - loneFrom);
+    return paid > loneFrom
+            && paid < loneTo
+            && channel.closed()
+            && channel.owed().of(channel.sideOf(account)) == 0
+            && requests.stream().anyMatch(one -> one.isDone() && one.command.equals(whole))
+        ? loneTo - paid
+        : 0;
+  }
+
   /** A withdrawal can be paid in parts, so only the totals show one that is missing. */
-  private void checkCount(Command command, String what, long made) {
+  private void checkCount(Command command, String what) {
+    long times = Collections.frequency(made, command);
     long reported =
         requests.stream().filter(one -> one.isDone() && one.command.equals(command)).count();
     Check.REPLIES_TRUE.that(
-        made == reported || (made < reported && command instanceof Command.Withdraw),
+        times == reported || (times < reported && command instanceof Command.Withdraw),
         "%s reported %d %s in channel %d, and made %d",
         world.host(account),
         reported,
         what,
         channel.id(),
-        made);
+        times);
   }
 
   private void checkTotals() {
     long putBack = sum(deposits);
-    long unasked = sum(withdrawals);
+    long unasked = sum(withdrawals) + restPaidByTheClose();
     for (Clients.Request request : requests.stream().filter(Clients.Request::isDone).toList()) {
       switch (request.command) {
         case Command.Deposit(int id, long cents) when id == channel.id() -> putBack -= cents;

@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
@@ -22,6 +23,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
@@ -249,6 +251,28 @@ class LoneWithdrawalsTest {
     Status.Balance after = world.chain.balance(ALICE);
     assertThat(after.free() + after.bonded() + after.feesPaid() - before).isEqualTo(all);
     assertThat(channel().isUsable()).isEqualTo(away);
+
+    auditAsDone(all);
+    for (long wrong : List.of(all - 1, all + 1)) {
+      assertThatThrownBy(() -> auditAsDone(wrong)).hasMessageContaining("unasked");
+    }
+  }
+
+  @Test
+  void theAuditTakesNoCloseForAWithdrawalOfWhichNothingWasPaid() {
+    world.host(HUB).kill();
+    scene.clients.ask(ALICE, new Command.Withdraw(id, 777));
+    assertThat(world.runUntil(WINDOW, () -> channel().lone().window() != null)).isTrue();
+    scene.clients.ask(ALICE, new Command.CloseChannel(id, ""));
+    assertThat(world.runUntil(2 * WINDOW, () -> channel().closed())).isTrue();
+
+    assertThatThrownBy(() -> auditAsDone(777)).hasMessageContaining("withdrew -777");
+  }
+
+  private void auditAsDone(long cents) {
+    var request = new Clients.Request(ALICE, "planted", new Command.Withdraw(id, cents), 0, 0);
+    request.outcome = Reply.Done.with(world.height());
+    new FundsAudit(world, List.of(request), ALICE, channel()).run();
   }
 
   @Test

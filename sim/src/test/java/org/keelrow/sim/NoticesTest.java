@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -14,6 +13,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -329,7 +329,8 @@ class NoticesTest {
   }
 
   private void giveNotice(int sender, Hash contract, long awaited) {
-    var notice = new Item.ContractNotice(scene.view(sender, contract).terms(), null, awaited, dueNow());
+    var notice =
+        new Item.ContractNotice(scene.view(sender, contract).terms(), null, awaited, dueNow());
     assertThat(world.chain.submitNow(sender, notice)).isNull();
   }
 

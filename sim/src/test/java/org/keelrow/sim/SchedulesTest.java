@@ -141,6 +141,16 @@ class SchedulesTest {
   }
 
   @Test
+  void aLoneWithdrawalIsNotTakenForALaterRequestOfTheSameCent() {
+    passes(7024365);
+  }
+
+  @Test
+  void aClosePaysTheRestOfAWithdrawal() {
+    passes(7024999);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -11,8 +11,10 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.ledger.UnsupportedEdition;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.RecordCodecs;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.StandardRules;
@@ -20,25 +22,20 @@ import org.keelrow.rules.StandardRules;
 /** What parties and the ledger store, sampled in the middle of schedules, read back and fuzzed. */
 class StoredStateTest {
   private final Dice dice = new Dice(1);
+  private final Set<Records.Kind> seen = EnumSet.noneOf(Records.Kind.class);
   private int refused;
 
   @Test
   void aPartysRecordsReadBackAndRefuseDamageCleanly() {
-    Set<Records.Kind> seen = EnumSet.noneOf(Records.Kind.class);
-    sample(
-        world -> {
-          Disk disk = dice.pick(world.honest()).keepers.disk;
-          disk.scan(
-              new byte[0],
-              new byte[0],
-              (key, value) -> {
-                seen.add(RecordCodecs.kindOf(key));
-                assertThat(RecordCodecs.recode(disk, key, value, world.plan.params()))
-                    .isEqualTo(value);
-                fuzz(value, mutant -> RecordCodecs.recode(disk, key, mutant, world.plan.params()));
-                return true;
-              });
-        });
+    sample(world -> checkRecords(world, dice.pick(world.honest())));
+    // A notice is seldom there for long enough to be sampled.
+    Scene scene = new Scene(1);
+    Hash contract = scene.open(10 * Scene.WINDOW);
+    scene.world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
+    scene.pay(Scene.ALICE, contract, 500);
+    scene.world.run(1);
+    checkRecords(scene.world, scene.world.host(Scene.ALICE));
+
     assertThat(EnumSet.complementOf(EnumSet.copyOf(seen)))
         .containsExactly(
             Records.Kind.NOTE,
@@ -68,6 +65,19 @@ class StoredStateTest {
           }
         });
     assertThat(refused).isPositive();
+  }
+
+  private void checkRecords(World world, Host host) {
+    Disk disk = host.keepers.disk;
+    disk.scan(
+        new byte[0],
+        new byte[0],
+        (key, value) -> {
+          seen.add(RecordCodecs.kindOf(key));
+          assertThat(RecordCodecs.recode(disk, key, value, world.plan.params())).isEqualTo(value);
+          fuzz(value, mutant -> RecordCodecs.recode(disk, key, mutant, world.plan.params()));
+          return true;
+        });
   }
 
   private void sample(Consumer<World> check) {

@@ -66,6 +66,11 @@ class SimulationTest {
   }
 
   @Test
+  void aStandbyIgnoresOldNewsWhileKeepersCopyFromEachOther() {
+    assertThat(new StandbySimulation(4280).run()).isGreaterThan(100);
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());

@@ -102,9 +102,15 @@ final class StandbySimulation {
   /** The keepers say that the node is silent, but it is back before the standby has read that. */
   private void wakeToOldNews(SimCopy standby) {
     pause(serving(), 3600);
-    clock.runFor(2000);
-    world.keepers.forEach(each -> world.pipe(standby.machine, each.index).stall(1400));
-    clock.runFor(200);
+    // These must come on time, and a run of the clock lasts for as long as a keeper blocks in it.
+    clock.after(
+        2000,
+        () -> world.keepers.forEach(each -> world.pipe(standby.machine, each.index).stall(1400)));
+    clock.after(2200, () -> pauseUntilTheNewsIsOld(standby));
+    clock.runFor(2200);
+  }
+
+  private void pauseUntilTheNewsIsOld(SimCopy standby) {
     int millis = clock.between(1500, 4000);
     standby.pause(millis);
     Position saved = world.log.saved();

@@ -596,8 +596,8 @@ public sealed interface Item extends Writable {
   /**
    * Hands a lease off from its sender's hop at the end of a window, unless someone shows CLOSED.
    *
-   * @param leftBy if not 0, the ledger must show the contract frozen, or settled at this
-   *     number or above, or else by an inquiry at a version that does not need the lease
+   * @param leftBy if not 0, the ledger must show the contract frozen, or settled at this number or
+   *     above, or else by an inquiry at a version that does not need the lease
    */
   record LeaseNotice(LeaseTerms terms, long leftBy, Notice.Due due) implements Notice {
     /** No version has this number, so only an inquiry or a freeze lets the notice in. */

@@ -467,8 +467,8 @@ public sealed interface Status extends Writable
    * What notices have done to a contract that is still unclaimed.
    *
    * @param floor the number that its last thaw gave, or 0. What is shown may now be higher
-   * @param awaited the lowest number that keeps the open notice from freezing the contract, or 0
-   *     if none is needed
+   * @param awaited the lowest number that keeps the open notice from freezing the contract, or 0 if
+   *     none is needed
    * @param inquiredAt the height at which the last inquiry that ran to its end opened, or 0
    */
   record Noticed(long floor, long awaited, long inquiredAt) {
