@@ -22,11 +22,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedHost;
+import org.keelrow.node.api.common.ApiError;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -157,6 +159,57 @@ class StoppedTokensTest {
     assertThat(caughtUp(host, restored).byId().values())
         .map(Caller::isStopped)
         .containsExactly(!wasReplaced);
+  }
+
+  /** As after a recovery from a keeper that had been off. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderLogBringsBackNoOperatorsTokenThatThisFolderHasReplaced(
+      boolean whileRunning, @TempDir Path folder) throws IOException {
+    Path file = folder.resolve("tokens");
+    ScriptedHost older = new ScriptedHost(folder);
+    ScriptedHost latest = new ScriptedHost(folder);
+    serve(older, new Tokens(file));
+    serve(latest, new Tokens(file));
+    String leaked = latest.operatorToken();
+    for (int replacement = 0; replacement < 2; replacement++) {
+      Tokens running = new Tokens(file);
+      Files.delete(folder.resolve(Tokens.OPERATOR_FILE));
+      serve(latest, whileRunning ? running : new Tokens(file));
+    }
+    String present = latest.operatorToken();
+
+    for (int start = 0; start < 2; start++) {
+      Tokens tokens = new Tokens(file);
+      serve(older, tokens);
+      assertThatThrownBy(() -> tokens.authenticate("Bearer " + leaked))
+          .isInstanceOf(ApiError.class);
+      assertThat(tokens.authenticate("Bearer " + present).token().getRole())
+          .isEqualTo(AccessToken.Role.OPERATOR);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("ferry-1: only the lost part of the log knew of the revocation")
+  void anOlderLogBringsBackNoIssuedTokenThatWasRevoked(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    ScriptedHost older = new ScriptedHost(folder);
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    String id;
+    try (TokenRecords records = new TokenRecords(older, new Tokens(file))) {
+      id = records.create(wanted).getId();
+    }
+    try (TokenRecords records = new TokenRecords(new ScriptedHost(folder), new Tokens(file))) {
+      records.revoke(id);
+    }
+
+    assertThat(caughtUp(older, file).all()).isEmpty();
+  }
+
+  private static void serve(Host host, Tokens tokens) {
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      records.keepOperator();
+    }
   }
 
   @Test
