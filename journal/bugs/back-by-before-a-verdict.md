@@ -1,15 +1,16 @@
-# A hub's promised height left no time for a verdict after its channel closed
+# A lease's promised height left no time for a late verdict
 
-**Found by** seed 7006838 of the simulator, which failed `REPORTS_TRUE`. A model traced it. It was not run on real processes.
+**Found by** two seeds of the simulator, which failed `REPORTS_TRUE`. A model traced them. Neither case was run on real processes.
 
-**How it showed.** A cheat kept back its signature on a proxy until the hub claimed the channel, and showed that version in the last block. The hub reported its
-money back by block 97, but the lease's window ran to 99.
+**How it showed.** In seed 7006838, a cheat kept back its signature on a proxy until the hub claimed the channel, and showed that version in the last block. The
+hub reported its money back by block 97, but the lease's window ran to 99. In seed 7070858, a hub did not pay out a closed lease, and the other end brought its
+verdict one block before this end would have claimed the channel. That gave the hub three more windows, and the money came at 120 in place of 119.
 
-**Cause.** Once a channel was claimed, the report allowed for that claim's window and the payout. It assumed that the verdict had come before. A proxy that
-first counts at the close has given its hub no reason to ask for one.
+**Cause.** The report assumed that the verdict comes before the waits, except on a torn open or an unjudged pot.
 
-**Fix.** `LeaseViews.backBy` adds a window after the channel's claim while the lease has no verdict.
+**Fix.** While a lease has no verdict, `LeaseViews.backBy` adds a window after its channel's claim, and `Arrears.latestClaim` allows for a closed lease's
+verdict at the end of the wait.
 
-**Test.** `SchedulesTest.aPromisedHeightLeavesTimeForAVerdictAfterTheChannelCloses` runs the seed, which failed before the fix.
+**Tests.** `SchedulesTest` runs both seeds, which failed before the fix.
 
-**Cost.** Such a lease's height can be a window later. No money moves at another time.
+**Cost.** Such a lease's height is a few windows later. No money moves at another time.

@@ -140,6 +140,12 @@ class SchedulesTest {
     passes(7006838);
   }
 
+  /** A closed lease gets its verdict one block before an end would have claimed its channel. */
+  @Test
+  void aPromisedHeightLeavesTimeForAVerdictAtTheEndOfTheWait() {
+    passes(7070858);
+  }
+
   @Test
   void aLoneWithdrawalIsNotTakenForALaterRequestOfTheSameCent() {
     passes(7024365);

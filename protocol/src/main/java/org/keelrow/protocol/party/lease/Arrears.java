@@ -254,8 +254,11 @@ final class Arrears {
                 .anyMatch(hop -> isOwedOnlyInterest(lease, hop, verdict));
     long wait = Math.max(margins.patience(), onlyInterest ? margins.params().lease() : 0);
     long due = Math.max(decided + wait, uptime.resumedAt());
-    long readAt =
-        mayAwaitTheRation(lease) ? due + margins.window() : Math.max(decided, lease.since());
+    // Anyone on the path can bring a closed lease's verdict, just before the wait is over.
+    boolean mayComeLate =
+        mayAwaitTheRation(lease)
+            || (verdict != null && lease.verdict() == null && lease.window() == null);
+    long readAt = mayComeLate ? due + margins.window() : Math.max(decided, lease.since());
     due = Math.max(due, readAt + margins.leastPatience());
     if (lease.isHub()) {
       return sparedUntil(due, margins);
