@@ -11,6 +11,6 @@ verdict one block before this end would have claimed the channel. That gave the 
 **Fix.** While a lease has no verdict, `LeaseViews.backBy` adds a window after its channel's claim, and `Arrears.latestClaim` allows for a closed lease's
 verdict at the end of the wait.
 
-**Tests.** `SchedulesTest` runs both seeds, which failed before the fix.
+**Tests.** `SchedulesTest` runs both seeds, which failed before the fix. Seed 7074927 failed in the same check, and passes too.
 
 **Cost.** Such a lease's height is a few windows later. No money moves at another time.

@@ -32,6 +32,9 @@ import org.keelrow.protocol.message.Message;
 
 /** What the cheats can sign: anything with their own keys, and what they have seen of others. */
 final class Loot {
+  /** Only a garbled message names a higher slot, and its tree might not fit in memory. */
+  private static final int MOST_SLOTS = 1 << 16;
+
   final Archive seen;
 
   private final World world;
@@ -49,7 +52,8 @@ final class Loot {
 
   void note(Message message) {
     seen.note(message);
-    if (message instanceof ChannelMessage.Propose(_, var proposal)) {
+    if (message instanceof ChannelMessage.Propose(_, var proposal)
+        && proposal.changes().stream().allMatch(change -> change.slot() < MOST_SLOTS)) {
       ChannelVersion next = proposal.version();
       List<Hash> parents = new ArrayList<>(List.of(Hash.ZERO));
       seen.versionsOfChannel(next.channel()).stream()

@@ -157,6 +157,11 @@ class SchedulesTest {
   }
 
   @Test
+  void aGarbledProposalWithAHugeSlotStopsNobody() {
+    passes(7074436);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
