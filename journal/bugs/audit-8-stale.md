@@ -34,3 +34,5 @@ The contract's own `payout` has no such mark. `StaleCloseSummaryTest.aStakeIsGiv
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
 To go on offering past the bound, and doubt the rest, would let the same cheat who closes the channel bring the wrong sum back.
+
+**Expected to fail.** `EmptyChannelTest.aStakeThatWasLostIsNoPayoutByARecordOfTheLastRelease` shows what is left.

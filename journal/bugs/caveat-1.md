@@ -16,3 +16,5 @@ on real keepers and a real replica.
 
 **What failed.** The first fix passed in the simulator and did nothing on real processes. A real keeper's record ends in a seal of 19 bytes, and the reader
 of notices took a record with bytes left over as malformed, in silence. The simulator's keepers read notices unsealed.
+
+**Expected to fail.** `LeftAtTheThirdEditionTest` shows what is left at edition 3. At edition 4 it passed.

@@ -24,3 +24,5 @@ the first end after each cut would have put every lease of that hub on the ledge
 
 **Test.** In `SleepersRatesTest`, `keepersHoldAHubToTheLowerRateThatItSigned` and `aRunningEndTakesNoExtensionOfTheDearerTerm` try four ways out each.
 They failed before the fix, as did `aHubExtendsNoTermPastARenewalAtAnotherPriceThatItHasSigned`.
+
+**Expected to fail.** `SleepersRatesTest.keepersHoldAHubToTheLowerRateAtTheThirdEdition` shows what is left at edition 3. At edition 4 it passed.

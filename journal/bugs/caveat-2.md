@@ -17,3 +17,5 @@ for each of the contract's leases, and the ledger takes those that the decided c
 
 **Left.** A lease whose contract settled at maturity gets its notice after six hours, and only from the first end. A whole month settles together, and
 running nodes must have time to close it without the ledger.
+
+**Expected to fail.** `LeftAtTheThirdEditionTest` shows what is left at edition 3. At edition 4 it passed.

@@ -19,3 +19,6 @@ acceptance came. To answer `DONE` from the version that it holds would confirm a
 not timed. So [joint versions](../joint-versions.md) no longer make a reply any sooner, and nodes could stop proposing them.
 
 **What is left.** 0.7.0 saved no acceptance. So the repeat of a contract's last joint mark from before the upgrade is `PENDING` until the other end answers.
+
+**Expected to fail.** `JointVersionsTest.aDoneMarkOfTheLastReleaseStaysDoneWhileTheOtherEndIsOff` shows what is left. It deletes the record that 0.7.0 did not
+write.

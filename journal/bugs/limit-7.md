@@ -17,3 +17,5 @@ higher quota then helps it. No bounded disk can take every later settlement whil
 `AuditTest.overItsQuotaANodeKeepsItsTrailForCommandsThatMoveMoney` fail without the fix, and so does `overItsQuotaANodeImportsNoBlotter`. The script and its control hold.
 
 **Cost.** A place can now take three quotas in place of two, so a keeper with a small disk offers a third fewer.
+
+**Expected to fail.** `KeeperServerTest.aNodeThatIgnoredItsQuotaCanStillSaveInOrderToLeave` shows what is left. It asks the keeper's rule, and runs no member.

@@ -12,3 +12,5 @@ edition 4 a channel's status says which party has lost a bond by a revoked versi
 **Tests.** In `FundingPolicyTest`: `aLoneWithdrawalByARevokedVersionClosesTheChannelForGood` and `aHubThatWasOffLearnsThatItsKeepersCaughtACheat`.
 
 **Cost.** The cheat's leases are handed off. A ledger at edition 3 keeps no such record, so there a node that was off closes nothing.
+
+**Expected to fail.** `LeftAtTheThirdEditionTest` shows what is left at edition 3. At edition 4 it passed.

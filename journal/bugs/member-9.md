@@ -13,3 +13,6 @@ before that is known, and still has the other id.
 **Test.** `UnclearResultsTest.theRepeatOfAnOpenUnderTheFirstRulesNamesTheContractThatItMade` failed before the fix.
 
 **Cost.** None.
+
+**Expected to fail.** `UnclearResultsTest.theAuditEntryOfARepeatUnderTheFirstRulesNamesNoOtherContract` shows what is left. Leaving the contract out of that
+entry would not do, since a late outcome is found by it.

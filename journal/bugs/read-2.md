@@ -39,3 +39,5 @@ a sender is now due a place in every twenty, and 100 claims a block. Those figur
 A richer party floods the ledger with claims from many accounts. Until the flood ends your claims can get in at one a block, or more slowly if it also fills the blocks. Answers are not delayed.
 
 **What to do.** Nine tenths of the claims go by money on the ledger. No rule can give more against many accounts.
+
+**Expected to fail.** `FastHandOffsTest.aRicherPartysManyAccountsLeaveOthersAShareOfThatRation` shows what is left.

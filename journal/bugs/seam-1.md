@@ -23,3 +23,5 @@ hashes would not stop an item that its sender had repeated in a second transacti
 
 **What it cost.** A test that plays a cheat with an honest party's key now has that party answer the cheat's claim. Two cases of `StaleCloseTest` and one seed
 changed course, so the simulator's cheats now hold those answers back.
+
+**Expected to fail.** `FastHandOffsTest.aCopyOfAClaimCostsItsSenderNothingAtTheThirdEdition` shows what is left at edition 3. At edition 4 it passed.

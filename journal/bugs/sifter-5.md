@@ -18,3 +18,5 @@ leave takes the leave away, and so waits as on an empty disk. `BegunLog` has bot
 then tells that start from the first.
 
 **Not taken.** A mark next to `data` would be on the volume too if `data` is a folder within it.
+
+**Expected to fail.** `RecoverTest.aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog` shows what is left.

@@ -20,3 +20,5 @@ to reuse its sequence number, and to take the next transfer as done.
 
 **The script** took the first signer to get a result for the winner. Both now hear in the same block, so it proves nothing when the loser hears first.
 A ported copy takes the signer with `DONE` for the winner, and is otherwise the same.
+
+**Expected to fail.** `LeftAtTheThirdEditionTest` shows what is left at edition 3. At edition 4 it passed.

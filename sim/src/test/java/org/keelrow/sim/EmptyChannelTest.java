@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +96,21 @@ class EmptyChannelTest {
     List<String> texts = new ArrayList<>();
     views.events(0, event -> texts.add(event.text()));
     assertThat(texts).contains(Event.IN_DOUBT).doesNotContain(Event.STALE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "audit-8-stale: no record of 0.5.0 says that the stale version had the proxy", withExceptions = MultipleFailuresError.class)
+  void aStakeThatWasLostIsNoPayoutByARecordOfTheLastRelease() {
+    byte[] key = Records.key(PARTY, Records.Kind.LEASE, lease.address());
+    byte[] now = requireNonNull(member.disk().get(key));
+    byte[] before = RecordCodecs.withUndatedProxies(key, now, Params.DEFAULT);
+    run(1);
+    member.disk().apply(List.of(new Write(key, before)));
+    run(2 * LONGEST_WINDOW, closed(1, 0), decided(false));
+    run(2 * LONGEST_WINDOW, closed(0, 0));
+
+    assertThat(contract().phase()).isEqualTo(ContractView.Phase.ENDED);
+    assertAll(() -> assertThat(contract().payout()).isZero());
   }
 
   private void assertPaid(long cents) {

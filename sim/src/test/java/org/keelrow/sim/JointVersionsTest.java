@@ -1,5 +1,10 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.protocol.party.core.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -182,6 +187,24 @@ class JointVersionsTest {
     }
     assertThat(held(BOB)).isEqualTo(base);
     scene.done(mark(ALICE, PRICE + 1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "caveat-7: 0.7.0 saved no acceptance", withExceptions = MultipleFailuresError.class)
+  void aDoneMarkOfTheLastReleaseStaysDoneWhileTheOtherEndIsOff() {
+    Clients.Request mark = scene.done(mark(ALICE, PRICE + 1));
+    world.run(1);
+    world.host(BOB).kill();
+    world.host(ALICE).kill();
+    Disk disk = world.host(ALICE).keepers.disk;
+    byte[] acceptance = Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf("last accepted", contract));
+    assertThat(disk.get(acceptance)).isNotNull();
+    disk.apply(List.of(new Write(acceptance, null)));
+    world.host(ALICE).start();
+
+    List<Reply> replies = repeat(mark);
+    assertThat(replies).noneMatch(Reply.Failed.class::isInstance);
+    assertAll(() -> assertThat(replies).singleElement().isInstanceOf(Reply.Done.class));
   }
 
   private Clients.Request markThatOnlyAliceHolds() {

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -107,6 +110,18 @@ class LateOutcomesTest {
     outliveTheRecord();
 
     assertThat(((Reply.Done) run("old", open)).number()).isGreaterThan(first);
+  }
+
+  @Test
+  @ExpectedToFail(value = "clerk-3: a contract knows its last eight steps however old they are", withExceptions = MultipleFailuresError.class)
+  void aForgottenIdMakesANewStep() {
+    run("old", unwind(5));
+    outliveTheRecord();
+    Reply reply = run("old", unwind(4));
+    if (reply instanceof Reply.Failed failed) {
+      assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED);
+    }
+    assertAll(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
   }
 
   private void outliveTheRecord() {

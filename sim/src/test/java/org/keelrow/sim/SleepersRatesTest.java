@@ -1,5 +1,9 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.keelrow.protocol.chain.Edition;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -99,8 +103,18 @@ class SleepersRatesTest {
     audit();
   }
 
+  @Test
+  @ExpectedToFail(value = "caveat-11: at edition 3 the term that stands sets the price", withExceptions = MultipleFailuresError.class)
+  void keepersHoldAHubToTheLowerRateAtTheThirdEdition() {
+    assertPaysTheLowerRate(Exit.HAND_OFF, true, StandardRules.BOOK.latest().numbered(3));
+  }
+
   private void assertPaysTheLowerRate(Exit exit, boolean asleep) {
-    scene = new Scene(1, false, PARAMS, List.of(HUB), StandardRules.BOOK.latest());
+    assertPaysTheLowerRate(exit, asleep, StandardRules.BOOK.latest());
+  }
+
+  private void assertPaysTheLowerRate(Exit exit, boolean asleep, Edition edition) {
+    scene = new Scene(1, false, PARAMS, List.of(HUB), edition);
     World world = scene.world;
     Loot loot = new Loot(world);
     world.wires.gates.add(
@@ -149,7 +163,7 @@ class SleepersRatesTest {
 
     Status.Lease status = requireNonNull(world.chain.ledger.lease(terms.address()));
     assertThat(status.shown()).isEqualTo(extension.version());
-    assertThat(status.verdict()).isEqualTo(fair);
+    assertAll(() -> assertThat(status.verdict()).isEqualTo(fair));
   }
 
   private Hash open(long ratePpm) {

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
@@ -163,6 +166,20 @@ class WakingEndTest {
     tearAnOpen();
     world.run(leave(absence, NAP) + 3 - world.height());
     assertRefundedBy(world.host(ALICE).leases().getFirst().backBy());
+  }
+
+  @Test
+  @ExpectedToFail(value = "k1-9: an end takes mail that it has yet to get for a hub that will not pay", withExceptions = MultipleFailuresError.class)
+  void itIsSlowerToCatchUpThanItsWaitAfterWaking() {
+    beOwedAPayout();
+    long caughtUpAt = leave(Absence.PAUSE_AND_EVERY_BLOCK) + 6 * WINDOW;
+    isLost = letter -> letter.to() == ALICE && world.height() < caughtUpAt;
+    world.run(caughtUpAt + 5 * WINDOW - world.height());
+
+    if (!channel().isUsable()) {
+      assertThat(world.host(ALICE).events()).anyMatch(event -> event.text().contains("would not pay out"));
+    }
+    assertAll(scene::assertEveryChannelIsOpen);
   }
 
   private LeaseView tearAnOpen() {

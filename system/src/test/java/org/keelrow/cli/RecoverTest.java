@@ -1,5 +1,8 @@
 package org.keelrow.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +90,28 @@ class RecoverTest extends OnOneNodeTestBase {
     awaitStatus(4, "recover to be run again");
     recover();
     awaitWholeWith(confirmed);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sifter-5: nothing on any disk tells that start from the first", withExceptions = MultipleFailuresError.class)
+  void aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog() throws Exception {
+    String confirmed = save();
+    Home node = node();
+    takeAway(node);
+    emptyTheKeepers();
+    Folders.delete(node.data());
+    Files.move(folder.resolve("planned"), node.data());
+    try (var marks = Files.newDirectoryStream(node.folder(), "begun-*")) {
+      for (Path mark : marks) {
+        Files.delete(mark);
+      }
+    }
+    bringBack(node);
+
+    // A fix would have it refuse to start, and this would then wait for [start_refused].
+    awaitOutput("policy --as alice", 0, "");
+    String served = keelrow("policy --as alice").done();
+    assertAll(() -> assertThat(served).isEqualTo(confirmed));
   }
 
   private String consent() {

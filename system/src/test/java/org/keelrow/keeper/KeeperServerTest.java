@@ -1,5 +1,8 @@
 package org.keelrow.keeper;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -453,6 +456,15 @@ class KeeperServerTest {
       node.awaitSaved();
       keepers.assertRestores(node.cache);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "limit-7: no bounded disk can take every later save", withExceptions = MultipleFailuresError.class)
+  void aNodeThatIgnoredItsQuotaCanStillSaveInOrderToLeave() {
+    long free = 1_000_000_000;
+    assertThat(Quotas.judge(4_000_000, 5_000_000, 5, free)).returns(false, Quotas.Excess::refused);
+    Quotas.Excess full = requireNonNull(Quotas.judge(6_000_000, 5_000_000, 5, free));
+    assertAll(() -> assertThat(full.refused()).as(full.reason()).isFalse());
   }
 
   private Path firstLogFile(int keeper) {

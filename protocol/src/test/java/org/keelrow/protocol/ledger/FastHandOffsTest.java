@@ -1,5 +1,11 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
@@ -276,6 +282,41 @@ class FastHandOffsTest {
     long now = m.ledger.height();
     assertThat(m.send(H1, handOff(lease, 0, m.active(lease, 1, now)))).isEqualTo(Refusal.EXPIRED);
     m.run(H1, handOff(lease, 0, m.active(lease, 1, now + 1)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "seam-1: edition 3 lets an item act twice", withExceptions = MultipleFailuresError.class)
+  void aCopyOfAClaimCostsItsSenderNothingAtTheThirdEdition() {
+    Market old = new Market(Market.params(30, WINDOW, Params.AS_MANY_AS_FIT), Bet.BOOK.latest().numbered(3), Bet.BOOK);
+    Item earlier = new Item.ClaimLease(lease, old.active(lease, 1, HANDED_AT - 1));
+    old.until(HANDED_AT - 2);
+    old.run(A, earlier);
+    old.run(H1, fast);
+    old.endWindows();
+    long paid = old.ledger.balance(A).feesPaid();
+    old.send(A, earlier);
+    old.block();
+
+    assertAll(() -> assertThat(old.ledger.balance(A).feesPaid()).isEqualTo(paid));
+  }
+
+  @Test
+  @ExpectedToFail(value = "read-2: the ledger cannot tell many accounts from many parties", withExceptions = MultipleFailuresError.class)
+  void aRicherPartysManyAccountsLeaveOthersAShareOfThatRation() {
+    List<Long> balances = new ArrayList<>(List.of(0L, 0L, 0L, 1_000_000L));
+    balances.addAll(Collections.nCopies(20, 50_000_000_000L));
+    Market many = new Market(Market.params(30, WINDOW, Params.AS_MANY_AS_FIT), balances, List.of());
+    for (int account = B + 1; account < balances.size(); account++) {
+      for (int i = 0; i < 2; i++) {
+        var terms = new ContractTerms(account, A, "bet", Bet.number(i), Hash.ZERO);
+        many.queue(account, new Item.ClaimContract(terms, null));
+      }
+    }
+    many.queue(B, claims(40, 50));
+    Block block = many.ledger.nextBlock(0, 20, true);
+
+    assertThat(many.ledger.openWindows()).isGreaterThanOrEqualTo(20);
+    assertAll(() -> assertThat(claimsOf(B, block)).isGreaterThan(1));
   }
 
   private static Item[] claims(int from, int to) {

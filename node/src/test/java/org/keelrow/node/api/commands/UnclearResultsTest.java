@@ -1,5 +1,10 @@
 package org.keelrow.node.api.commands;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -77,5 +82,25 @@ class UnclearResultsTest extends ScriptedApiTestBase {
     assertThat(operator.calls().listEvents(all.build()).getEventsList()).hasSize(1);
     assertThat(operator.calls().listEvents(all.setSubjectPrefix("0").build()).getEventsList())
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "member-9: the entry is written before the party says which rules it has", withExceptions = MultipleFailuresError.class)
+  void theAuditEntryOfARepeatUnderTheFirstRulesNamesNoOtherContract() {
+    host.script =
+        command ->
+            command instanceof Command.Open open && open.rules().equals(ForwardRules.NAME)
+                ? new Reply.Failed(Refusal.REJECTED, "no")
+                : new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
+    String made = operator.calls().execute(open().build()).getId();
+    List<String> named =
+        operator.calls().listAudit(AuditQuery.getDefaultInstance()).getEntriesList().stream()
+            .filter(AuditEntry::hasRequest)
+            .map(AuditEntry::getContract)
+            .toList();
+
+    assertThat(made).isNotEmpty();
+    assertThat(named).hasSize(1);
+    assertAll(() -> assertThat(named).isSubsetOf(made, ""));
   }
 }
