@@ -16,5 +16,8 @@ reason. With the jar back, the next start takes it up again.
 **Tests.** `MissingRulesTest` has a freeze, a maturity and a waiting payment, each followed by the audit. It also takes all rules from an end at a
 random moment of many schedules. `UnknownRulesTest` has the listing.
 
-**Cost.** None with the jar. Without it, the contract shows a maturity of 0, a value of 0 until it is settled, and a `back_by` of 0. The node does not
-itself collect a frozen contract's pot at maturity, since it cannot tell when that is.
+**Cost.** None with the jar. Without it, `back_by` is 0, which stands for not known. The node does not itself collect a frozen contract's pot at maturity, since
+it cannot tell when that is.
+
+**A later fix.** Until 0.8.0 such a contract showed a maturity of 0, and a value of 0 until it was settled. The API now leaves both out, and the command line and
+the console say "not known". `UnknownRulesTest` failed without that. Those two words were not seen on a real node.

@@ -57,7 +57,7 @@ async function headline(party, contract) {
       note(`Your stake of ${dollars(contract.stakes[contract.end.toLowerCase()])} goes to a pot on the ledger. It is paid to your ledger account, with your gain or loss, at maturity or when both ends settle. Unless an end chose to settle alone, the contract normally thaws once both are back. `,
         link('See where it is now', 'money', party)),
     !hasOpened(contract) ? note(isOver(contract) ? 'It never opened.' : 'It has not opened yet.')
-    : forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
+    : forward ? figures(contract, forward) : tiles(['Value to you', contract.value ? gain(contract.value) : 'not known']),
   ];
 }
 
@@ -100,7 +100,7 @@ function terms(_, contract) {
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
-    !isOver(contract) && ['Matures', clock.when(contract.maturity)],
+    !isOver(contract) && ['Matures', contract.maturity ? clock.when(contract.maturity) : 'not known'],
     contract.outcome?.fixings.length > 0 &&
       ['Fixings', contract.outcome.fixings.map((each) => html('div', {}, `${each.date}: ${price(each.value, each.unit)}`))],
     forward && ['Rules', forward.long_stop === '0'

@@ -104,9 +104,9 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
         With: peerOf,
         Trade: describe,
         '>Mark': ifRunning((row) => price(positionOf(row).mark, row.terms.forward.unit)),
-        '>Value': (row) => hasOpened(row) && gain(row.value),
+        '>Value': (row) => hasOpened(row) && (row.value ? gain(row.value) : 'not known'),
         'Cap used': ifRunning((row) => capMeter(capUsed(row))),
-        Matures: (row) => !isOver(row) && clock.relative(row.maturity),
+        Matures: (row) => !isOver(row) && (row.maturity ? clock.relative(row.maturity) : 'not known'),
         Phase: (row) => [badge(row.phase), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
       }, 'No contracts.')),
   });

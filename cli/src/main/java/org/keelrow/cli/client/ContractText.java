@@ -82,7 +82,7 @@ final class ContractText {
             "phase");
     for (Contract contract : contracts) {
       String id = Words.id(contract.getId());
-      String gain = Dollars.change(contract.getValue());
+      String gain = valueOf(contract);
       boolean waits = contract.getAsksList().stream().anyMatch(ContractAsk::getNeedsDecision);
       String phase = Words.of(contract.getPhase()) + (waits ? ", waits for you" : "");
       if (!contract.getTerms().hasForward()) {
@@ -143,7 +143,7 @@ final class ContractText {
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
             ? "Your gain"
             : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
-        Dollars.change(contract.getValue()));
+        valueOf(contract));
     if (contract.hasAcceptedRatePpm()) {
       facts.row(
           "Hubs' price", "you accepted " + Percent.of(contract.getAcceptedRatePpm()) + " a year");
@@ -322,5 +322,10 @@ final class ContractText {
 
   static String peer(Contract contract) {
     return (contract.getEnd() == End.FIRST ? contract.getSecond() : contract.getFirst()).getName();
+  }
+
+  /** A node that knows the maturity knows the value, though one of 0.7.0 leaves out a 0. */
+  private static String valueOf(Contract contract) {
+    return contract.hasValue() || contract.hasMaturity() ? Dollars.change(contract.getValue()) : "not known";
   }
 }

@@ -141,10 +141,14 @@ public record ViewMapping(Host host, Names names) {
                     .toList())
             .setPending(view.pending())
             .setStay(view.stays())
-            .setValue(valueOf(view, rules))
-            .setMaturity(rules == null ? 0 : rules.maturity(terms.params()))
             .setPayout(view.payout())
             .setReason(rules == null ? TermsMapping.NO_RULES : view.reason());
+    if (rules != null) {
+      shown.setMaturity(rules.maturity(terms.params()));
+    }
+    if (rules != null || version.settled() || view.phase() == ContractView.Phase.ENDED) {
+      shown.setValue(valueOf(view, rules));
+    }
     if (view.price() instanceof HubPrice(long accepted, long asked)) {
       shown.setAcceptedRatePpm(accepted);
       if (view.needsRateConsent()) {

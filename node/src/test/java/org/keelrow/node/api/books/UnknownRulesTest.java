@@ -49,5 +49,6 @@ class UnknownRulesTest {
     assertThat(shown.getTerms().getRaw().getRules()).isEqualTo("deposit.1");
     assertThat(shown.getStakes().getSecond()).isEqualTo(200);
     assertThat(shown.getReason()).contains("lacks the jar");
+    assertThat(List.of(shown.hasMaturity(), shown.hasValue())).containsOnly(false);
   }
 }
