@@ -11,7 +11,8 @@ money was lost. In latch-2, a log that was forgotten went to a stranger with no 
 to the owner's own command, `keeper quota`. A keeper notes in `former.toml` whom it shuts out or forgets. So a line that is still fresh brings back neither a
 replaced identity nor a log's first key alone.
 
-**Tests.** `ServeLinesTest`, from `noStrangerTakesALogOrIdentityThatIsNewOrForgotten` on.
+**Tests.** `ServeLinesTest`, from `noStrangerTakesALogOrIdentityThatIsNewOrForgotten` on. Nine cases failed with the old checks put back. The scripts of all
+three bugs hold, and so do their controls.
 
 **Cost.** `keeper serve` has no `--quota-mb`, and a new keeper refuses the lines that 0.7.0 printed. A line is about 500 characters longer. Signing needs the
 passphrase of encrypted keys, and clocks that agree within a day.

@@ -1,11 +1,7 @@
 package org.keelrow.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.keelrow.protocol.store.Write;
-import org.keelrow.protocol.party.core.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
@@ -15,6 +11,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -23,8 +20,11 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardOperation;
+import org.opentest4j.MultipleFailuresError;
 
 /** Alice's keepers are far, and an end dies in the middle of her mark. */
 class JointVersionsTest {
@@ -190,14 +190,17 @@ class JointVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "caveat-7: 0.7.0 saved no acceptance", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "caveat-7: 0.7.0 saved no acceptance",
+      withExceptions = MultipleFailuresError.class)
   void aDoneMarkOfTheLastReleaseStaysDoneWhileTheOtherEndIsOff() {
     Clients.Request mark = scene.done(mark(ALICE, PRICE + 1));
     world.run(1);
     world.host(BOB).kill();
     world.host(ALICE).kill();
     Disk disk = world.host(ALICE).keepers.disk;
-    byte[] acceptance = Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf("last accepted", contract));
+    byte[] acceptance =
+        Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf("last accepted", contract));
     assertThat(disk.get(acceptance)).isNotNull();
     disk.apply(List.of(new Write(acceptance, null)));
     world.host(ALICE).start();

@@ -1,10 +1,8 @@
 package org.keelrow.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
@@ -15,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
@@ -24,6 +23,7 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardOperation;
+import org.opentest4j.MultipleFailuresError;
 
 /** Outcomes that come from the ledger, or that are asked for long after. */
 class LateOutcomesTest {
@@ -113,7 +113,9 @@ class LateOutcomesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "clerk-3: a contract knows its last eight steps however old they are", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "clerk-3: a contract knows its last eight steps however old they are",
+      withExceptions = MultipleFailuresError.class)
   void aForgottenIdMakesANewStep() {
     run("old", unwind(5));
     outliveTheRecord();

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Edition;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -12,32 +11,18 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Banked;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.chain.Payment;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.StandardRules;
+import org.opentest4j.MultipleFailuresError;
 
 /** Bugs whose fixes need edition 4, and which a ledger has until it moves there. */
 class LeftAtTheThirdEditionTest {
@@ -45,11 +30,18 @@ class LeftAtTheThirdEditionTest {
   private static final Edition THIRD = Chain.BOOK.latest().numbered(3);
 
   private final Scene scene =
-      new Scene(1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, 240 * WINDOW, Params.AS_MANY_AS_FIT, 1, 500), List.of(), THIRD);
+      new Scene(
+          1,
+          false,
+          new Params(Plan.BLOCK_MS, 40, WINDOW, 240 * WINDOW, Params.AS_MANY_AS_FIT, 1, 500),
+          List.of(),
+          THIRD);
   private final World world = scene.world;
 
   @Test
-  @ExpectedToFail(value = "caveat-1: edition 3 takes no notice", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "caveat-1: edition 3 takes no notice",
+      withExceptions = MultipleFailuresError.class)
   void aWithheldStepIsDecidedWhileItsSignerIsOff() {
     Hash contract = scene.open(LIFE);
     world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
@@ -60,7 +52,9 @@ class LeftAtTheThirdEditionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "caveat-2: edition 3 takes no notice", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "caveat-2: edition 3 takes no notice",
+      withExceptions = MultipleFailuresError.class)
   void theInterestStopsThoughTheHubsMissedTheClose() {
     Hash contract = scene.open(LIFE);
     Hash lease = scene.view(ALICE, contract).version().lease();
@@ -69,11 +63,17 @@ class LeftAtTheThirdEditionTest {
     scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
     switchOffTheEnds();
 
-    assertAll(() -> assertThat(world.chain.ledger.lease(lease)).isNotNull().matches(status -> status.verdict() instanceof Verdict.HandedOff));
+    assertAll(
+        () ->
+            assertThat(world.chain.ledger.lease(lease))
+                .isNotNull()
+                .matches(status -> status.verdict() instanceof Verdict.HandedOff));
   }
 
   @Test
-  @ExpectedToFail(value = "lone-9: edition 3 does not say who has lost a bond", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "lone-9: edition 3 does not say who has lost a bond",
+      withExceptions = MultipleFailuresError.class)
   void aHubThatWasOffClosesTheChannelOfACheatThatItsKeepersCaught() {
     int hub = PATH.getFirst();
     int cheat = PATH.getLast();
@@ -91,7 +91,9 @@ class LeftAtTheThirdEditionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tape-3: edition 3 drops that signature in silence", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "tape-3: edition 3 drops that signature in silence",
+      withExceptions = MultipleFailuresError.class)
   void aSignatureThatLosesARaceFailsWithTheLedgersCode() {
     Banking banking = new Banking(world, scene.clients);
     int bank = banking.issuer.account();

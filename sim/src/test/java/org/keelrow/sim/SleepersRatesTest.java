@@ -1,11 +1,8 @@
 package org.keelrow.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.keelrow.protocol.chain.Edition;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.STAKE;
@@ -17,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -32,6 +31,7 @@ import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.rules.StandardRules;
+import org.opentest4j.MultipleFailuresError;
 
 /** A first end that is off pays for each block the rate that was agreed for it. */
 class SleepersRatesTest {
@@ -104,7 +104,9 @@ class SleepersRatesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "caveat-11: at edition 3 the term that stands sets the price", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "caveat-11: at edition 3 the term that stands sets the price",
+      withExceptions = MultipleFailuresError.class)
   void keepersHoldAHubToTheLowerRateAtTheThirdEdition() {
     assertPaysTheLowerRate(Exit.HAND_OFF, true, StandardRules.BOOK.latest().numbered(3));
   }

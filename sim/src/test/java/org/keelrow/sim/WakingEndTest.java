@@ -1,9 +1,7 @@
 package org.keelrow.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
 
@@ -13,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -20,6 +19,7 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.opentest4j.MultipleFailuresError;
 
 /** An end that wakes to a payout which is long overdue first gives its hub the time to pay. */
 class WakingEndTest {
@@ -169,7 +169,9 @@ class WakingEndTest {
   }
 
   @Test
-  @ExpectedToFail(value = "k1-9: an end takes mail that it has yet to get for a hub that will not pay", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "k1-9: an end takes mail that it has yet to get for a hub that will not pay",
+      withExceptions = MultipleFailuresError.class)
   void itIsSlowerToCatchUpThanItsWaitAfterWaking() {
     beOwedAPayout();
     long caughtUpAt = leave(Absence.PAUSE_AND_EVERY_BLOCK) + 6 * WINDOW;
@@ -177,7 +179,8 @@ class WakingEndTest {
     world.run(caughtUpAt + 5 * WINDOW - world.height());
 
     if (!channel().isUsable()) {
-      assertThat(world.host(ALICE).events()).anyMatch(event -> event.text().contains("would not pay out"));
+      assertThat(world.host(ALICE).events())
+          .anyMatch(event -> event.text().contains("would not pay out"));
     }
     assertAll(scene::assertEveryChannelIsOpen);
   }

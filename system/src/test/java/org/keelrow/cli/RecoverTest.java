@@ -1,20 +1,20 @@
 package org.keelrow.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.cli.network.Background;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.net.ProcessConfig;
+import org.opentest4j.MultipleFailuresError;
 
 /** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
 class RecoverTest extends OnOneNodeTestBase {
@@ -93,7 +93,9 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "sifter-5: nothing on any disk tells that start from the first", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "sifter-5: nothing on any disk tells that start from the first",
+      withExceptions = MultipleFailuresError.class)
   void aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog() throws Exception {
     String confirmed = save();
     Home node = node();

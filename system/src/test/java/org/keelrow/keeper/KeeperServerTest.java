@@ -1,12 +1,10 @@
 package org.keelrow.keeper;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
@@ -26,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.Limits;
@@ -41,6 +40,7 @@ import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(120)
 @Execution(CONCURRENT)
@@ -459,7 +459,9 @@ class KeeperServerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "limit-7: no bounded disk can take every later save", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "limit-7: no bounded disk can take every later save",
+      withExceptions = MultipleFailuresError.class)
   void aNodeThatIgnoredItsQuotaCanStillSaveInOrderToLeave() {
     long free = 1_000_000_000;
     assertThat(Quotas.judge(4_000_000, 5_000_000, 5, free)).returns(false, Quotas.Excess::refused);

@@ -326,6 +326,8 @@ final class ContractText {
 
   /** A node that knows the maturity knows the value, though one of 0.7.0 leaves out a 0. */
   private static String valueOf(Contract contract) {
-    return contract.hasValue() || contract.hasMaturity() ? Dollars.change(contract.getValue()) : "not known";
+    return contract.hasValue() || contract.hasMaturity()
+        ? Dollars.change(contract.getValue())
+        : "not known";
   }
 }

@@ -1,13 +1,8 @@
 package org.keelrow.protocol.ledger;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import org.keelrow.protocol.doc.ContractTerms;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.protocol.ledger.Market.A;
 import static org.keelrow.protocol.ledger.Market.ARM_BY;
 import static org.keelrow.protocol.ledger.Market.B;
@@ -22,10 +17,13 @@ import static org.keelrow.protocol.ledger.Market.chunks;
 import static org.keelrow.protocol.ledger.Market.handOff;
 import static org.keelrow.protocol.ledger.Market.lease;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
@@ -33,10 +31,12 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.Refusal;
+import org.opentest4j.MultipleFailuresError;
 
 class FastHandOffsTest {
   private static final long HANDED_AT = 5;
@@ -285,9 +285,15 @@ class FastHandOffsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "seam-1: edition 3 lets an item act twice", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "seam-1: edition 3 lets an item act twice",
+      withExceptions = MultipleFailuresError.class)
   void aCopyOfAClaimCostsItsSenderNothingAtTheThirdEdition() {
-    Market old = new Market(Market.params(30, WINDOW, Params.AS_MANY_AS_FIT), Bet.BOOK.latest().numbered(3), Bet.BOOK);
+    Market old =
+        new Market(
+            Market.params(30, WINDOW, Params.AS_MANY_AS_FIT),
+            Bet.BOOK.latest().numbered(3),
+            Bet.BOOK);
     Item earlier = new Item.ClaimLease(lease, old.active(lease, 1, HANDED_AT - 1));
     old.until(HANDED_AT - 2);
     old.run(A, earlier);
@@ -301,7 +307,9 @@ class FastHandOffsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "read-2: the ledger cannot tell many accounts from many parties", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "read-2: the ledger cannot tell many accounts from many parties",
+      withExceptions = MultipleFailuresError.class)
   void aRicherPartysManyAccountsLeaveOthersAShareOfThatRation() {
     List<Long> balances = new ArrayList<>(List.of(0L, 0L, 0L, 1_000_000L));
     balances.addAll(Collections.nCopies(20, 50_000_000_000L));

@@ -1,15 +1,14 @@
 package org.keelrow.node.api.commands;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.keelrow.api.v1.AuditEntry;
-import org.keelrow.api.v1.AuditQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventQuery;
@@ -25,6 +24,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardRules;
+import org.opentest4j.MultipleFailuresError;
 
 /** What the node does not know is never shown as if it were a value. */
 class UnclearResultsTest extends ScriptedApiTestBase {
@@ -85,7 +85,9 @@ class UnclearResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "member-9: the entry is written before the party says which rules it has", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "member-9: the entry is written before the party says which rules it has",
+      withExceptions = MultipleFailuresError.class)
   void theAuditEntryOfARepeatUnderTheFirstRulesNamesNoOtherContract() {
     host.script =
         command ->
