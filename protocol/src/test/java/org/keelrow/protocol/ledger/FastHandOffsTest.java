@@ -299,11 +299,11 @@ class FastHandOffsTest {
     old.run(A, earlier);
     old.run(H1, fast);
     old.endWindows();
-    long paid = old.ledger.balance(A).feesPaid();
+    long paid = old.balance(A).feesPaid();
     old.send(A, earlier);
     old.block();
 
-    assertAll(() -> assertThat(old.ledger.balance(A).feesPaid()).isEqualTo(paid));
+    assertAll(() -> assertThat(old.balance(A).feesPaid()).isEqualTo(paid));
   }
 
   @Test
