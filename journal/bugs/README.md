@@ -7,13 +7,16 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-credit-with-a-body](a-credit-with-a-body.md): A caller could cut a member from its relay with one large credit.
 - [a-dead-candidate](a-dead-candidate.md): A leader that was elected with an unsent change, and then died, blocked all elections.
 - [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
+- [a-second-header](a-second-header.md): A row under a second header cancelled a trade by the first header's columns.
 - [a-second-majority](a-second-majority.md): An election during `replica remove` could leave two majorities, and lose confirmed entries.
+- [a-signers-own-redemptions](a-signers-own-redemptions.md): A busy issuer's signer was not shown its own open redemptions.
 - [a-trickling-replica](a-trickling-replica.md): A follower stayed with a very slow replica while others were fast.
 - [admitted-but-refused](admitted-but-refused.md): `replica admit` could ask for more approvals of a change that it had just made.
 - [anvil-1](anvil-1.md): An unproven replica made no majority for a block, so any one death stopped the ledger.
 - [anvil-2](anvil-2.md): Deleting `operator.token` before a restored pair's first start left the old token in force.
 - [anvil-3](anvil-3.md): A standby that lacked a party's key was ready, and then kept serving without that party.
 - [anvil-5](anvil-5.md): A damaged `operator.replaces` kept a node down.
+- [back-by-before-a-verdict](back-by-before-a-verdict.md): A lease's promised height left no time for a late verdict.
 - [broker-1](broker-1.md): broker-1: `bulk` refused any file of over about 200 rows.
 - [broker-2](broker-2.md): broker-2, 3 and 5: three ways past a file's doubts.
 - [broker-4](broker-4.md): broker-4: any price passed as near the market if its loser had no collateral.
@@ -70,6 +73,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [console-takeover](console-takeover.md): An open console did not follow a takeover.
 - [copied-saves](copied-saves.md): A keeper that caught up from its peers delayed a takeover.
 - [empty-request-id](empty-request-id.md): An empty `--request-id` paid at every run, and a reference could hide a formula.
+- [ferry-1](ferry-1.md): `recover` from an older log brought back a replaced operator's token.
 - [gauge-1](gauge-1.md): gauge-1: a trading token opened at ten times the index, by a blotter or in two steps.
 - [gauge-2](gauge-2.md): One operator split the ledger with `replica replace`, and members followed it.
 - [gauge-3](gauge-3.md): gauge-3: trust opened a month that had ended, if its last dates had no value.
@@ -79,6 +83,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-1](herald-1.md): While a change of keepers waited, notices named keepers that lacked them.
 - [herald-2](herald-2.md): A notice that was given before the open took confirmed payments back.
 - [history-leads](history-leads.md): History was held up by slow lines and slow guests, and deleted from under records that were set aside.
+- [inquiry-cut-short](inquiry-cut-short.md): An old version could cut an inquiry short, and a chain of inquiries kept a sleeper's notice out.
 - [latch-1](latch-1.md): latch-1 and 2: two things that an unsigned `keeper serve` line can still do (open).
 - [ledgerbook-1](ledgerbook-1.md): A node whose syncs hang goes on paying, with no audit trail and no warning.
 - [ledgerbook-2](ledgerbook-2.md): A token that is revoked on a full disk works again after a restart.
@@ -127,6 +132,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [notice-costs-a-claim](notice-costs-a-claim.md): A notice took no bond, yet made the other end pay a fee and post one.
 - [notice-left-by-a-crash](notice-left-by-a-crash.md): A crash left a notice with the keepers for good.
 - [notice-of-a-failed-move](notice-of-a-failed-move.md): Two stale keepers froze a healthy contract by the notice of a move that had failed.
+- [one-days-date](one-days-date.md): A file of one day, dated 27-Jan-08, was read as 2008.
+- [plumb-2](plumb-2.md): Two forms of a total in euros raised no doubt.
 - [porter-1](porter-1.md): porter-1: a member's former keepers lifted the upgrade's hold.
 - [porter-2](porter-2.md): porter-2: a decision of `recover` stayed in force while the standby went on.
 - [porter-3](porter-3.md): porter-3: `backup` reported success with damaged keys, and `restore` never brought the node back.
@@ -162,6 +169,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sifter-9](sifter-9.md): An honest export with two signers stopped verifying once one of them was replaced.
 - [sifter-10](sifter-10.md): `keeper serve` with the name that `keeper offer` lists shut an admitted member out.
 - [sifter-12](sifter-12.md): `replica upgrade --undefended` said "Nothing was changed" after it had lifted the hold for good.
+- [simulators-false-alarms](simulators-false-alarms.md): The simulators failed four runs in which nothing was wrong.
 - [sleep-1](sleep-1.md): A closed lease was packed while its mandate still ran.
 - [sleep-2](sleep-2.md): A lease that armed on the ledger left its hubs with no mandates.
 - [sleep-3](sleep-3.md): An end whose close had lost to a hand-off did not claim its pot in time.
@@ -177,7 +185,10 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [spec-6](spec-6.md): spec-6: a copy from a peer ignored the quota, and filled the keeper's disk.
 - [spec-7](spec-7.md): spec-7: keepers that a guest named could fill a keeper's memory for buffers.
 - [strict-1](strict-1.md): A replica on a healthy disk stopped, and said that it could not write its term.
+- [strict-2](strict-2.md): strict-2: the promise check failed hubs for extending a lease whose close had not reached them.
 - [strict-3](strict-3.md): strict-3: a lease was renewed 100 blocks after its contract had settled.
+- [strict-4](strict-4.md): strict-4: the promise check wanted an approval for a settlement at maturity.
+- [strict-5](strict-5.md): strict-5: a strip that was settled early and then claimed showed index prices for its later months.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
 - [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.
