@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,9 @@ public final class Node implements Host, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration WRITE_BEHIND = Duration.ofMillis(250);
+
+  /** A stall of two seconds at either copy makes the standby seem away until it is heard again. */
+  private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration SWITCHOVER_PATIENCE = Duration.ofSeconds(3);
   private static final long TICK_MS = 10;
@@ -390,6 +394,12 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public boolean switchOver() {
     Refusal.WRONG_STATE.unless(otherCopy != null, "this node has no standby");
+    long end = System.nanoTime() + STANDBY_PATIENCE.toNanos();
+    while (state.get() == State.SERVING
+        && standbyProblem() != null
+        && System.nanoTime() - end < 0) {
+      Uninterruptibles.sleepUninterruptibly(TICK_MS, TimeUnit.MILLISECONDS);
+    }
     if (standbyProblem() instanceof Problem problem) {
       throw Refusal.WRONG_STATE.because("this node " + problem.detail());
     }

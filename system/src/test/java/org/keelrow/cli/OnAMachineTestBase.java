@@ -52,6 +52,12 @@ abstract class OnAMachineTestBase {
     }
   }
 
+  static void signal(String name, ProcessHandle process) throws Exception {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor())
+        .isZero();
+  }
+
   void awaitStatus(int exit, String text) throws Exception {
     awaitOutput("status", exit, text);
   }

@@ -156,12 +156,6 @@ class RestartsTest extends OnAMachineTestBase {
     return RunLock.process(new Site(folder), home).orElseThrow();
   }
 
-  private static void signal(String name, ProcessHandle process) throws Exception {
-    assertThat(
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor())
-        .isZero();
-  }
-
   private Blueprint blueprint() {
     return new Blueprint(
         new Params(200, 300, 90, 9000, Params.AS_MANY_AS_FIT, 1, 500),

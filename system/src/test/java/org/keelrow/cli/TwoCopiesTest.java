@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,25 @@ class TwoCopiesTest extends OnOneNodeTestBase {
 
     awaitServing(node());
     assertThatThrownBy(() -> status(node(), leaked)).hasMessageContaining("UNAUTHENTICATED");
+  }
+
+  @Test
+  void aSwitchoverWaitsForAStandbyThatHasStalled() throws Exception {
+    Home standby = addStandby();
+    ProcessHandle process = RunLock.process(new Site(folder), standby).orElseThrow();
+    CompletableFuture<Outcome> asked;
+    signal("STOP", process);
+    try {
+      await(
+          "its node to miss it",
+          () -> status(node(), node().operatorToken()).toString().contains("do not hear"));
+      asked = CompletableFuture.supplyAsync(() -> keelrow("switchover --as alice"));
+      Thread.sleep(500);
+    } finally {
+      signal("CONT", process);
+    }
+    asked.join().done();
+    awaitServing(standby);
   }
 
   /** The property {@code switchovers} makes it longer. */
