@@ -31,7 +31,7 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }
-      return found;
+      return found.withoutAbandoned(named);
     }
   }
 

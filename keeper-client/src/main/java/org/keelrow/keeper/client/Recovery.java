@@ -91,6 +91,30 @@ public record Recovery(
     return new Recovery(rest, members, onDisk, lastSave, note);
   }
 
+  /**
+   * The same, without the keepers that hold up a change which the config has given up. They are
+   * not current, as for want of room, and hold nothing that the node lacks.
+   */
+  public Recovery withoutAbandoned(List<Endpoint> wanted) {
+    Predicate<Fingerprint> current = having(status -> status == Status.CURRENT);
+    if (members.isQuorum(current)) {
+      return this;
+    }
+    Membership kept = new Membership(members.keepers(), wanted);
+    Recovery rest = this;
+    for (Disk disk : keepers) {
+      Fingerprint keeper = disk.keeper().fingerprint();
+      if (members.includes(keeper)
+          && !kept.includes(keeper)
+          && !current.test(keeper)
+          && disk.summary() instanceof Summary told
+          && !told.head().isAfter(onDisk)) {
+        rest = rest.without(keeper);
+      }
+    }
+    return rest;
+  }
+
   public List<Endpoint> absent() {
     return keepers.stream().filter(disk -> disk.summary() == null).map(Disk::keeper).toList();
   }

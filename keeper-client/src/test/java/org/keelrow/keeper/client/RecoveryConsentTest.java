@@ -69,6 +69,32 @@ class RecoveryConsentTest {
     assertThat(survey(1, entry(20), entry(19)).risksNoMoreThan(shown)).isFalse();
   }
 
+  @Test
+  void blankKeepersOfAChangeThatWasGivenUpCanBeDeclaredLost() {
+    List<Endpoint> survivors = KEEPERS.subList(0, 2);
+    Recovery stuck = changingTo(Status.BLANK, Position.START);
+    Recovery found = stuck.withoutAbandoned(survivors);
+
+    assertThat(stuck.isNeeded()).isFalse();
+    assertThat(found.isNeeded()).isTrue();
+    assertThat(found.absent()).isEqualTo(KEEPERS.subList(2, 4));
+    assertThat(found.mayLoseSaves()).isFalse();
+    assertThat(stuck.withoutAbandoned(KEEPERS).absent()).isEmpty();
+    assertThat(changingTo(Status.CURRENT, entry(19)).withoutAbandoned(survivors).absent()).isEmpty();
+    assertThat(changingTo(Status.CATCHING_UP, entry(20)).withoutAbandoned(survivors).absent()).isEmpty();
+  }
+
+  private static Recovery changingTo(Status status, Position head) {
+    var joint = new Membership(KEEPERS.subList(0, 2), KEEPERS);
+    var old = new Summary(1, Status.CURRENT, Promise.NONE, entry(19), joint, false);
+    var added = new Summary(1, status, Promise.NONE, head, joint, false);
+    List<Recovery.Disk> disks =
+        IntStream.range(0, KEEPERS.size())
+            .mapToObj(i -> new Recovery.Disk(KEEPERS.get(i), i < 2 ? old : added))
+            .toList();
+    return new Recovery(disks, joint, entry(19), entry(18), LastSave.running(LOG, entry(18)));
+  }
+
   private static Recovery survey(int answering, Position head, Position saved) {
     var members = new Membership(KEEPERS);
     var summary = new Summary(1, Status.CURRENT, Promise.NONE, head, members, false);

@@ -1,5 +1,7 @@
 package org.keelrow.node.store;
 
+import org.keelrow.net.ConfigException;
+import org.keelrow.protocol.codec.Malformed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,6 +28,11 @@ public record FormerKeepers(Path data) {
       return In.decode(Files.readAllBytes(file()), in -> Membership.read(in.format(FORMAT)));
     } catch (NoSuchFileException none) {
       return Membership.NONE;
+    } catch (Malformed damaged) {
+      throw new ConfigException(
+          file(),
+          "is damaged. Delete it, put the earlier keepers back in the config, and run"
+              + " 'keelrow keeper use' again");
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + file(), e);
     }
