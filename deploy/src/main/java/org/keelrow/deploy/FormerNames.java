@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,16 +9,21 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.TomlFiles;
 
-/** A keeper's {@code former.toml}: the nodes that it has shut out or forgotten, oldest first. */
-record FormerNames(List<Served> nodes) {
+/** A keeper's {@code former.toml}: the nodes that it has shut out or forgotten. */
+record FormerNames(List<Name> nodes) {
+  /**
+   * @param replacedAt when its successor's line was signed, in seconds since 1970, or 0 if it was only forgotten
+   */
+  record Name(@JsonProperty(required = true) Served node, @JsonProperty("replaced_at") long replacedAt) {}
+
   static FormerNames at(Home keeper) {
     return Files.exists(fileOf(keeper))
         ? TomlFiles.read(fileOf(keeper), FormerNames.class)
         : new FormerNames(List.of());
   }
 
-  static void add(Home keeper, Served node) {
-    Served name = Served.withKeys(node.fingerprint(), node.logKeys(), List.of());
+  static void add(Home keeper, Served node, long replacedAt) {
+    Name name = new Name(Served.withKeys(node.fingerprint(), node.logKeys(), List.of()), replacedAt);
     TomlFiles.write(
         fileOf(keeper),
         new FormerNames(
@@ -25,7 +31,11 @@ record FormerNames(List<Served> nodes) {
   }
 
   List<Served> of(Fingerprint log) {
-    return nodes.stream().filter(node -> node.logId().equals(log)).toList();
+    return nodes.stream().map(Name::node).filter(node -> node.logId().equals(log)).toList();
+  }
+
+  boolean wasReplacedSince(Served node, long seconds) {
+    return nodes.stream().anyMatch(one -> one.node.logId().equals(node.logId()) && one.node.fingerprint().equals(node.fingerprint()) && one.replacedAt >= seconds);
   }
 
   private static Path fileOf(Home keeper) {

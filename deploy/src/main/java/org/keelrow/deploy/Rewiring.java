@@ -53,7 +53,7 @@ public record Rewiring(Site site) {
         () -> {
           keepersOf(node)
               .forEach(keeper -> ServedLogs.at(keeper).requireConsent(node, proof, Instant.now()));
-          return addServed(node);
+          return addServed(node, proof.signedAt());
         });
   }
 
@@ -62,6 +62,10 @@ public record Rewiring(Site site) {
   }
 
   private List<Home> addServed(Served node) {
+    return addServed(node, Instant.now().getEpochSecond());
+  }
+
+  private List<Home> addServed(Served node, long namedAt) {
     List<Home> keepers = keepersOf(node);
     keepers.forEach(keeper -> ServedLogs.at(keeper).requireKeys(node));
     for (Home keeper : keepers) {
@@ -69,6 +73,10 @@ public record Rewiring(Site site) {
           node.quotaMb() != null
               ? node.quotaMb()
               : ServedLogs.at(keeper).withLogOf(node).map(Served::quotaMb).orElse(null);
+    ServedLogs.at(keeper)
+        .withLogOf(node)
+        .filter(known -> !known.fingerprint().equals(node.fingerprint()))
+        .ifPresent(known -> FormerNames.add(keeper, known, namedAt));
       put(keeper, node.withQuota(quotaMb));
     }
     return keepers;
@@ -133,10 +141,6 @@ public record Rewiring(Site site) {
 
   /** A log has one identity, and an identity one log. */
   private static void put(Home keeper, Served node) {
-    ServedLogs.at(keeper)
-        .withLogOf(node)
-        .filter(known -> !known.fingerprint().equals(node.fingerprint()))
-        .ifPresent(known -> FormerNames.add(keeper, known));
     ProcessConfig config = keeper.config();
     List<Served> serves = new ArrayList<>(config.serves());
     serves.removeIf(
@@ -232,7 +236,7 @@ public record Rewiring(Site site) {
       // It comes first, or the node would apply and be served again. With an offer, even of no
       // places, the keeper still tells a node that is restored from an old backup where it went.
       if (known.isPresent()) {
-        FormerNames.add(home, known.get());
+        FormerNames.add(home, known.get(), 0);
         requireNonNullElse(offer, OfferSettings.NO_PLACES)
             .refusing(known.get().logId())
             .writeIn(home.folder());

@@ -72,7 +72,7 @@ record ServedLogs(
     if (!proof.isFreshAt(now)) {
       throw refusal("this line was not signed within a day of this machine's time." + ADVICE);
     }
-    if (wasReplaced(node)) {
+    if (former.wasReplacedSince(node, proof.signedAt())) {
       throw refusal("that log has had a later identity here." + ADVICE);
     }
     // An identity may have leaked, so it cannot give up a log that has a key of its own.
@@ -106,16 +106,6 @@ record ServedLogs(
 
   private static boolean isItsOwnLog(Served node) {
     return node.logKeys().equals(List.of(node.fingerprint()));
-  }
-
-  private boolean wasReplaced(Served node) {
-    List<Served> earlier = former.of(node.logId());
-    return earlier.stream().anyMatch(one -> one.fingerprint().equals(node.fingerprint()))
-        && !withLogOf(node)
-            .filter(this::isServed)
-            .orElseGet(earlier::getLast)
-            .fingerprint()
-            .equals(node.fingerprint());
   }
 
   private static DeployException refusal(String reason) {

@@ -256,6 +256,24 @@ class ServeLinesTest {
     serve(renewed, signed(renewed, others, logKey)).done();
   }
 
+  @Test
+  void aLaterLineBringsBackAnIdentityThatAnOldCopyShutOut() {
+    Served today = name(other, logKey);
+    serve(today, signed(today, others, logKey)).done();
+    new Rewiring(site).serve(name(member, logKey));
+
+    Instant later = now.plus(Duration.ofHours(3));
+    serve(today, suffix(NameProof.sign(today, List.of(others, logKey), later))).done();
+    assertThat(keeper.config().serves()).contains(today);
+  }
+
+  @Test
+  void aReplacementPrintsItsLinesInTheOrderInWhichTheyRun() {
+    new Rewiring(site).serve(site.home("alice").asServed().withQuota(64));
+    String replace = "keeper replace %s %s@e:7400".formatted(cards().split(",", 2)[0], other);
+    assertThat(keelrow(replace).done()).containsSubsequence("For alice", "keeper serve", "keeper quota");
+  }
+
   private String signed(Served node, Identity... keys) {
     return suffix(NameProof.sign(node, List.of(keys), now));
   }

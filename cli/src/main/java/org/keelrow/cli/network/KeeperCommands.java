@@ -188,17 +188,6 @@ public final class KeeperCommands {
     }
     ReplicaCommands.swap(site, old, next, screen);
     Rewiring rewiring = new Rewiring(site);
-    for (Served node : rewiring.quotasLeftBy(old, next)) {
-      if (!rewiring.giveQuota(next.fingerprint(), node)) {
-        screen.say(
-            "To keep node "
-                + node.fingerprint().brief()
-                + "'s quota, run on the new keeper's machine:");
-        screen.say(
-            "  keelrow keeper quota %s %s %d"
-                .formatted(next.fingerprint(), node.fingerprint(), node.quotaMb()));
-      }
-    }
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
     for (Home home : site.homes()) {
       if (home.isNode() && home.config().keepers().contains(next)) {
@@ -208,6 +197,17 @@ public final class KeeperCommands {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + ServeLine.of(home, screen));
         }
+      }
+    }
+    for (Served node : rewiring.quotasLeftBy(old, next)) {
+      if (!rewiring.giveQuota(next.fingerprint(), node)) {
+        screen.say(
+            "To keep node "
+                + node.fingerprint().brief()
+                + "'s quota, run on the new keeper's machine:");
+        screen.say(
+            "  keelrow keeper quota %s %s %d"
+                .formatted(next.fingerprint(), node.fingerprint(), node.quotaMb()));
       }
     }
   }
