@@ -12,9 +12,11 @@ import org.keelrow.net.TomlFiles;
 /** A keeper's {@code former.toml}: the nodes that it has shut out or forgotten. */
 record FormerNames(List<Name> nodes) {
   /**
-   * @param replacedAt when its successor's line was signed, in seconds since 1970, or 0 if it was only forgotten
+   * @param replacedAt when its successor's line was signed, in seconds since 1970, or 0 if it was
+   *     only forgotten
    */
-  record Name(@JsonProperty(required = true) Served node, @JsonProperty("replaced_at") long replacedAt) {}
+  record Name(
+      @JsonProperty(required = true) Served node, @JsonProperty("replaced_at") long replacedAt) {}
 
   static FormerNames at(Home keeper) {
     return Files.exists(fileOf(keeper))
@@ -23,7 +25,8 @@ record FormerNames(List<Name> nodes) {
   }
 
   static void add(Home keeper, Served node, long replacedAt) {
-    Name name = new Name(Served.withKeys(node.fingerprint(), node.logKeys(), List.of()), replacedAt);
+    Name name =
+        new Name(Served.withKeys(node.fingerprint(), node.logKeys(), List.of()), replacedAt);
     TomlFiles.write(
         fileOf(keeper),
         new FormerNames(
@@ -35,7 +38,12 @@ record FormerNames(List<Name> nodes) {
   }
 
   boolean wasReplacedSince(Served node, long seconds) {
-    return nodes.stream().anyMatch(one -> one.node.logId().equals(node.logId()) && one.node.fingerprint().equals(node.fingerprint()) && one.replacedAt >= seconds);
+    return nodes.stream()
+        .anyMatch(
+            one ->
+                one.node.logId().equals(node.logId())
+                    && one.node.fingerprint().equals(node.fingerprint())
+                    && one.replacedAt >= seconds);
   }
 
   private static Path fileOf(Home keeper) {

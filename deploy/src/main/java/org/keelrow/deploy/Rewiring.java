@@ -73,10 +73,10 @@ public record Rewiring(Site site) {
           node.quotaMb() != null
               ? node.quotaMb()
               : ServedLogs.at(keeper).withLogOf(node).map(Served::quotaMb).orElse(null);
-    ServedLogs.at(keeper)
-        .withLogOf(node)
-        .filter(known -> !known.fingerprint().equals(node.fingerprint()))
-        .ifPresent(known -> FormerNames.add(keeper, known, namedAt));
+      ServedLogs.at(keeper)
+          .withLogOf(node)
+          .filter(known -> !known.fingerprint().equals(node.fingerprint()))
+          .ifPresent(known -> FormerNames.add(keeper, known, namedAt));
       put(keeper, node.withQuota(quotaMb));
     }
     return keepers;

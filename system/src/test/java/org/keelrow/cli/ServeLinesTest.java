@@ -271,7 +271,8 @@ class ServeLinesTest {
   void aReplacementPrintsItsLinesInTheOrderInWhichTheyRun() {
     new Rewiring(site).serve(site.home("alice").asServed().withQuota(64));
     String replace = "keeper replace %s %s@e:7400".formatted(cards().split(",", 2)[0], other);
-    assertThat(keelrow(replace).done()).containsSubsequence("For alice", "keeper serve", "keeper quota");
+    assertThat(keelrow(replace).done())
+        .containsSubsequence("For alice", "keeper serve", "keeper quota");
   }
 
   private String signed(Served node, Identity... keys) {

@@ -92,8 +92,8 @@ public record Recovery(
   }
 
   /**
-   * The same, without the keepers that hold up a change which the config has given up. They are
-   * not current, as for want of room, and hold nothing that the node lacks.
+   * The same, without the keepers that hold up a change which the config has given up. They are not
+   * current, as for want of room, and hold nothing that the node lacks.
    */
   public Recovery withoutAbandoned(List<Endpoint> wanted) {
     Predicate<Fingerprint> current = having(status -> status == Status.CURRENT);

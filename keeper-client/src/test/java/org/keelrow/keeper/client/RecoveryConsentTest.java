@@ -80,8 +80,10 @@ class RecoveryConsentTest {
     assertThat(found.absent()).isEqualTo(KEEPERS.subList(2, 4));
     assertThat(found.mayLoseSaves()).isFalse();
     assertThat(stuck.withoutAbandoned(KEEPERS).absent()).isEmpty();
-    assertThat(changingTo(Status.CURRENT, entry(19)).withoutAbandoned(survivors).absent()).isEmpty();
-    assertThat(changingTo(Status.CATCHING_UP, entry(20)).withoutAbandoned(survivors).absent()).isEmpty();
+    assertThat(changingTo(Status.CURRENT, entry(19)).withoutAbandoned(survivors).absent())
+        .isEmpty();
+    assertThat(changingTo(Status.CATCHING_UP, entry(20)).withoutAbandoned(survivors).absent())
+        .isEmpty();
   }
 
   private static Recovery changingTo(Status status, Position head) {

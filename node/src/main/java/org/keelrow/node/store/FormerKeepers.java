@@ -1,15 +1,15 @@
 package org.keelrow.node.store;
 
-import org.keelrow.net.ConfigException;
-import org.keelrow.protocol.codec.Malformed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.keelrow.keeper.quorum.Membership;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 
 /** The list that a node's config gave up while this data folder was empty. */
