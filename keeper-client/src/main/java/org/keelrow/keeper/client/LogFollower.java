@@ -35,7 +35,7 @@ public final class LogFollower {
   /** After this long with no reply, another keeper is asked for the same entries. */
   private static final long HEDGE_MILLIS = 300;
 
-  /** It keeps up if it has read to the end of a keeper's log this recently. */
+  /** It keeps up if it has read all that a keeper had committed this recently. */
   private static final long CAUGHT_UP_MILLIS = 2000;
 
   /** The network and the clock. */
@@ -170,9 +170,12 @@ public final class LogFollower {
   private void onEntries(Entries next) throws IOException {
     boolean gotFurther = tail.add(next.entries());
     update();
-    if (gotFurther && next.head().isAfter(tail.end())) {
+    boolean hasMore = next.head().isAfter(tail.end());
+    if (gotFurther && hasMore) {
       fetch(); // The keeper reads the next while these are applied.
-    } else if (gotFurther) {
+    }
+    // A busy node's log always goes on past what is committed.
+    if (gotFurther && (!hasMore || tail.end().seq() >= next.committed())) {
       caughtUpAt = host.millis();
     }
     List<Entry> saved = tail.takeSaved();

@@ -1,5 +1,6 @@
 package org.keelrow.keeper.quorum;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -21,6 +22,7 @@ final class SimCopy implements LogFollower.Host {
 
   final int machine;
   long blindUntil;
+  UnaryOperator<Message.Entries> reads = UnaryOperator.identity();
 
   private final Simulation world;
   private final SimClock clock;
@@ -159,7 +161,7 @@ final class SimCopy implements LogFollower.Host {
     Position before = cache.end();
     busy = true;
     try {
-      follower.onMessage(keeper, reply);
+      follower.onMessage(keeper, reply instanceof Message.Entries next ? reads.apply(next) : reply);
     } catch (SimSource.Killed | InterruptedException e) {
       return;
     }

@@ -71,6 +71,12 @@ class SimulationTest {
   }
 
   @Test
+  void aStandbyIsReadyOnceItHasReadAllThatIsCommitted() {
+    assertThat(new StandbySimulation(0).isReadyAfterShortReplies(0)).isTrue();
+    assertThat(new StandbySimulation(0).isReadyAfterShortReplies(1)).isFalse();
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());

@@ -37,13 +37,7 @@ final class StandbySimulation {
 
   /** Returns how many entries were saved. */
   long run() {
-    world.keepers.forEach(SimKeeper::start);
-    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id(), world.wanted).encode());
-    copies.add(new SimCopy(world, Simulation.MOST_KEEPERS + 1, SimCache.Image.EMPTY));
-    clock.runFor(clock.between(0, 5000));
-    SavedLog.check(world.epochsSigned == 0, "needless takeover: a standby tried to begin the log");
-    copies.add(new SimCopy(world, Simulation.MOST_KEEPERS, SimCache.Image.EMPTY.withNote(note)));
-    settle("the first start");
+    begin();
     for (int round = 0; round < 2; round++) {
       expect("a fault that the node can bear", 0, 0, this::spareTheNode);
       expect("the node's failure", 1, 1, this::strikeTheNode);
@@ -54,6 +48,26 @@ final class StandbySimulation {
       expect("both copies' start", 1, 2, this::startBoth);
     }
     return world.log.saved().seq();
+  }
+
+  /** Every reply stops short of its keeper's head, and leaves so many committed entries unread. */
+  boolean isReadyAfterShortReplies(int unread) {
+    begin();
+    standby().reads =
+        reply ->
+            new Message.Entries(reply.head().next(), reply.head().seq() + unread, reply.entries());
+    clock.runFor(5000);
+    return standby().isReadyToTakeOver();
+  }
+
+  private void begin() {
+    world.keepers.forEach(SimKeeper::start);
+    Blob note = new Blob(LastSave.ofNewLog(CheapSignatures.KEY.id(), world.wanted).encode());
+    copies.add(new SimCopy(world, Simulation.MOST_KEEPERS + 1, SimCache.Image.EMPTY));
+    clock.runFor(clock.between(0, 5000));
+    SavedLog.check(world.epochsSigned == 0, "needless takeover: a standby tried to begin the log");
+    copies.add(new SimCopy(world, Simulation.MOST_KEEPERS, SimCache.Image.EMPTY.withNote(note)));
+    settle("the first start");
   }
 
   private void expect(String what, int least, int most, Runnable fault) {
