@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.doc.LeaseTerms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,15 +39,25 @@ final class LedgerChecks {
   /** Every simulated answer has good signatures, so no refusal excuses the ledger. */
   void onAnswer(Answer answer) {
     Status status = Subject.status(ledger, answer);
-    if (status != null && answer.beats(status) && fitsItsTerms(answer)) {
+    if (status != null && answer.beats(status) && isAVersion(answer)) {
       answered.merge(Subject.of(answer), Subject.rank(answer), Math::max);
     }
   }
 
-  /** Cheats who hold a whole path can sign a split of more than its total, which is no version. */
-  private boolean fitsItsTerms(Answer answer) {
-    return !(answer instanceof Answer.OnLease shown)
-        || shown.version().version().fits(world.archive.terms(shown.lease()));
+  /**
+   * Cheats who hold a whole path can sign what is no version: a split of more than its total, or a
+   * term for mandates before the ledger has any.
+   */
+  private boolean isAVersion(Answer answer) {
+    if (!(answer instanceof Answer.OnLease shown)) {
+      return true;
+    }
+    LeaseVersion version = shown.version().version();
+    LeaseTerms terms = world.archive.terms(shown.lease());
+    return version.fits(terms)
+        && (!version.mandated()
+            || ledger.rules().edition().hasMandates()
+            || terms.parties().stream().anyMatch(world.plan::isHonest));
   }
 
   void onBlock(Block block) {

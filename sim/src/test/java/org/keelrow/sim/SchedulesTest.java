@@ -162,6 +162,11 @@ class SchedulesTest {
   }
 
   @Test
+  void theSecondEditionOwesCheatsNoAnswerByMandates() {
+    passes(7105188);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
