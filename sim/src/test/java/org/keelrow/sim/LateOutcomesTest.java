@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.rules.BalancePayment;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -124,6 +125,27 @@ class LateOutcomesTest {
       assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED);
     }
     assertAll(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
+  }
+
+  @Test
+  void aPaymentThatWasLongPendingIsRememberedFromItsOutcome() {
+    Hash balance = scene.open(RETENTION + 20 * LEASE);
+    Command pay = new Command.Update(balance, new BalancePayment(500).toBlob());
+    world.host(Scene.BOB).kill();
+    world.run(2 * WINDOW);
+    long ticket = send("old", pay);
+    world.run(5 * LEASE);
+    assertThat(replies.get(ticket) instanceof Reply.Done).isFalse();
+    world.host(Scene.BOB).start();
+    world.run(LEASE);
+    for (int later = 0; later < 20; later++) {
+      assertThat(run("later " + later, pay)).isInstanceOf(Reply.Done.class);
+    }
+    long paid = scene.view(ALICE, balance).version().number();
+    world.run(RETENTION - 2 * LEASE);
+
+    assertThat(((Reply.Done) run("old", pay)).number()).isLessThan(paid);
+    outliveTheRecord();
   }
 
   private void outliveTheRecord() {

@@ -30,7 +30,10 @@ public final class RequestState extends Stored {
 
   final long id;
   public final long command;
-  public final long height;
+
+  /** That of its outcome, or else of its first try. */
+  private long height;
+
   private Reply.@Nullable Done done;
   private Reply.@Nullable Failed failed;
 
@@ -96,7 +99,12 @@ public final class RequestState extends Stored {
     return brief;
   }
 
-  void succeed(Reply.Done reply) {
+  public long height() {
+    return height;
+  }
+
+  void succeed(Reply.Done reply, long now) {
+    height = isPending() ? now : height;
     done = reply;
     save();
   }
@@ -107,7 +115,8 @@ public final class RequestState extends Stored {
     save();
   }
 
-  void fail(Reply.Failed reply) {
+  void fail(Reply.Failed reply, long now) {
+    height = now;
     failed = reply;
     save();
   }

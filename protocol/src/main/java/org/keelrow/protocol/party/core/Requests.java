@@ -175,7 +175,7 @@ public final class Requests {
       add(slot, digest).fileAsMark(number);
       marksSinceSweep++;
     } else if (known.isMark(digest) && known.done() == null) {
-      known.succeed(Reply.Done.with(number));
+      known.succeed(Reply.Done.with(number), time.height());
     }
   }
 
@@ -188,7 +188,7 @@ public final class Requests {
     if (known == null) {
       file(id, someMarkOn(contract), number);
     } else if (known.isPending()) {
-      add(stepOf(known, contract), known.command).succeed(Reply.Done.with(number));
+      add(stepOf(known, contract), known.command).succeed(Reply.Done.with(number), time.height());
     }
   }
 
@@ -199,7 +199,7 @@ public final class Requests {
   }
 
   private static long stepOf(RequestState request, Hash contract) {
-    return idOf("filed step", out -> out.i64(request.id).count(request.height).put(contract));
+    return idOf("filed step", out -> out.i64(request.id).count(request.height()).put(contract));
   }
 
   /** In place of the digest of a mark of which only the contract is known. */
@@ -215,7 +215,7 @@ public final class Requests {
   public void remember(long id, Reply.Done done) {
     RequestState request = table.get(id);
     if (request != null) {
-      request.succeed(done);
+      request.succeed(done, time.height());
     }
   }
 
@@ -226,7 +226,7 @@ public final class Requests {
   public void remember(long id, Reply.Failed failed) {
     RequestState request = failed.code().isTransient() ? null : table.get(id);
     if (request != null && request.isPending()) {
-      request.fail(failed);
+      request.fail(failed, time.height());
     }
   }
 
@@ -314,7 +314,7 @@ public final class Requests {
 
   /** Saves a fact on which outcomes rest, for as long as a request. It replaces an earlier one. */
   public void note(long key, long value) {
-    add(key, key).succeed(new Reply.Done(new Hash(value, 0, 0, 0), 0, null));
+    add(key, key).succeed(new Reply.Done(new Hash(value, 0, 0, 0), 0, null), time.height());
   }
 
   /** What {@link #note} saved. */
