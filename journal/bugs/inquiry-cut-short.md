@@ -4,7 +4,7 @@
 these.
 
 **How it showed.** In the seed, a notice took an inquiry's place and was answered in the same block, so the window ended five blocks early. Nobody lost by it
-there, and the check looked too strict. But three scripted schedules showed harm. None was run on real processes.
+there, and the check looked too strict. But three scripted schedules showed harm. Only the last was [shown on real processes](plumb-6.md).
 
 - Two stale keepers sent a move's inquiry. The other end replaced it with a notice, and answered that with a version from before the move. The lease that backed the contract was handed off.
 - The same came of a signed move's notice, if a version that had crossed the move was the first answer.

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.rules.BalancePayment;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -23,6 +22,7 @@ import org.keelrow.protocol.party.contract.OlderContracts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.ForwardOperation;
 import org.opentest4j.MultipleFailuresError;
 

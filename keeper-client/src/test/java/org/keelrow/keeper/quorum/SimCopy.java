@@ -1,11 +1,11 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LogFollower;
 import org.keelrow.keeper.client.Takeover;
