@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -260,11 +262,14 @@ final class Histories implements AutoCloseable {
   @Nullable Problem problem() {
     Roster roster = peers.roster();
     List<OfLog> all = roster.byLog().keySet().stream().map(this::of).toList();
-    loop.call(
-        () -> {
-          all.forEach(OfLog::followTail);
-          return true;
-        });
+    CompletableFuture<Boolean> shown =
+        loop.call(
+            () -> {
+              all.forEach(OfLog::followTail);
+              return vault.commitsShown();
+            });
+    // An entry leaves the tail before the records show it. A long backlog must not silence status.
+    var _ = shown.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
     List<OfLog> lacking = all.stream().filter(log -> !log.isWhole()).toList();
     if (lacking.isEmpty()) {
       return null;

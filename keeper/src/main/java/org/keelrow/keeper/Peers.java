@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -66,6 +67,9 @@ final class Peers implements AutoCloseable {
     private boolean announced;
     private boolean hasCaughtUp;
     private boolean wasDamaged;
+
+    /** Until then, the list of its history lacks what it copied to become current. */
+    private @Nullable Future<?> copyShown;
 
     /** Where it ended when it last refused a later log. */
     private @Nullable Position forkedAt;
@@ -163,7 +167,16 @@ final class Peers implements AutoCloseable {
       quietTicks = isAtWork ? 0 : quietTicks + 1;
       isAwaited &= !isCurrent() && quietTicks < GUESTS_QUIET_TICKS && ticks < GUESTS_MOST_TICKS;
       announced &= isCurrent();
-      if (!announced && hasHistory.test(id) && isCurrent()) {
+      if (!isCurrent()) {
+        copyShown = null;
+      } else if (copyShown == null) {
+        copyShown = vault.commitsShown();
+      }
+      if (!announced
+          && copyShown != null
+          && copyShown.isDone()
+          && hasHistory.test(id)
+          && isCurrent()) {
         announced = true;
         hasCaughtUp = true;
         LOG.info("Caught up for node {}, at entry {}", node(), replica.head().seq());

@@ -260,7 +260,7 @@ class ExitCodesTest {
     as("charterer", bulk + second).failed(3);
 
     String transfer = "transfer london 5 --wait 1s --request-id ";
-    as("charterer", transfer + "sent").done();
+    as("charterer", "transfer london 5 --request-id sent").done();
     as("charterer", transfer + "sent" + second).failed(3);
     as("charterer", transfer + "unsent" + second).failed(1);
     as("charterer", transfer + "sent --token-file " + token("other", "miller", "admin")).failed(3);

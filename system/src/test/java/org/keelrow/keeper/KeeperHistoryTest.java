@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.disk.Backlog;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentCall;
 import org.keelrow.keeper.history.SegmentFiles;
@@ -43,6 +44,19 @@ class KeeperHistoryTest {
           .put(1, BYTES);
       Keepers.await("it has caught up", () -> hasCaughtUp(keepers));
       Keepers.await("it is ready", () -> keepers.get(0).histories().problem() == null);
+    }
+  }
+
+  @Test
+  void aKeeperHasNotCaughtUpWhileItsRecordsLagItsLog() throws Exception {
+    try (var keepers = new Keepers(folder)) {
+      KeeperServer slow = keepers.get(0);
+      try (var _ = slow.loop().call(() -> new Backlog(slow.vault()))) {
+        listASegmentThatNobodyHas(keepers);
+
+        assertThat(hasCaughtUp(keepers)).isFalse();
+      }
+      Keepers.await("it misses the segment", () -> keepers.get(0).histories().problem() != null);
     }
   }
 

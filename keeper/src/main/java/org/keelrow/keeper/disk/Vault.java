@@ -323,6 +323,14 @@ public final class Vault implements AutoCloseable {
     return shelf == null ? null : writeBehind.get(shelf.space(), key);
   }
 
+  /** Completes once {@link #committedValue} shows all that is committed so far. */
+  public CompletableFuture<Boolean> commitsShown() {
+    var shown = new CompletableFuture<Boolean>();
+    afterCommits(() -> shown.complete(true));
+    intake.handOver();
+    return shown;
+  }
+
   /** The seal of a node's committed records, if they have one. */
   public @Nullable Seal seal(Fingerprint node) {
     return seal(shelf(node).space());
