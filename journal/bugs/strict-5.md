@@ -10,7 +10,8 @@ the index for all three months, and the other only for the first. The money was 
 **Fix.** It also goes by the version, which says that it is settled.
 
 By reading, the judge could fail by chance here too. A settlement has no date, so each end shows the months that had matured when it took the
-settlement in. `LastStates` now lets the ends differ on a month that matured between the request and then, and on nothing else.
+settlement in. `LastStates` now lets the ends differ on a month that matured between the request and then, and on nothing else. A
+settlement at maturity has no request, and then only a month that was unwound earlier may differ.
 
 **Test.** `MaturedMonthsTest.aClaimAfterTheSettlementLetsTheIndexPriceNoLaterMonth` fails without the fix. `LastStatesTest` plants months a block outside
 the allowance.

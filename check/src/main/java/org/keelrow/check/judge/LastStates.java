@@ -23,10 +23,13 @@ final class LastStates {
   private static ContractState withMonthsOf(Contract other, Contract own, History history) {
     ContractState.Builder state = own.getState().toBuilder();
     List<ForwardPosition.Month> theirs = other.getState().getForward().getMonthsList();
+    // With no request it settled at maturity, so every month with lots had matured at both ends.
+    boolean asked = history.doneOn(own.getId()).stream().anyMatch(one -> one.request().hasSettle());
     for (int n = 0; n < Math.min(theirs.size(), state.getForward().getMonthsCount()); n++) {
       ForwardPosition.Month.Builder month = state.getForwardBuilder().getMonthsBuilder(n);
       if (!month.hasOutcome()
           && theirs.get(n).hasOutcome()
+          && (asked || month.getPosition().getLots() == 0)
           && settling(history, own).contains(theirs.get(n).getMaturity())) {
         month.setMaturity(theirs.get(n).getMaturity()).setOutcome(theirs.get(n).getOutcome());
       }

@@ -47,6 +47,18 @@ class LastStatesTest {
   }
 
   @Test
+  void atMaturityOnlyAMonthThatWasUnwoundMay() {
+    record.removeLast();
+    hear(PartyEvent.Kind.CONTRACT_SETTLED, 105);
+    Contract.Builder one = open();
+    Contract.Builder other = matured(105);
+    assertThat(agree(one, other)).isFalse();
+    month(one).getPositionBuilder().setLots(0);
+    month(other).getPositionBuilder().setLots(0);
+    assertThat(agree(one, other)).isTrue();
+  }
+
+  @Test
   void nothingElseMayDiffer() {
     hear(PartyEvent.Kind.CONTRACT_SETTLED, 105);
     Contract.Builder dearer = matured(103);
@@ -54,7 +66,7 @@ class LastStatesTest {
     assertThat(agree(dearer, matured(103))).isFalse();
     assertThat(agree(matured(104), matured(103))).isFalse();
     Contract.Builder larger = open();
-    month(larger).getPositionBuilder().setLots(1);
+    month(larger).getPositionBuilder().setLots(6);
     assertThat(agree(larger, matured(103))).isFalse();
   }
 
@@ -69,6 +81,7 @@ class LastStatesTest {
   private static Contract.Builder open() {
     Contract.Builder contract = Contract.newBuilder().setId("c");
     contract.getStateBuilder().getForwardBuilder().addMonthsBuilder().setMaturity(90);
+    month(contract).getPositionBuilder().setLots(5);
     return contract;
   }
 
