@@ -74,6 +74,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [copied-saves](copied-saves.md): A keeper that caught up from its peers delayed a takeover.
 - [empty-request-id](empty-request-id.md): An empty `--request-id` paid at every run, and a reference could hide a formula.
 - [ferry-1](ferry-1.md): `recover` from an older log brought back a replaced operator's token.
+- [ferry-2](ferry-2.md): ferry-2: after `recover` onto keepers with no room, no other keepers could take their place.
 - [gauge-1](gauge-1.md): gauge-1: a trading token opened at ten times the index, by a blotter or in two steps.
 - [gauge-2](gauge-2.md): One operator split the ledger with `replica replace`, and members followed it.
 - [gauge-3](gauge-3.md): gauge-3: trust opened a month that had ended, if its last dates had no value.
@@ -82,6 +83,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [gauge-6](gauge-6.md): gauge-6: trust sold at $0 while its publisher had posted nothing.
 - [herald-1](herald-1.md): While a change of keepers waited, notices named keepers that lacked them.
 - [herald-2](herald-2.md): A notice that was given before the open took confirmed payments back.
+- [history-between-tail-and-records](history-between-tail-and-records.md): A keeper on a new disk could say that it had the history before it had any.
 - [history-leads](history-leads.md): History was held up by slow lines and slow guests, and deleted from under records that were set aside.
 - [inquiry-cut-short](inquiry-cut-short.md): An old version could cut an inquiry short, and a chain of inquiries kept a sleeper's notice out.
 - [latch-1](latch-1.md): latch-1 and 2: two things that an unsigned `keeper serve` line can still do (open).
@@ -129,11 +131,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [member-11](member-11.md): member-11: `restart` took down a process with a slip in its policy or offer.
 - [member-12](member-12.md): member-12: `keeper serve` took away an admitted member's quota.
 - [member-13](member-13.md): member-13: `restore` did not follow keepers that had moved.
+- [notary-1](notary-1.md): A standby that was far from its keepers was never ready while its node was busy.
 - [notice-costs-a-claim](notice-costs-a-claim.md): A notice took no bond, yet made the other end pay a fee and post one.
 - [notice-left-by-a-crash](notice-left-by-a-crash.md): A crash left a notice with the keepers for good.
 - [notice-of-a-failed-move](notice-of-a-failed-move.md): Two stale keepers froze a healthy contract by the notice of a move that had failed.
 - [one-days-date](one-days-date.md): A file of one day, dated 27-Jan-08, was read as 2008.
 - [plumb-2](plumb-2.md): Two forms of a total in euros raised no doubt.
+- [plumb-4](plumb-4.md): A payment that was long pending was paid twice, since its id's 90 days ran from the first try.
+- [plumb-6](plumb-6.md): The other end chained inquiries, and kept a sleeper's spare lease earning.
 - [porter-1](porter-1.md): porter-1: a member's former keepers lifted the upgrade's hold.
 - [porter-2](porter-2.md): porter-2: a decision of `recover` stayed in force while the standby went on.
 - [porter-3](porter-3.md): porter-3: `backup` reported success with damaged keys, and `restore` never brought the node back.
@@ -189,6 +194,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [strict-3](strict-3.md): strict-3: a lease was renewed 100 blocks after its contract had settled.
 - [strict-4](strict-4.md): strict-4: the promise check wanted an approval for a settlement at maturity.
 - [strict-5](strict-5.md): strict-5: a strip that was settled early and then claimed showed index prices for its later months.
+- [strict-6](strict-6.md): strict-6: a short stall had a switchover refused.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
 - [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.
