@@ -14,6 +14,7 @@ a handed-off strip's months are now freed like any other's, without going back t
 
 **Test.** `StripsTest.noStepChangesWhatAnEndedMonthPays`, `anUnwindThatWasAskedBeforeAMonthEndedIsNotSignedAfterIt` and
 `aHandedOffStripFreesAnEndedMonthAndStaysOnTheLedger`. The first replaces a test which expected such an unwind to wait for a person.
+Since [caller-3](caller-3.md), the tester's script needs `--confirm`. A second model read that copy, and found it as strict.
 
 **Cost.** For up to three hours after a month matures, or while the other end is away, such a step is refused and must be asked again. A step on later
 months alone, and a settlement, are still taken.

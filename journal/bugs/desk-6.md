@@ -12,6 +12,7 @@ progress, which 0.5.0 stored too, so old settlements show rightly as well. Month
 the index.
 
 **Test.** `MaturedMonthsTest.anEarlySettlementsPriceIsForTheMonthsThatHadNotMaturedByThen`.
+Since [caller-3](caller-3.md), the tester's script needs `--confirm`. A second model read that copy, and found it as strict.
 
 **Cost.** None. If a month matures between the ask and its signature, the price shown is the one that the signed gain gives the months that were still
 open, which is not the one that was typed.
