@@ -146,8 +146,9 @@ public final class Row {
   }
 
   /** Under a second header, a place may be another column's. */
-  boolean hasItsHeadingAt(int place) {
-    return sections.stream().allMatch(section -> section.keeps(place));
+  boolean mayCancelAt(int place) {
+    boolean byWord = Wording.SAYS_DEAD.test(Wording.words(cellAt(place)));
+    return sections.stream().allMatch(section -> section.letsCancel(place, byWord));
   }
 
   String cellAt(int place) {

@@ -249,7 +249,7 @@ final class RowKind {
 
   private static int find(Row row, List<Integer> places, Predicate<String> says) {
     return places.stream()
-        .filter(place -> row.hasItsHeadingAt(place) && says.test(words(row.cellAt(place))))
+        .filter(place -> says.test(words(row.cellAt(place))) && row.mayCancelAt(place))
         .findFirst()
         .orElse(-1);
   }

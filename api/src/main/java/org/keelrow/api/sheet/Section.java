@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 record Section(Map<Doubt, List<String>> doubts, long acceptAt, @Nullable OtherHeader otherHeader) {
   /**
    * @param kept the places at which a cell still says the same of the same trade
+   * @param movesId whether it has the id's heading in another place
    */
-  record OtherHeader(long line, Set<Integer> kept) {}
+  record OtherHeader(long line, Set<Integer> kept, boolean movesId) {}
 
   static final Section PLAIN = new Section(Map.of(), 0, null);
   static final int MOST_NAMED = 8;
@@ -55,12 +56,15 @@ record Section(Map<Doubt, List<String>> doubts, long acceptAt, @Nullable OtherHe
             .filter(place -> columns.get(place).equals(first.get(place)))
             .boxed()
             .collect(toSet());
-    var other = new OtherHeader(line, kept.contains(idAt) ? kept : Set.of());
+    boolean movesId = !kept.contains(idAt) && columns.contains(first.get(idAt));
+    var other = new OtherHeader(line, kept.contains(idAt) ? kept : Set.of(), movesId);
     return new Section(doubts, acceptAt, columns.equals(first) ? null : other);
   }
 
-  boolean keeps(int place) {
-    return otherHeader == null || otherHeader.kept.contains(place);
+  /** A yes cancels only under its heading, while a word such as void needs none. */
+  boolean letsCancel(int place, boolean byWord) {
+    return otherHeader == null
+        || (byWord ? !otherHeader.movesId : otherHeader.kept.contains(place));
   }
 
   /** A row that says itself that it is cancelled opens nothing, so no doubt stands in its way. */

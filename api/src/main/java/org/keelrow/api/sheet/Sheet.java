@@ -62,12 +62,16 @@ public final class Sheet {
       return new Line(number, rest, broken);
     }
 
-    /** Whether every cell that a row needs has words and no figure, as in a header. */
+    /** Whether each cell that a row needs has words of its own and no figure, as in a header. */
     boolean isAllWords(Header header, List<String> required) {
-      return required.stream()
-          .map(header::placeOf)
-          .map(place -> place < cells.size() ? cells.get(place) : "")
-          .allMatch(cell -> !Wording.isBlank(cell) && DIGIT.matchesNoneOf(cell));
+      long headings =
+          required.stream()
+              .map(header::placeOf)
+              .map(place -> place < cells.size() ? cells.get(place) : "")
+              .filter(cell -> !Wording.isBlank(cell) && DIGIT.matchesNoneOf(cell))
+              .distinct()
+              .count();
+      return headings == required.size();
     }
 
     boolean isOneCell() {

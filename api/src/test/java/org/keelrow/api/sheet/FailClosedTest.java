@@ -297,4 +297,11 @@ class FailClosedTest {
   void aSecondHeaderIsOneWhateverItCallsItsColumns(String header) {
     assertBad(rows("id,price\n1,5\n" + header + "\n6,2").getLast(), "another header, on line 3");
   }
+
+  @ParameterizedTest
+  @CsvSource({"tbc,yes", "tbc,cancelled", "new,cancelled"})
+  void aPlaceholderDoesNotHideTheCancellationUnderIt(String id, String cell) {
+    assertThat(rows("id,price,cancelled\n" + id + ",tbc,no\nT1,5," + cell).getLast().isCancelled())
+        .isTrue();
+  }
 }
