@@ -37,13 +37,11 @@ record FormerNames(List<Name> nodes) {
     return nodes.stream().map(Name::node).filter(node -> node.logId().equals(log)).toList();
   }
 
-  boolean wasReplacedSince(Served node, long seconds) {
+  /** Whether its log changed identity after this second, or in it and away from this node's. */
+  boolean wasReplacedSince(Served node, long second) {
     return nodes.stream()
-        .anyMatch(
-            one ->
-                one.node.logId().equals(node.logId())
-                    && one.node.fingerprint().equals(node.fingerprint())
-                    && one.replacedAt >= seconds);
+        .filter(one -> one.node.logId().equals(node.logId()) && one.replacedAt >= second)
+        .anyMatch(one -> one.replacedAt > second || one.node.fingerprint().equals(node.fingerprint()));
   }
 
   private static Path fileOf(Home keeper) {

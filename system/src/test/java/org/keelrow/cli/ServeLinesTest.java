@@ -275,6 +275,18 @@ class ServeLinesTest {
         .containsSubsequence("For alice", "keeper serve", "keeper quota");
   }
 
+  @Test
+  void anEarlierLineDoesNotDisplaceALaterOneThatWasRunFirst() {
+    Identity between = Identity.generate();
+    Served earlier = name(between.fingerprint(), logKey);
+    Served later = name(other, logKey);
+    serve(later, signed(later, others, logKey)).done();
+
+    NameProof proof = NameProof.sign(earlier, List.of(between, logKey), now.minusSeconds(5));
+    assertThat(serve(earlier, suffix(proof)).failed(1)).contains("later identity");
+    assertThat(keeper.config().serves()).contains(later);
+  }
+
   private String signed(Served node, Identity... keys) {
     return suffix(NameProof.sign(node, List.of(keys), now));
   }
