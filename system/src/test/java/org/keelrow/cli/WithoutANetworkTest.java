@@ -170,19 +170,14 @@ class WithoutANetworkTest {
     String add = "keeper add fresh --listen e:7400 --dir " + target.folder();
     String card = Outcome.of(add).done().strip();
     Endpoint was = old.endpoint();
-    String replace =
-        "keeper replace %s@%s %s --dir %s"
-            .formatted(was.fingerprint(), was.address(), card, site.folder());
+    String replace = "keeper replace %s@%s %s --dir ".formatted(was.fingerprint(), was.address(), card);
 
-    if (!onItsMachine) {
-      List<Endpoint> next =
-          Stream.concat(node.keepers().stream(), Stream.of(Cards.parse(card))).toList();
-      new Rewiring(target).serve(node.withKeepers(next));
-    }
-    Outcome.of(replace).done();
-    for (String line : Outcome.of(replace).done().lines().map(String::strip).toList()) {
-      if (line.startsWith("keelrow keeper ")) {
-        Outcome.of(line.substring("keelrow ".length()) + " --dir " + target.folder()).done();
+    for (String host : List.of("b", "c", "d", "a", "a")) {
+      String told = Outcome.of(replace + folder.resolve("net/" + host)).done();
+      for (String line : told.lines().map(String::strip).toList()) {
+        if (line.startsWith("keelrow keeper ")) {
+          Outcome.of(line.substring("keelrow ".length()) + " --dir " + target.folder()).done();
+        }
       }
     }
 
