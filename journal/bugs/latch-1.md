@@ -22,7 +22,7 @@ keepers. As an option it would be lost by programs that copy only the name and `
 
 **What failed.** I first took a line for a change if its keepers were not exactly those of the config. A planned keeper does not list itself.
 A tester's reading found two more faults, and a test of each then failed. A replaced identity was barred for good, so a command on an old copy of the node could bar
-today's. The bar is now only on lines that were signed before. And `keeper replace` printed a quota's line before the line that it needs.
+today's. [tally-1](tally-1.md) has the rule since. And `keeper replace` printed a quota's line before the line that it needs.
 
 **Where the rule ends,** by reading:
 

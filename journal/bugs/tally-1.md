@@ -1,18 +1,21 @@
-# tally-1: an earlier `keeper serve` line displaced a later one, whose identity was then refused for good
+# tally-1 and 3: an earlier `keeper serve` line, or an old copy's, shut a node's present identity out
 
-**Found by** a model that tested the fix of [latch-1](latch-1.md) on real processes. No release had the lasting refusal.
+**Found by** a model that tested the fix of [latch-1](latch-1.md) on real processes.
 
-**How it showed.** `keys new-identity` ran twice in a day, and the keepers' owner ran the second line before the first. The node was shut out, and so was its
-fresh line.
+**How they showed.** In tally-1, `keys new-identity` ran twice in a day, and the keepers' owner ran the second line before the first. The node was shut out, and
+so was its fresh line. In tally-3, `keeper replace` on a standby that still had a leaked identity gave the log back to it.
 
-**Cause.** A keeper took the order in which lines were run for the order of the identities.
+**Cause.** A keeper took the order in which lines were run for the order of the identities, and trusted any node in its own folder.
 
-**Fix.** `former.toml` notes when the line that changed a log's identity was signed. An earlier line is refused, and a later one is taken whichever identity it
-names.
+**Fix.** `former.toml` notes when the line that changed a log's identity was signed, and an earlier line is refused. An identity that was shut out stays out,
+for local commands too. `keeper replace` skips a copy that has one, and prints no line for it.
 
-**Tests.** `ServeLinesTest.anEarlierLineDoesNotDisplaceALaterOneThatWasRunFirst` and `aLaterLineBringsBackAnIdentityThatAnOldCopyShutOut`.
+**What failed.** I first let any later line bring an identity back. An old copy signs with today's time, so that widened tally-3.
+
+**Tests.** `ServeLinesTest.anEarlierLineDoesNotDisplaceALaterOneThatWasRunFirst` and `anOldCopyBringsNoIdentityBackThatWasShutOut`.
 
 **Cost.** If a node's clock was ahead when it changed identity, its next line is refused until that time, which is a day at most.
 
-**What is left,** by reading. A keeper whose first line for a log was the later one has noted no change, and takes the earlier line for the rest of its day. A
-fresh line puts that right.
+**What is left.** A keeper that never had the old identity, such as a new one, takes an old copy's fresh line for a change of identity. It then shuts the
+present one out until `keys new-identity` is run again. `norAtAKeeperThatNeverHadThatIdentity` shows that the line is taken, and is expected to fail. A fix
+would have to ask the ledger, and that test would then need one.

@@ -37,11 +37,17 @@ record FormerNames(List<Name> nodes) {
     return nodes.stream().map(Name::node).filter(node -> node.logId().equals(log)).toList();
   }
 
-  /** Whether its log changed identity after this second, or in it and away from this node's. */
-  boolean wasReplacedSince(Served node, long second) {
+  boolean hasShutOut(Served node) {
+    return changesOf(node).anyMatch(one -> one.node.fingerprint().equals(node.fingerprint()));
+  }
+
+  boolean hasChangeAfter(Served node, long second) {
+    return changesOf(node).anyMatch(one -> one.replacedAt > second);
+  }
+
+  private Stream<Name> changesOf(Served node) {
     return nodes.stream()
-        .filter(one -> one.node.logId().equals(node.logId()) && one.replacedAt >= second)
-        .anyMatch(one -> one.replacedAt > second || one.node.fingerprint().equals(node.fingerprint()));
+        .filter(one -> one.node.logId().equals(node.logId()) && one.replacedAt > 0);
   }
 
   private static Path fileOf(Home keeper) {

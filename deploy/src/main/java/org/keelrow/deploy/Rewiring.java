@@ -57,6 +57,11 @@ public record Rewiring(Site site) {
         });
   }
 
+  /** Whether any keeper here has given this node's log to a later identity. */
+  public boolean hasShutOut(Served node) {
+    return keepers().stream().anyMatch(keeper -> FormerNames.at(keeper).hasShutOut(node));
+  }
+
   private List<Home> keepersOf(Served node) {
     return keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
   }

@@ -50,13 +50,18 @@ record ServedLogs(
         .findFirst();
   }
 
-  /** Refuses a name that would take a log back to a key which may have leaked. */
+  /** Refuses a name that would take a log back to a key or identity which may have leaked. */
   void requireKeys(Served node) {
     if (Stream.concat(withLogOf(node).stream(), former.of(node.logId()).stream())
         .anyMatch(known -> !node.logKeys().containsAll(known.logKeys()))) {
       throw new DeployException(
           "That log has moved to a key which this line lacks, so nothing was changed. Use the node's"
               + " latest line, made with the party.keys that it backed up after its upgrade.");
+    }
+    if (former.hasShutOut(node)) {
+      throw refusal(
+          "that log has had a later identity here, and this one stays shut out. Use the node's latest"
+              + " identity.pem, or make another with 'keelrow keys new-identity'.");
     }
   }
 
@@ -72,7 +77,7 @@ record ServedLogs(
     if (!proof.isFreshAt(now)) {
       throw refusal("this line was not signed within a day of this machine's time." + ADVICE);
     }
-    if (former.wasReplacedSince(node, proof.signedAt())) {
+    if (former.hasChangeAfter(node, proof.signedAt())) {
       throw refusal("that log has had a later identity here." + ADVICE);
     }
     // An identity may have leaked, so it cannot give up a log that has a key of its own.

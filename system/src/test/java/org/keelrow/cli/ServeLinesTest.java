@@ -2,6 +2,7 @@ package org.keelrow.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
@@ -28,6 +30,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
+import org.opentest4j.MultipleFailuresError;
 
 /** A keeper's owner may run any {@code keeper serve} line that is sent. No process is started. */
 class ServeLinesTest {
@@ -257,14 +260,33 @@ class ServeLinesTest {
   }
 
   @Test
-  void aLaterLineBringsBackAnIdentityThatAnOldCopyShutOut() {
-    Served today = name(other, logKey);
-    serve(today, signed(today, others, logKey)).done();
-    new Rewiring(site).serve(name(member, logKey));
+  void anOldCopyBringsNoIdentityBackThatWasShutOut() {
+    Served old = site.home("alice").asServed();
+    Served today = Served.withKeys(other, old.logKeys(), keepers);
+    new Rewiring(site).serve(today);
 
-    Instant later = now.plus(Duration.ofHours(3));
-    serve(today, suffix(NameProof.sign(today, List.of(others, logKey), later))).done();
-    assertThat(keeper.config().serves()).contains(today);
+    assertThat(keelrow("keeper use alice --keepers " + cards()).failed(1))
+        .contains("keys new-identity");
+    assertThat(serve(old, suffix(site.home("alice").signName())).failed(1))
+        .contains("keys new-identity");
+    assertThat(
+            keelrow("keeper replace %s %s@e:7400".formatted(cards().split(",", 2)[0], member))
+                .done())
+        .doesNotContain("keeper serve " + old.fingerprint());
+    assertThat(keeper.config().serves())
+        .map(Served::fingerprint)
+        .contains(other)
+        .doesNotContain(old.fingerprint());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tally-3: only the ledger knows which identity is the later",
+      withExceptions = MultipleFailuresError.class)
+  void norAtAKeeperThatNeverHadThatIdentity() {
+    Served old = name(other, logKey);
+    serve(old, signed(old, others, logKey));
+    assertAll(() -> assertThat(keeper.config().serves()).doesNotContain(old));
   }
 
   @Test

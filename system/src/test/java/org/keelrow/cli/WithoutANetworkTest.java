@@ -11,16 +11,13 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
@@ -170,7 +167,8 @@ class WithoutANetworkTest {
     String add = "keeper add fresh --listen e:7400 --dir " + target.folder();
     String card = Outcome.of(add).done().strip();
     Endpoint was = old.endpoint();
-    String replace = "keeper replace %s@%s %s --dir ".formatted(was.fingerprint(), was.address(), card);
+    String replace =
+        "keeper replace %s@%s %s --dir ".formatted(was.fingerprint(), was.address(), card);
 
     for (String host : List.of("b", "c", "d", "a", "a")) {
       String told = Outcome.of(replace + folder.resolve("net/" + host)).done();

@@ -192,7 +192,11 @@ public final class KeeperCommands {
     for (Home home : site.homes()) {
       if (home.isNode() && home.config().keepers().contains(next)) {
         Served node = home.asServed();
-        if (rewiring.serve(node).stream()
+        if (rewiring.hasShutOut(node)) {
+          screen.note(
+              home.name()
+                  + " has an identity that was shut out. Copy its latest identity.pem here, or run 'keelrow keys new-identity', and repeat this.");
+        } else if (rewiring.serve(node).stream()
             .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + ServeLine.of(home, screen));
