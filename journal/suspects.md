@@ -165,7 +165,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | k2-19 | Keepers cannot be refilled over a slow line. | shown and fixed | Tests showed it for segments ([history-leads](bugs/history-leads.md)). The log's records were not tried. |
 | k2-20 | A replica's address, or a node's quota, does not follow a move. | not tried | |
 | ops-13, the pot | A node without the rules does not collect. | shown and fixed | [teller-5](bugs/teller-5.md) |
-| ops-13, the maturity | Such a node's API gives a maturity of 0. | shown and open | A replica without the rules was not tried ([ops-13](bugs/ops-13.md)). |
+| ops-13, the maturity | Such a node's API gives a maturity of 0. | shown and fixed | It was shown in a test. A replica without the rules was not tried ([ops-13](bugs/ops-13.md)). |
 | known-6 | Wrong clocks unbalance a day's statement. | shown and fixed | It adds up, though the event keeps its wrong date ([teller-4](bugs/teller-4.md)). |
 | client-7 | One edit of the publishers undoes another. | shown and fixed | [teller-3](bugs/teller-3.md). The command line replaces the list, as documented. |
 | known-3 | A failed deal stays counted after a crash. | not tried | [known-3](bugs/known-3.md) |
