@@ -14,3 +14,10 @@
 less, and a close with no part paid. The four earlier named seeds of the standby's give the same traces as before, and its seeds 0 to 11,999 pass.
 
 `StoredStateTest` met a notice's record only by the luck of its samples, and lost it when the schedules changed. It now also reads one that a script leaves.
+
+**Left.** Two more seeds still fail. Their traces point at the checks, which were not changed, since each would need an allowance and a second reader.
+
+| seed | check | what its trace shows |
+|---|---|---|
+| 7218349 | `REPORTS_TRUE` | A hub's payout missed its promised height. Every block was full from the time that it was sent, and the promise holds only while the ledger has room. |
+| 7221995 | `NO_IDLE_STAKE` | An end left a spare lease's pot uncollected. Its stake there was 0, so the pot held only the cheat's money. |
