@@ -4,6 +4,8 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -61,15 +63,15 @@ record StripModel(Forward terms, Fixings fixings) {
   }
 
   /**
-   * The position after each month but the last is unwound in turn at its settlement price, as far
-   * as they have matured by this height.
+   * The position after each month but the last is unwound at its settlement price, in the order of
+   * their maturity, as far as they have matured by this height.
    */
   List<ForwardPosition> matured(ForwardPosition held, long height) {
     List<ForwardPosition> positions = new ArrayList<>();
     ForwardPosition now = held;
     while (withLots(now).size() > 1) {
-      int n = withLots(now).getFirst();
-      if (height < fixings.maturity(month(n).terms())) {
+      int n = Collections.min(withLots(now), Comparator.comparingLong(this::maturityOf));
+      if (height < maturityOf(n)) {
         break;
       }
       ForwardPosition month = now.getMonths(n).getPosition();
@@ -83,10 +85,7 @@ record StripModel(Forward terms, Fixings fixings) {
 
   /** The height at which every month that has lots has matured. */
   long maturity(ForwardPosition held) {
-    return withLots(held).stream()
-        .mapToLong(n -> fixings.maturity(month(n).terms()))
-        .max()
-        .orElse(Long.MAX_VALUE);
+    return withLots(held).stream().mapToLong(this::maturityOf).max().orElse(Long.MAX_VALUE);
   }
 
   /** What the buyer gains once every month has matured. */
@@ -112,6 +111,10 @@ record StripModel(Forward terms, Fixings fixings) {
       marked += month.getMark() * month.getLots();
     }
     return held.setMark(marked / held.getLots()).build();
+  }
+
+  private long maturityOf(int n) {
+    return fixings.maturity(month(n).terms());
   }
 
   private ForwardModel month(int n) {
