@@ -29,6 +29,9 @@
 | A file of one day's fixings with its year first, and over 31 days old, still reads with its day first. | By reading |
 | A month that matures while its settled strip is claimed shows as priced by the index. The payout is right. | By reading |
 | An unanswered mark is never claimed, though under `forward.1` it sets the payout if no value is ever posted. | By reading |
+| The simulator fails seeds 7218349 and 7221995. [Their traces](bugs/simulators-false-alarms.md) point at its checks. | Seen |
+| A notice may act again after a thaw, which costs a cent. | By reading |
+| A second `recover` can need several tries, since a waiting node's epoch moves and spoils the code. | Seen once |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 

@@ -123,15 +123,15 @@ class AuditTest extends ScriptedApiTestBase {
       Thread.sleep(1000);
     }
     String secret = token("alice", Role.ADMIN).getSecret();
-    var calls = client(secret).calls();
+    KeelrowClient client = client(secret);
     int fitting = 0;
     for (long bytes = 0; bytes <= 63 << 20; bytes += largePost(0).getSerializedSize()) {
-      assertThat(calls.execute(largePost(fitting++)).getOutcome()).isEqualTo(Outcome.DONE);
+      assertThat(client.calls().execute(largePost(fitting++)).getOutcome()).isEqualTo(Outcome.DONE);
       writeTheTrail();
     }
     Result result;
     do {
-      result = calls.execute(largePost(fitting++));
+      result = client.calls().execute(largePost(fitting++));
       writeTheTrail();
     } while (result.getOutcome() == Outcome.DONE && fitting < 300);
     assertThat(result.toString()).contains("OVERLOADED", "has filled its 64 MiB");
