@@ -32,6 +32,8 @@
 | The simulator fails seeds 7218349 and 7221995. [Their traces](bugs/simulators-false-alarms.md) point at its checks. | Seen |
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | A second `recover` can need several tries, since a waiting node's epoch moves and spoils the code. | Seen once |
+| With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
+| `issuer return` looks for a redemption in a list that is cut at 1,000. | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 

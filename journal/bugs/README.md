@@ -195,6 +195,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [strict-4](strict-4.md): strict-4: the promise check wanted an approval for a settlement at maturity.
 - [strict-5](strict-5.md): strict-5: a strip that was settled early and then claimed showed index prices for its later months.
 - [strict-6](strict-6.md): strict-6: a short stall had a switchover refused.
+- [strict-7](strict-7.md): strict-7: the promise check expected a strip's months to mature in the calendar's order.
 - [surge-1](surge-1.md): A hub forgot to deposit again what it had withdrawn alone.
 - [surge-2](surge-2.md): surge-2: a node that waited for its keepers ran out of heap.
 - [surge-3](surge-3.md): surge-3: marks for a counterparty that was off blocked all of a desk's commands.
