@@ -143,6 +143,7 @@ public final class RecoverCommand implements Runnable {
     }
     screen.say(
         "A node that has lost a save may sign from an old version, and lose money or a bond.");
+    screen.say("It may also take a revoked token again, so check 'keelrow token list' afterwards.");
   }
 
   private void requireConsent(Recovery found) {
