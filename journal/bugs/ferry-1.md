@@ -19,4 +19,4 @@ token back. It was not built.
 
 **Left open.** Every other change to a token in the lost saves is lost with them, so an issued token that was revoked there works again.
 `StoppedTokensTest.anOlderLogBringsBackNoIssuedTokenThatWasRevoked` shows that, and is expected to fail. By reading, the operator's old token comes back
-too if the note is lost.
+too in a folder from a backup that is older than the replacement. [A later backup](tally-2.md) has the note.

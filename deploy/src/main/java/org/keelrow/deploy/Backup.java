@@ -28,6 +28,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.node.NodeFiles;
 import org.keelrow.node.PartyKeys;
+import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -63,6 +64,7 @@ public record Backup(
     Stream.of(
             settings.tokens(),
             settings.tokens().resolveSibling(home.operatorTokenFile().getFileName()),
+            settings.tokens().resolveSibling(Tokens.REPLACED_FILE),
             home.logIdFile(),
             home.partiesFile())
         .filter(Files::exists)

@@ -91,6 +91,21 @@ class BackupTest {
         .doesNotContain("192.0.2.1", "old.invalid");
   }
 
+  /** By those it overrules an older log. But it may no longer replace any token whatever. */
+  @Test
+  void aRestoredFolderKnowsWhichOperatorsTokensItHadReplaced() throws IOException {
+    Files.writeString(folder.resolve("old/alice/operator.token"), "a".repeat(64));
+    Files.writeString(folder.resolve("old/alice/operator.replaces"), "any\n0123456789abcdef\n");
+    run("backup @later --node alice --passphrase-file @words --dir @old").done();
+
+    run("restore @later --no-start --passphrase-file @words --dir @new").done();
+
+    assertThat(Files.readAllLines(folder.resolve("new/alice/operator.replaces")))
+        .hasSize(2)
+        .endsWith("0123456789abcdef")
+        .doesNotContain("any");
+  }
+
   @Test
   void absolutePathsLeadToTheRestoredFiles() throws IOException {
     Home old = new Site(folder.resolve("old")).home("alice");

@@ -23,7 +23,7 @@ final class OperatorLineage {
   private volatile List<String> replaced;
 
   OperatorLineage(Path tokens) {
-    this.file = tokens.resolveSibling("operator.replaces");
+    this.file = tokens.resolveSibling(Tokens.REPLACED_FILE);
     this.replaced = read(file);
   }
 

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Tokens {
   public static final String OPERATOR_FILE = "operator.token";
+  public static final String REPLACED_FILE = "operator.replaces";
 
   private static final String HEADER = "keelrow-tokens 2";
   private static final String FIRST_HEADER = "keelrow-tokens 1";
