@@ -11,3 +11,6 @@ replica reports `mending`, and is not ready, from when it finds any damage in it
 **Test.** `RunningDiskTest.anOpenFileThatIsDeletedIsCoveredByASnapshotAndTheReplicaRunsOn` now goes on to stop the leader.
 
 **Cost.** One election.
+
+**The script.** The mended replica can win that election, and the script then stops with "the lead has moved", as it did in one run of two. A port pauses that replica
+until another leads, and also requires that it never exited. The port holds, in a run that needed no pause.

@@ -7,4 +7,4 @@ transferred $100,000.
 
 **Fix.** A backup has that file. An old backup's list names only tokens that a later log has revoked, so it overrules nothing there. It cost nothing.
 
-**Test.** `BackupTest.aRestoredFolderKnowsWhichOperatorsTokensItHadReplaced` failed without the fix.
+**Test.** `BackupTest.aRestoredFolderKnowsWhichOperatorsTokensItHadReplaced` failed without the fix. The script and its control hold.
