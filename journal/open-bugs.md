@@ -30,10 +30,12 @@
 | A month that matures while its settled strip is claimed shows as priced by the index. The payout is right. | By reading |
 | An unanswered mark is never claimed, though under `forward.1` it sets the payout if no value is ever posted. | By reading |
 | The simulator fails seeds 7218349 and 7221995. [Their traces](bugs/simulators-false-alarms.md) point at its checks. | Seen |
+| In seed 7261395 two honest hubs are late to remove a proxy of 25 cents. In 7263069 an end with no stake is late to hand off a spare lease, which seems to wait in the queue of a ledger with three places a block. | Seen, and not traced to the end |
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | A second `recover` can need several tries, since a waiting node's epoch moves and spoils the code. | Seen once |
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | `issuer return` looks for a redemption in a list that is cut at 1,000. | By reading |
+| A switchover reports failure if the takeover itself takes over three seconds. | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 
@@ -43,6 +45,8 @@
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
 - A stale claim at the end of `RandomProceduresTest`, which checks only that each keeper has caught up.
 - The drill's audit excuses a lost close by its own record of outages, and not by what keepers held.
+- The promise check excuses hubs' extensions after a settlement for as long as faults follow each other.
+- `PromisesOnNetworkTest` is not deterministic. Seventeen runs on a busy machine showed three false alarms of its judge, so more may be left.
 - The promise check's `CostRises` excuses `STALE` after any posting of the index, and after any larger request, even the asker's own.
 - A second reader for the tests that the fixes of porter-1 and of outcomes changed.
 - A tester for `replica admit` and `remove` behind routers, for a keeper's move to another address, and for a `restore` or `recover` that is killed.
