@@ -32,7 +32,6 @@
 | The simulator fails seeds 7218349 and 7221995. [Their traces](bugs/simulators-false-alarms.md) point at its checks. | Seen |
 | In seed 7261395 two honest hubs are late to remove a proxy of 25 cents. In 7263069 an end with no stake is late to hand off a spare lease, which seems to wait in the queue of a ledger with three places a block. | Seen, and not traced to the end |
 | A notice may act again after a thaw, which costs a cent. | By reading |
-| A second `recover` can need several tries, since a waiting node's epoch moves and spoils the code. | Seen once |
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | `issuer return` looks for a redemption in a list that is cut at 1,000. | By reading |
 | A switchover reports failure if the takeover itself takes over three seconds. | By reading |

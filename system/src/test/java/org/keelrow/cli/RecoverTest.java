@@ -117,7 +117,11 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   private String consent() {
-    var code = Pattern.compile("--lose-after=[\\w-]+").matcher(keelrow("recover alice").failed(1));
+    return codeIn(keelrow("recover alice"));
+  }
+
+  private static String codeIn(Outcome refusal) {
+    var code = Pattern.compile("--lose-after=[\\w-]+").matcher(refusal.failed(1));
     assertThat(code.find()).isTrue();
     return code.group();
   }
@@ -174,11 +178,23 @@ class RecoverTest extends OnOneNodeTestBase {
   private void recover() throws IOException {
     Path note = node().data().resolve("last-save");
     byte[] before = Files.readAllBytes(note);
-    String consent = consent();
-    keelrow("recover alice " + consent + "9").failed(1);
+    Outcome shown = keelrow("recover alice");
+    keelrow("recover alice " + codeIn(shown) + "9").failed(1);
     assertThat(note).hasBinaryContent(before);
 
-    keelrow("recover alice " + consent).done();
+    // A waiting node tries again in a new epoch, and a code holds only for the one that it showed.
+    for (Outcome tried; (tried = keelrow("recover alice " + codeIn(shown))).exit() != 0; ) {
+      assertThat(tried.failed(1)).contains("That code is not for the loss");
+      assertThat(epochIn(tried)).as(tried.out()).isNotEqualTo(epochIn(shown));
+      assertThat(note).hasBinaryContent(before);
+      shown = tried;
+    }
+  }
+
+  private static String epochIn(Outcome survey) {
+    var epoch = Pattern.compile("can go on from .* of epoch (\\w+)").matcher(survey.out());
+    assertThat(epoch.find()).as(survey.out()).isTrue();
+    return epoch.group(1);
   }
 
   private Path copyOfTheDisk() throws Exception {
