@@ -177,6 +177,7 @@ is a measurement, investigation or review, which decides no design.
 
 - [cost-of-the-new-quorum](cost-of-the-new-quorum.md): Four keepers, sealed signatures and the archive, timed against 0.6.0. **Record.**
 - [speed-of-0.7.0](speed-of-0.7.0.md): The changes for speed, timed in groups at full size. **Record.**
+- [closing-checks-of-0.8.0](closing-checks-of-0.8.0.md): What the last checks of 0.8.0 showed, and which do not hold. **Record.**
 - [cost-of-0.8.0](cost-of-0.8.0.md): What the fixes of 0.8.0 cost in speed. **Record.**
 - [promises-of-0.8.0](promises-of-0.8.0.md): Where 0.8.0 promises less than 0.7.0, and why. **Record.**
 - [cost-of-0.6.0](cost-of-0.6.0.md): What the fixes of that release cost, measured three times as they grew. **Record.**

@@ -13,6 +13,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-signers-own-redemptions](a-signers-own-redemptions.md): A busy issuer's signer was not shown its own open redemptions.
 - [a-trickling-replica](a-trickling-replica.md): A follower stayed with a very slow replica while others were fast.
 - [admitted-but-refused](admitted-but-refused.md): `replica admit` could ask for more approvals of a change that it had just made.
+- [an-offer-before-its-save](an-offer-before-its-save.md): A killed first end can forget a lease that its hubs have begun.
 - [anvil-1](anvil-1.md): An unproven replica made no majority for a block, so any one death stopped the ledger.
 - [anvil-2](anvil-2.md): Deleting `operator.token` before a restored pair's first start left the old token in force.
 - [anvil-3](anvil-3.md): A standby that lacked a party's key was ready, and then kept serving without that party.
