@@ -20,7 +20,7 @@ Models ran these side by side on one machine of 32 cores, mostly at a load of 10
 ## What we got wrong
 
 Running everything at once made the machine so slow that timeouts hid what was real. It also showed three true races that a quiet machine had not:
-[one in the keeper](bugs/history-between-tail-and-records.md), [one in `recover`](bugs/a-code-for-one-epoch.md), and a deadline in a test.
+[one in the keeper](bugs/history-between-tail-and-records.md), [one in a test of `recover`](bugs/a-code-for-one-epoch.md), and a deadline in another test.
 
 The promise check went into CI before it had been run many times. Its judge then raised three kinds of false alarm in 17 runs. And a fix of
 [strict-1](bugs/strict-1.md) that rested on a guess was worse than the bug.

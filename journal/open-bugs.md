@@ -35,6 +35,7 @@
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | `issuer return` looks for a redemption in a list that is cut at 1,000. | By reading |
 | A switchover reports failure if the takeover itself takes over three seconds. | By reading |
+| A script's second `recover` can need several tries, since a waiting node's new epochs [spoil the code](bugs/a-code-for-one-epoch.md). | Seen twice |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
@@ -30,15 +29,6 @@ class RecoveryConsentTest {
 
       assertThat(survey(answering, entry(21), entry(19)).isCoveredBy(printed)).isTrue();
     }
-  }
-
-  @Test
-  @ExpectedToFail("a-code-for-one-epoch: the code names the epoch")
-  void thePrintedEntryHoldsWhileAWaitingNodeTriesAgain() {
-    String printed = survey(1, entry(19), entry(19)).consent();
-    Position nextTry = new Position(Position.FIRST_SEALED_EPOCH + 1, 20);
-
-    assertThat(survey(1, nextTry, entry(19)).isCoveredBy(printed)).isTrue();
   }
 
   @Test
