@@ -10,7 +10,7 @@ Models ran these side by side on one machine of 32 cores, mostly at a load of 10
 | 129 scripts for the bugs of 0.7.0, without their controls | `e282928f` | 120 held, and limit-8 showed. Seven need their ports, and limit-9 gave a verdict only at its second run. spec-1, 2 and 7 and twin-14 no longer reach their triggers. |
 | 113 scripts for earlier bugs | `e282928f` and later | 109 held, and two need their ports. stress-3 and strain-1 ran out of time, and gave no verdict. |
 | 130,000 new seeds of the simulator | Builds from `e282928f` on | Seven failed, and are mended. |
-| 110,000 more | The final protocol | Five failed, none by a loss. Four are [leads](open-bugs.md). In 7427096 an end's stake comes back late, which was not traced. |
+| 210,000 more | The final protocol | Six failed, none by a loss. Four are [leads](open-bugs.md). In 7427096 an end has not collected its pot by the bound, and in 7376129 a promised height is missed. Neither was traced. |
 | Eleven scenarios | `0120567c` | Nine kept every line of safety. One closed 18 channels, with the symptom of [k1-9](bugs/waking-ends.md) but at hubs too, and none in a second run. One [failed its audit](bugs/an-offer-before-its-save.md). |
 | The four scenarios of the whole market | | They were not run. |
 | An upgrade from 0.7.0, with a member that was away and was cheated | `10171e79` | Its money was right to the cent, and its ledger verified. |

@@ -207,6 +207,18 @@ class SchedulesTest {
     Schedule.of(7221995, null).run();
   }
 
+  @Test
+  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
+  void anEndCollectsItsPotInTime() {
+    Schedule.of(7427096, null).run();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
+  void whatIsHalfSignedIsBackByItsPromisedHeight() {
+    Schedule.of(7376129, null).run();
+  }
+
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
     for (int edition = 2; edition <= Edition.LATEST; edition++) {
