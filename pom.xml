@@ -10,18 +10,21 @@
 
   <modules>
     <module>protocol</module>
+    <module>ledger-rules</module>
+    <module>watchtower</module>
+    <module>party</module>
+    <module>engine</module>
     <module>rules</module>
     <module>net</module>
     <module>ledger-client</module>
     <module>ledger</module>
-    <module>keeper-client</module>
+    <module>keeper-log</module>
     <module>keeper</module>
     <module>api</module>
     <module>node</module>
+    <module>node-api</module>
     <module>deploy</module>
-    <module>rig</module>
-    <module>drill</module>
-    <module>check</module>
+    <module>lab</module>
     <module>cli</module>
     <module>sim</module>
     <module>system</module>
@@ -176,6 +179,26 @@
       </dependency>
       <dependency>
         <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-ledger-rules</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-watchtower</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-party</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
         <artifactId>keelrow-rules</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -196,7 +219,7 @@
       </dependency>
       <dependency>
         <groupId>org.keelrow</groupId>
-        <artifactId>keelrow-keeper-client</artifactId>
+        <artifactId>keelrow-keeper-log</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -216,22 +239,17 @@
       </dependency>
       <dependency>
         <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-node-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
         <artifactId>keelrow-deploy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.keelrow</groupId>
-        <artifactId>keelrow-check</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.keelrow</groupId>
-        <artifactId>keelrow-rig</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.keelrow</groupId>
-        <artifactId>keelrow-drill</artifactId>
+        <artifactId>keelrow-lab</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>

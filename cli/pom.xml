@@ -18,11 +18,7 @@
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-drill</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-check</artifactId>
+      <artifactId>keelrow-lab</artifactId>
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>

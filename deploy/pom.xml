@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-node</artifactId>
+      <artifactId>keelrow-node-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>

@@ -14,11 +14,15 @@
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-keeper-client</artifactId>
+      <artifactId>keelrow-keeper-log</artifactId>
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-ledger-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-watchtower</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-protocol</artifactId>
+      <artifactId>keelrow-ledger-rules</artifactId>
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>

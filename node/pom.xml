@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>keelrow-node</artifactId>
-  <description>Hosts parties and serves the client API</description>
+  <description>Hosts parties: their threads, connections, log, cache and history</description>
 
   <properties>
     <test.flags>${test.light}</test.flags>
@@ -22,7 +22,11 @@
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-keeper-client</artifactId>
+      <artifactId>keelrow-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-keeper-log</artifactId>
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
@@ -39,10 +43,6 @@
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.linecorp.armeria</groupId>
-      <artifactId>armeria-grpc</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>keelrow-protocol</artifactId>
-  <description>The protocol as pure logic: documents, signatures, the party, the ledger and the watchtower</description>
+  <description>What all processes agree on: documents, signatures, transactions, commands and their encodings</description>
 
   <dependencies>
     <dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-protocol</artifactId>
+      <artifactId>keelrow-engine</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-keeper-client</artifactId>
+      <artifactId>keelrow-keeper-log</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

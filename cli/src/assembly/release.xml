@@ -45,9 +45,7 @@
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
       <excludes>
         <exclude>org.keelrow:keelrow-cli</exclude>
-        <exclude>org.keelrow:keelrow-rig</exclude>
-        <exclude>org.keelrow:keelrow-drill</exclude>
-        <exclude>org.keelrow:keelrow-check</exclude>
+        <exclude>org.keelrow:keelrow-lab</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -55,9 +53,7 @@
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
       <includes>
         <include>org.keelrow:keelrow-cli</include>
-        <include>org.keelrow:keelrow-rig</include>
-        <include>org.keelrow:keelrow-drill</include>
-        <include>org.keelrow:keelrow-check</include>
+        <include>org.keelrow:keelrow-lab</include>
       </includes>
     </dependencySet>
   </dependencySets>

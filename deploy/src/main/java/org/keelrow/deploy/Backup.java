@@ -26,7 +26,7 @@ import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
-import org.keelrow.node.NodeFiles;
+import org.keelrow.node.NodeSettingsCheck;
 import org.keelrow.node.PartyKeys;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.Blob;
@@ -116,7 +116,7 @@ public record Backup(
     var _ = logKeys(home);
     var _ = home.resources();
     var _ = GenesisFile.read(config.genesis());
-    NodeFiles.check(config.nodeSettings());
+    NodeSettingsCheck.check(config.nodeSettings());
     rules.keySet().forEach(name -> checkJar(home.addedRules().resolve(name)));
   }
 

@@ -17,7 +17,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.node.NodeData;
-import org.keelrow.node.NodeFiles;
+import org.keelrow.node.NodeSettingsCheck;
 
 /**
  * How one of a supervisor's processes is doing, in its own words if it answers.
@@ -128,7 +128,7 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
   private static Optional<Problem> obstacleInFilesOfRole(Home home, ProcessConfig config) {
     try {
       if (config.role() == Role.NODE) {
-        NodeFiles.check(config.nodeSettings());
+        NodeSettingsCheck.check(config.nodeSettings());
       } else if (config.role() == Role.KEEPER) {
         var _ = OfferSettings.in(home.folder());
         var _ = Guest.allIn(home.folder());

@@ -11,10 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Map;
 import org.keelrow.net.ConfigException;
-import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.TomlFiles;
-import org.keelrow.node.api.ApiCertificate;
-import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Policy;
@@ -34,17 +31,8 @@ public final class NodeFiles {
     return TABLES.convertValue(policy, new TypeReference<>() {});
   }
 
-  /** Reads all that a start would, but for the keys. */
-  public static void check(ProcessConfig.NodeSettings settings) {
-    var _ = policy(settings.policy());
-    Tokens.check(settings.tokens());
-    if (settings.tls() instanceof ProcessConfig.ApiTls tls) {
-      ApiCertificate.check(tls);
-    }
-  }
-
   /** {@link Policy#DEFAULT}, with whatever the table sets. */
-  static Policy policy(Map<String, Object> table) {
+  public static Policy policy(Map<String, Object> table) {
     try {
       JsonNode policy = TABLES.valueToTree(Policy.DEFAULT);
       table.forEach(

@@ -30,7 +30,7 @@ class ReleaseArchiveTest {
     assertThat(Links.deadInTheManual(unpacked)).isEmpty();
     assertThat(unpacked.resolve("lib"))
         .isDirectoryContaining("glob:**/*keelrow-node*")
-        .isDirectoryNotContaining("glob:**/*keelrow-{rig,drill,check,cli}*");
+        .isDirectoryNotContaining("glob:**/*keelrow-{lab,cli}*");
     for (String tool : List.of("drill", "check", "train")) {
       assertThat(run(elsewhere, unpacked.resolve("keelrow").toString(), tool, "--help"))
           .contains("keelrow " + tool);

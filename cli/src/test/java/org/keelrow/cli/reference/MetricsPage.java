@@ -27,15 +27,17 @@ public final class MetricsPage extends TreePathScanner<Void, Trees> {
             parties' figures over those that the token covers. Parties repeat their submissions to the ledger, so some refusals of those are normal.
             """);
     add(page, "Every process", "net");
-    add(page, "A node", "node");
+    add(page, "A node", "node", "node-api");
     add(page, "A keeper", "keeper");
     add(page, "A replica", "ledger");
     return page.text();
   }
 
-  private static void add(Page page, String heading, String module) throws IOException {
+  private static void add(Page page, String heading, String... modules) throws IOException {
     var found = new MetricsPage();
-    Sources.scan(Sources.of(module), found);
+    for (String module : modules) {
+      Sources.scan(Sources.of(module), found);
+    }
     page.paragraph("## " + heading);
     page.table("name", "type", "meaning");
     found.rows.values().forEach(page::row);

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.keelrow</groupId>
+    <artifactId>keelrow</artifactId>
+    <version>0.8.0</version>
+  </parent>
+
+  <artifactId>keelrow-node-api</artifactId>
+  <description>A node's API server and console, and the program that starts both</description>
+
+  <properties>
+    <test.flags>${test.light}</test.flags>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.linecorp.armeria</groupId>
+      <artifactId>armeria-grpc</artifactId>
+    </dependency>
+  </dependencies>
+</project>
