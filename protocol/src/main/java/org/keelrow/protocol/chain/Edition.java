@@ -23,7 +23,7 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
   public static final Edition FIRST = new Edition(1, List.of());
 
   /** The highest number that this program can follow. */
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private static final int MAX_CONTRACTS = 256;
   private static final int MAX_NAME = 64;
