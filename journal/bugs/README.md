@@ -2,6 +2,11 @@
 
 Each page says how a bug showed, its cause, its fix, its test and what that cost.
 
+## Bugs of 0.8.0
+
+- [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
+- [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
+
 ## Bugs of 0.7.0
 
 - [a-code-for-one-epoch](a-code-for-one-epoch.md): `RecoverTest` assumed that a waiting node begins no new epoch.

@@ -12,11 +12,14 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.contract.OlderContracts;
 import org.keelrow.protocol.rules.Refusal;
@@ -145,6 +148,42 @@ class LateOutcomesTest {
     world.run(RETENTION - 2 * LEASE);
 
     assertThat(((Reply.Done) run("old", pay)).number()).isLessThan(paid);
+    outliveTheRecord();
+  }
+
+  @Test
+  void paymentsThatWaitForLongerThanRecordsAreKeptArePaidOnce() {
+    Hash balance = scene.open(3 * RETENTION);
+    Command pay = new Command.Update(balance, new BalancePayment(500).toBlob());
+    run("hand off", new Command.HandOff(balance));
+    world.host(Scene.BOB).kill();
+    run("name", new Command.FirstMeaning("old", balance, Blob.EMPTY));
+    List<String> ids = IntStream.range(0, 20).mapToObj(n -> "old" + "'".repeat(n)).toList();
+    List<Long> waiting = ids.stream().map(id -> send(id, pay)).toList();
+    world.run(RETENTION + 3 * LEASE);
+    world.host(Scene.BOB).start();
+    assertThat(world.runUntil(LEASE, () -> replies.keySet().containsAll(waiting))).isTrue();
+    ContractVersion paid = scene.view(ALICE, balance).version();
+    world.run(RETENTION - LEASE);
+
+    for (int n = 0; n < ids.size(); n++) {
+      assertThat(run(ids.get(n), pay))
+          .isInstanceOf(Reply.Done.class)
+          .isEqualTo(replies.get(waiting.get(n)));
+    }
+    assertThat(scene.view(ALICE, balance).version()).isEqualTo(paid);
+    Reply meant = run("name", new Command.FirstMeaning("old", contract, Blob.EMPTY));
+    assertThat(((Reply.Done) meant).subject()).isEqualTo(balance);
+    world.run(3 * LEASE);
+    assertThat(List.of("old", "name")).noneMatch(world.host(ALICE).views()::knows);
+  }
+
+  @Test
+  void aRequestThatWasOnlyPutOffIsForgotten() {
+    send("first", new Command.Deposit(channel, 5));
+
+    assertThat(((Reply.Failed) run("old", new Command.Deposit(channel, 6))).code())
+        .isEqualTo(Refusal.OVERLOADED);
     outliveTheRecord();
   }
 

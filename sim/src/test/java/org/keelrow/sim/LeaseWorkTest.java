@@ -57,7 +57,7 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work)
-        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 2, "writes", 53));
+        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 2, "writes", 54));
     assertThat(work.get("bytes")).isLessThan(14_500);
     assertThat(network.confirmedAfter()).isEqualTo(14);
   }

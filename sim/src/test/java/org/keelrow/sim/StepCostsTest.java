@@ -199,6 +199,19 @@ class StepCostsTest {
   }
 
   @Test
+  void anUnwindIsNotSignedOnceItCanAddMoreInterestThanItsApproverWasShown() {
+    trust(0);
+    Clients.Request unwind = waiting(scene.clients.ask(BOB, unwind()));
+    long before = requireNonNull(scene.view(ALICE, contract).price()).acceptedPpm();
+    scene.done(byToken(new Command.AcceptRate(contract, 5 * before)));
+    approveAll(ALICE);
+    world.run(2);
+
+    assertThat(unwind.hasEnded()).isTrue();
+    assertStale(unwind);
+  }
+
+  @Test
   void aTokensHigherPriceCountsOnTheOwnersWaitingTopUpToo() {
     Clients.Request topUp = waiting(scene.clients.ask(ALICE, topUp(STAKE)));
     long before = requireNonNull(scene.view(ALICE, contract).price()).acceptedPpm();

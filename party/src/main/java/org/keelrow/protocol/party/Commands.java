@@ -100,7 +100,7 @@ final class Commands {
       case Command.FirstTry first ->
           c.requests.atOnce(id, first, () -> Reply.Done.with(first.height()));
       case Command.FirstMeaning first ->
-          c.requests.atOnce(id, first, () -> new Reply.Done(first.meaning(), c.height(), null));
+          c.requests.keepMeaning(id, first, Requests.idOf(c.account, first.requestId()));
       case Command.PutNotes put -> putNotes(put.notes());
       case Command.DropPacked packed -> new PackedDrops(c, machines).drop(packed);
       case Command.Unpack packed -> new PackedDrops(c, machines).putBack(packed);

@@ -82,13 +82,20 @@ public record Packable(List<Write> records, List<Event> events, long since, long
 
     /** A pending one must be found when its outcome comes, which waits for no archive. */
     private @Nullable Packable ofRequest(Write record, RequestState request) {
-      long since = request.height() + young();
       boolean hidesAnother =
           live.archive().get(record.key()) instanceof byte[] packed
               && RequestState.decode(0, packed).command != request.command;
-      return request.isBrief() || request.isPending() || hidesAnother
+      if (request.isBrief() || request.isPending() || hidesAnother) {
+        return null;
+      }
+      OptionalLong from = request.keptFrom(live, Records.account(record.key()));
+      return from.isEmpty()
           ? null
-          : new Packable(List.of(record), List.of(), since, request.height() + params.retention());
+          : new Packable(
+              List.of(record),
+              List.of(),
+              from.getAsLong() + young(),
+              from.getAsLong() + params.retention());
     }
 
     private @Nullable Packable ofLease(Write record, OptionalLong horizon) {

@@ -63,7 +63,9 @@ final class Sweep {
       RequestState request = RequestState.decode(id, Objects.requireNonNull(record.value()));
       long kept = request.isBrief() ? c.margins.markRetention() : c.margins.retention();
       // One that is in memory may have a change that is not saved yet.
-      if (request.height() + kept < c.height() && c.requests.table.peek(id) == null) {
+      if (request.height() + kept < c.height()
+          && request.keptFrom(store, c.account).orElse(c.height()) + kept < c.height()
+          && c.requests.table.peek(id) == null) {
         c.outbox.write(new Write(record.key(), null));
       }
     }

@@ -403,9 +403,9 @@ public sealed interface Command {
 
   /**
    * Saves what a name first stood for in a request, such as the contract that a reference meant.
-   * Every reply has that as its subject.
+   * Every reply has that as its subject. It is kept for as long as that request is.
    */
-  record FirstMeaning(Hash meaning, Blob asked) implements Derived {}
+  record FirstMeaning(String requestId, Hash meaning, Blob asked) implements Derived {}
 
   /** A command whose deal, if it makes one, counts against a token's limit. */
   record Limited(Once command, TokenLimit limit) implements Command {}

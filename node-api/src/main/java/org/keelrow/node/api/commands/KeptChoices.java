@@ -24,7 +24,7 @@ public record KeptChoices(Host host, int account, Caller caller) {
   /** Longer than a client's id may be, so that the two never meet. */
   private static final String ID_PREFIX = "choice/".repeat(15);
 
-  private static final long DIGEST = Views.digestOf(keeping(Hash.ZERO));
+  private static final long DIGEST = Views.digestOf(keeping("", Hash.ZERO));
 
   /** Blocks until the values are saved. */
   public Choices keep(Choices asked) {
@@ -33,7 +33,7 @@ public record KeptChoices(Host host, int account, Caller caller) {
     for (Choice choice : asked.getChoicesList()) {
       String id = idOf(requestId, choice);
       if (!choice.getValue().isEmpty()) {
-        given.putIfAbsent(id, keeping(Inputs.hash("value", choice.getValue())));
+        given.putIfAbsent(id, keeping(requestId, Inputs.hash("value", choice.getValue())));
       }
     }
     new Notes(host, account).tryAll(given);
@@ -52,7 +52,7 @@ public record KeptChoices(Host host, int account, Caller caller) {
     return ID_PREFIX + Inputs.hash("name", choice.getName()) + owner + "/" + requestId;
   }
 
-  private static Command.FirstMeaning keeping(Hash value) {
-    return new Command.FirstMeaning(value, Blob.EMPTY);
+  private static Command.FirstMeaning keeping(String requestId, Hash value) {
+    return new Command.FirstMeaning(requestId, value, Blob.EMPTY);
   }
 }

@@ -81,7 +81,9 @@ public final class ContractNames {
       // Bad input must not use up its id.
       var _ = reader.apply(withId(request, now));
     }
-    var first = new Command.FirstMeaning(now, new Blob(nameIn(request).getBytes(UTF_8)));
+    var first =
+        new Command.FirstMeaning(
+            request.getRequestId(), now, new Blob(nameIn(request).getBytes(UTF_8)));
     Hash contract =
         new Notes(host, account).save(ID_PREFIX + request.getRequestId(), first).subject();
     if (contract.isZero()) {

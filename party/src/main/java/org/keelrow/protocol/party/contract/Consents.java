@@ -60,9 +60,6 @@ final class Consents {
       return;
     }
     StepCost cost = StepCost.of(dealOfAsk(c, contract, ask.step()), c.params);
-    if (given.by() == Consent.By.PERSON && step.kind() == Step.Kind.APPLY && !given.restarts()) {
-      return; // It only lets the lease shrink, and releases up to 0.7.0 saved no interest for that.
-    }
     // A person agrees to a price, wherever the index goes afterwards.
     long rise =
         Math.max(0, cost.interest() - given.interest())

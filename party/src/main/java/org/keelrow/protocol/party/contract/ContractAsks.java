@@ -307,7 +307,7 @@ final class ContractAsks {
         contract.wakeBy(c.margins.retry(contract.waits.since(), c.height() + c.margins.window()));
         if (contract.asks.consentTo(StepId.of(step)) == null) {
           Consents.note(c, contract, step, Consent.By.PERSON); // Releases up to 0.6.0 saved none.
-        } else if (step.kind() == Step.Kind.MOVE) {
+        } else {
           endIfDearer(c, contract, ask);
         }
         continue;

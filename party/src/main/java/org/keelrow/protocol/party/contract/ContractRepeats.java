@@ -29,6 +29,12 @@ final class ContractRepeats {
         && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.MARK;
   }
 
+  private static boolean isPayment(ContractContext c, ContractState contract, Step step) {
+    return step.kind() == Step.Kind.APPLY
+        && !c.lacksRules(contract)
+        && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.PAYMENT;
+  }
+
   /**
    * If the command's id is that of a different mark with no record, gives that mark one. The
    * command is then refused like any other that reuses an id. So it does for another step whose
@@ -182,6 +188,10 @@ final class ContractRepeats {
       pushOut(c, contract, contract.recent.all().getFirst());
     }
     boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
+    if (step.by() == contract.side && isPayment(c, contract, step)) {
+      // Releases up to 0.8.0 swept out the record of one that had waited for 90 days.
+      c.requests.track(step.id(), commandOf(contract, step));
+    }
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
     if (step.by() == contract.side
         && !ownMark
@@ -256,8 +266,8 @@ final class ContractRepeats {
     }
   }
 
-  private static Command.Once commandOf(ContractState contract, Step mark) {
-    return new Command.Update(contract.address, mark.operation());
+  private static Command.Once commandOf(ContractState contract, Step step) {
+    return new Command.Update(contract.address, step.operation());
   }
 
   private static void replyLater(

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.core;
 
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -11,6 +12,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 /** What a request id was used for and, once that has ended, its reply. */
 public final class RequestState extends Stored {
@@ -27,6 +29,8 @@ public final class RequestState extends Stored {
   private static final int WHOLE = 1;
   private static final int NUMBER_ONLY = 2;
   private static final int MARK = 3;
+  private static final int IDLE = 4;
+  private static final int MEANING = 5;
 
   final long id;
   public final long command;
@@ -43,10 +47,20 @@ public final class RequestState extends Stored {
   /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
   private boolean brief;
 
+  /**
+   * Since when it has had neither an outcome nor work that could give it one, as after a refusal
+   * that may pass. Null if it may have work, which holds for all that a release up to 0.8.0 saved.
+   */
+  private @Nullable Long idleSince;
+
+  /** The request for which it keeps what a name first meant. */
+  private @Nullable Long serves;
+
   RequestState(long id, long command, long height) {
     this.id = id;
     this.command = command;
     this.height = height;
+    idleSince = height;
   }
 
   RequestState(long id, Command.Once command, long height) {
@@ -62,10 +76,13 @@ public final class RequestState extends Stored {
     RequestState request = new RequestState(id, in.i64(), in.count());
     int kind = in.u8();
     request.brief = kind == MARK;
+    request.idleSince = kind == IDLE ? in.count() : null;
+    request.serves = kind == MEANING ? in.i64() : null;
     request.done =
         switch (kind) {
-          case NOT_DONE -> null;
-          case WHOLE -> new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
+          case NOT_DONE, IDLE -> null;
+          case WHOLE, MEANING ->
+              new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
           case NUMBER_ONLY, MARK -> Reply.Done.with(in.count());
           default -> throw new Malformed("unknown kind of reply");
         };
@@ -103,8 +120,38 @@ public final class RequestState extends Stored {
     return height;
   }
 
+  /** The height from which its retention runs. There is none while its work can still act. */
+  public OptionalLong keptFrom(Store store, int account) {
+    if (isPending()) {
+      return idleSince == null ? OptionalLong.empty() : OptionalLong.of(idleSince);
+    }
+    RequestState served = serves == null ? null : Requests.load(store, account, serves);
+    return served == null
+        ? OptionalLong.of(height)
+        : served.keptFrom(store, account).stream().map(from -> Math.max(from, height)).findAny();
+  }
+
+  void startWork() {
+    if (isPending() && idleSince != null) {
+      idleSince = null;
+      save();
+    }
+  }
+
+  void endWork(long now) {
+    if (isPending() && idleSince == null) {
+      idleSince = now;
+      save();
+    }
+  }
+
+  void serve(long request) {
+    serves = request;
+    save();
+  }
+
   void succeed(Reply.Done reply, long now) {
-    height = isPending() ? now : height;
+    height = done == null ? now : height;
     done = reply;
     save();
   }
@@ -147,8 +194,12 @@ public final class RequestState extends Stored {
   @Override
   public byte[] encode() {
     Out out = Records.begin(null).i64(command).count(height);
-    if (done == null) {
+    if (isPending() && idleSince != null) {
+      out.u8(IDLE).count(idleSince);
+    } else if (done == null) {
       out.u8(NOT_DONE);
+    } else if (serves != null) {
+      out.u8(MEANING).i64(serves).put(done.subject()).count(done.number()).maybe(done.version());
     } else if (done.subject().isZero() && done.version() == null) {
       out.u8(brief ? MARK : NUMBER_ONLY).count(done.number());
     } else {

@@ -90,6 +90,17 @@ public final class Requests {
     return done;
   }
 
+  /** Saves what a name first meant in a request, for as long as that request is kept. */
+  public Reply keepMeaning(long id, Command.FirstMeaning first, long request) {
+    return atOnce(
+        id,
+        first,
+        () -> {
+          tie(id, first).serve(request);
+          return new Reply.Done(first.meaning(), time.height(), null);
+        });
+  }
+
   /** The id's record, which is made if need be. Refuses an id that is another command's. */
   public RequestState tie(long id, Command.Once command) {
     RequestState known = find(id, command);
@@ -243,8 +254,15 @@ public final class Requests {
     }
   }
 
-  /** The contract is that of a mark, and zero for any other request. */
+  /**
+   * Notes that a request has work under way, so its record stays until {@link #resolve}.
+   *
+   * @param marked the contract of a mark, and zero for any other request
+   */
   public void await(long id, Hash marked, long ticket) {
+    if (marked.isZero() && table.get(id) instanceof RequestState request) {
+      request.startWork();
+    }
     List<Long> tickets = waiters.computeIfAbsent(new Awaited(id, marked), _ -> new ArrayList<>(1));
     if (tickets.size() == MOST_WAITERS) {
       outbox.reply(
@@ -263,6 +281,9 @@ public final class Requests {
       remember(id, failed);
       // Only now is it sure that no signature on it can stand.
       uses.fail(id, time.height());
+    }
+    if (!(reply instanceof Reply.Pending) && table.get(id) instanceof RequestState request) {
+      request.endWork(time.height());
     }
     tell(new Awaited(id, Hash.ZERO), reply, alreadySaved);
   }
