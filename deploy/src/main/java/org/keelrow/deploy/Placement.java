@@ -21,6 +21,7 @@ import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
 import org.keelrow.net.KeeperCount;
+import org.keelrow.net.ProcessConfig;
 
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
@@ -412,11 +413,23 @@ public final class Placement {
           "%s has too little memory for %d processes. Add machines, or put more parties in a process."
               .formatted(machine.name(), sharing.size()));
     }
-    int threads = Math.min(machine.cores(), kind == Kind.KEEPER ? KEEPER_THREADS : MOST_THREADS);
     return new Server(
-        name,
-        port(machine, 2 * index),
-        null,
-        kind == Kind.NODE ? Resources.node(threads, heapMb) : Resources.of(threads, heapMb));
+        name, port(machine, 2 * index), null, resources(kind, machine.cores(), heapMb));
+  }
+
+  /** What a process would be given on a machine with so many cores, to run it so on any other. */
+  public static Resources asOnMachine(ProcessConfig.Role role, int cores, int heapMb) {
+    Kind kind =
+        switch (role) {
+          case LEDGER -> Kind.REPLICA;
+          case KEEPER -> Kind.KEEPER;
+          case NODE -> Kind.NODE;
+        };
+    return resources(kind, cores, heapMb).seeing(cores);
+  }
+
+  private static Resources resources(Kind kind, int cores, int heapMb) {
+    int threads = Math.min(cores, kind == Kind.KEEPER ? KEEPER_THREADS : MOST_THREADS);
+    return kind == Kind.NODE ? Resources.node(threads, heapMb) : Resources.of(threads, heapMb);
   }
 }

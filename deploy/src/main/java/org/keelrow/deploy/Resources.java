@@ -64,6 +64,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
+  private static final String CORES = "-XX:ActiveProcessorCount=";
 
   /** Linux gives this process's niceness as the 17th field after its name. */
   private static final boolean NICED =
@@ -117,6 +118,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return with("-Xmn" + Math.min(SPARING_YOUNG_MB, youngMb()) + "m");
   }
 
+  /** The same, with the flags that it would have on a machine with so many cores. */
+  Resources seeing(int cores) {
+    return with(CORES + coresOf(cores));
+  }
+
   List<String> jvmFlags() {
     List<String> all = new ArrayList<>();
     all.add("-Xmx" + heapMb + "m");
@@ -126,7 +132,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
             + "m");
     // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
     int cores = cores();
-    all.add("-XX:ActiveProcessorCount=" + cores);
+    all.add(CORES + cores);
     all.add("-XX:+UseCompactObjectHeaders");
     // ExitOnOutOfMemoryError would exit with 3, which is how a node says that it was fenced.
     all.add("-XX:OnOutOfMemoryError=kill -KILL %p");
@@ -160,7 +166,15 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   }
 
   private int cores() {
-    return Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
+    return flags.reversed().stream()
+        .filter(flag -> flag.matches(CORES + "[1-9]\\d{0,3}"))
+        .map(flag -> Integer.parseInt(flag.substring(CORES.length())))
+        .findFirst()
+        .orElseGet(() -> coresOf(Runtime.getRuntime().availableProcessors()));
+  }
+
+  private int coresOf(int available) {
+    return Math.min(Math.max(2, threads), available);
   }
 
   /** On one core, no heap is worth a concurrent collector. */

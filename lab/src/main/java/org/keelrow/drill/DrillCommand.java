@@ -26,9 +26,11 @@ import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.drill.scenario.ScenarioException;
 import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.net.Address;
+import org.keelrow.net.Causes;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Transport;
+import org.keelrow.rig.CpuQuota;
 import org.keelrow.rig.Progress;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -125,6 +127,9 @@ public final class DrillCommand implements Callable<Integer> {
     require(layOut == null || attach == null, "--lay-out and --attach are separate steps");
     require(work == null, "--work is for a drill on this machine");
     require(
+        scenario.machines().isEmpty(),
+        "On other machines, the hosts file gives the sizes. Remove [[machine]].");
+    require(
         scenario.faults().isEmpty()
             && !scenario.has(Act.Kind.WITHHOLD)
             && scenario.network().roundTripMs() == 0
@@ -201,6 +206,18 @@ public final class DrillCommand implements Callable<Integer> {
   }
 
   private int runHere(Scenario scenario) throws IOException {
+    if (scenario.faults().stream().anyMatch(fault -> fault.cpu() != null)) {
+      try {
+        CpuQuota.check();
+      } catch (UncheckedIOException e) {
+        throw new ParameterException(
+            spec.commandLine(),
+            file
+                + ": a fault with cpu needs the right to make a Linux control group with a CPU quota, which was refused: "
+                + Causes.inWords(e),
+            e);
+      }
+    }
     Path folder =
         work == null ? Files.createTempDirectory("keelrow-drill-") : Files.createDirectories(work);
     CompletableFuture<Boolean> ended = interruptOnShutdown();

@@ -6,9 +6,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Folders;
 
@@ -31,6 +35,14 @@ public final class Member {
     }
   }
 
+  /**
+   * What slows a process. Of several, the lowest counts.
+   *
+   * @param cpu the part of one core that it gets, if that is limited
+   * @param mbitS the rate at which it receives from the ledger, if that is limited
+   */
+  public record Limit(@Nullable Double cpu, @Nullable Double mbitS) {}
+
   /** A thread may be inside a system call when the signal to stop comes. */
   private static final Duration SETTLING = Duration.ofMillis(100);
 
@@ -39,6 +51,8 @@ public final class Member {
   private final List<Hold> holds = new ArrayList<>();
   private Consumer<Set<Hold>> watcher = _ -> {};
   private volatile Child child;
+  private final List<Limit> limits = new ArrayList<>();
+  private @Nullable CpuQuota quota;
 
   Member(Child child, Wires wires) {
     this.name = child.name();
@@ -84,6 +98,7 @@ public final class Member {
     switch (hold) {
       case KILLED -> {
         child.start();
+        applyLimits();
         if (holds.contains(Hold.PAUSED)) {
           child.pause();
         }
@@ -92,6 +107,37 @@ public final class Member {
       case CUT_OFF -> wires.setIsolated(name, false);
       case SITE_CUT_OFF -> wires.setConfined(name, false);
     }
+  }
+
+  /** The limit lasts through restarts, until it is lifted. */
+  public synchronized void slow(Limit limit) {
+    limits.add(limit);
+    applyLimits();
+  }
+
+  public synchronized void lift(Limit limit) {
+    limits.remove(limit);
+    applyLimits();
+  }
+
+  private void applyLimits() {
+    wires.lineOf(name).setRate(lowest(Limit::mbitS));
+    OptionalDouble cpu = lowest(Limit::cpu);
+    if (quota == null && cpu.isPresent()) {
+      quota = new CpuQuota();
+    }
+    if (quota != null) {
+      quota.set(cpu);
+      quota.add(child);
+    }
+  }
+
+  private OptionalDouble lowest(Function<Limit, @Nullable Double> part) {
+    return limits.stream()
+        .map(part)
+        .filter(Objects::nonNull)
+        .mapToDouble(Double::doubleValue)
+        .min();
   }
 
   /** Kills it, and starts it again at once. */
@@ -147,6 +193,11 @@ public final class Member {
   synchronized void discard() {
     child.wipe();
     Folders.delete(savedDisk());
+    limits.clear();
+    if (quota != null) {
+      quota.close();
+      quota = null;
+    }
   }
 
   synchronized void succeedBy(Child successor) {

@@ -14,7 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One direction of a proxied connection. It delays all it reads, and holds it while a gate is shut.
+ * One direction of a proxied connection. It delays all it reads, passes it at the rate of its line,
+ * and holds it while a gate is shut.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes its channel.
 final class Relay extends ChannelInboundHandlerAdapter {
@@ -31,8 +32,15 @@ final class Relay extends ChannelInboundHandlerAdapter {
   private final BooleanSupplier gate;
   private final Queue<Chunk> held = new ArrayDeque<>();
   private int bytesHeld;
+  private final Line line;
 
-  Relay(Channel to, Duration delay, BooleanSupplier gate) {
+  /** How much of the first chunk is on the line, and when that arrives. */
+  private int bytesOnLine;
+
+  private long arrivesAt;
+
+  Relay(Channel to, Duration delay, BooleanSupplier gate, Line line) {
+    this.line = line;
     this.to = to;
     this.delay = delay.toNanos();
     this.gate = gate;
@@ -67,12 +75,22 @@ final class Relay extends ChannelInboundHandlerAdapter {
   /** While anything is held, exactly one call of this is scheduled. */
   private void release(Channel from) {
     while (!held.isEmpty() && untilNext() <= 0) {
-      ByteBuf bytes = held.remove().bytes();
+      ByteBuf bytes = held.element().bytes();
       if (bytes == null) {
+        held.remove();
         to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      } else if (bytesOnLine == 0 && bytes.isReadable()) {
+        bytesOnLine = Math.min(bytes.readableBytes(), line.packetBytes());
+        arrivesAt = line.carry(bytesOnLine);
       } else {
-        bytesHeld -= bytes.readableBytes();
-        to.writeAndFlush(bytes);
+        ByteBuf packet = bytes.readRetainedSlice(bytesOnLine);
+        bytesHeld -= bytesOnLine;
+        bytesOnLine = 0;
+        if (!bytes.isReadable()) {
+          held.remove();
+          bytes.release();
+        }
+        to.writeAndFlush(packet);
       }
     }
     from.config().setAutoRead(bytesHeld <= MOST_BYTES_HELD);
@@ -83,6 +101,7 @@ final class Relay extends ChannelInboundHandlerAdapter {
 
   private long untilNext() {
     boolean blocked = !gate.getAsBoolean() || (to.isActive() && !to.isWritable());
-    return blocked ? POLL_NANOS : held.element().dueNanos() - System.nanoTime();
+    long due = bytesOnLine > 0 ? arrivesAt : held.element().dueNanos();
+    return blocked ? POLL_NANOS : due - System.nanoTime();
   }
 }

@@ -55,6 +55,9 @@ public final class Rig implements AutoCloseable {
     this.wires = wires;
     addresses = new Addresses(ports, wires);
     site = Layout.write(blueprint.apply(addresses), folder);
+    site.homes().stream()
+        .filter(home -> home.config().role() == ProcessConfig.Role.LEDGER)
+        .forEach(home -> wires.noteReplica(home.name()));
     fleet = starter.apply(site);
     for (Child child : fleet.children()) {
       members.put(child.name(), new Member(child, wires));

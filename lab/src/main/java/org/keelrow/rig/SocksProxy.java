@@ -38,8 +38,10 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
   /**
    * @param delay added in each direction
    * @param gate says at any time whether traffic passes
+   * @param out carries what the client sends
+   * @param back carries what it receives
    */
-  record Path(Duration delay, BooleanSupplier gate) {}
+  record Path(Duration delay, BooleanSupplier gate, Line out, Line back) {}
 
   private final Function<Address, Optional<Path>> paths;
 
@@ -115,7 +117,7 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
         .group(client.eventLoop())
         .channel(NioSocketChannel.class)
         .option(ChannelOption.AUTO_READ, false)
-        .handler(new Relay(client, path.delay, path.gate))
+        .handler(new Relay(client, path.delay, path.gate, path.back))
         .connect(destination.resolve())
         .addListener(
             (ChannelFutureListener)
@@ -135,7 +137,7 @@ final class SocksProxy extends SimpleChannelInboundHandler<Socks5Message> {
     }
     client.writeAndFlush(
         new DefaultSocks5CommandResponse(Socks5CommandStatus.SUCCESS, Socks5AddressType.IPv4));
-    client.pipeline().replace(this, "relay", new Relay(far, path.delay, path.gate));
+    client.pipeline().replace(this, "relay", new Relay(far, path.delay, path.gate, path.out));
     client.pipeline().remove(Socks5CommandRequestDecoder.class);
     far.config().setAutoRead(true);
   }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 
 /**
- * The network between the processes. If traffic is to be cut or delayed, each process makes its
- * connections through a proxy of its own, so the rig knows both ends of every one.
+ * The network between the processes. If traffic is to be cut, slowed or delayed, each process makes
+ * its connections through a proxy of its own, so the rig knows both ends of every one.
  */
 public final class Wires implements AutoCloseable {
   private static final int THREADS = 2;
@@ -29,6 +29,8 @@ public final class Wires implements AutoCloseable {
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
   private final Set<String> confined = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> muted = new ConcurrentHashMap<>();
+  private final Set<String> replicas = ConcurrentHashMap.newKeySet();
+  private final Map<String, Line> lines = new ConcurrentHashMap<>();
 
   public Wires(Duration roundTrip, boolean cuts) {
     this(roundTrip, Duration.ZERO, cuts);
@@ -45,6 +47,15 @@ public final class Wires implements AutoCloseable {
 
   void place(String process, int site) {
     sites.put(process, site);
+  }
+
+  void noteReplica(String process) {
+    replicas.add(process);
+  }
+
+  /** It carries all that the process receives from replicas. */
+  Line lineOf(String process) {
+    return lines.computeIfAbsent(process, _ -> new Line());
   }
 
   int siteOf(String process) {
@@ -85,17 +96,20 @@ public final class Wires implements AutoCloseable {
 
   /** Only the network's own processes can be reached. */
   private Optional<SocksProxy.Path> path(String from, Address destination) {
-    return Optional.ofNullable(listeners.get(destination))
-        .map(
-            to ->
-                siteOf(from) == siteOf(to)
-                    ? new SocksProxy.Path(oneWay, () -> passes(from, to))
-                    : new SocksProxy.Path(
-                        oneWayBetweenSites,
-                        () ->
-                            passes(from, to)
-                                && !confined.contains(from)
-                                && !confined.contains(to)));
+    return Optional.ofNullable(listeners.get(destination)).map(to -> path(from, to));
+  }
+
+  private SocksProxy.Path path(String from, String to) {
+    boolean near = siteOf(from) == siteOf(to);
+    return new SocksProxy.Path(
+        near ? oneWay : oneWayBetweenSites,
+        () -> passes(from, to) && (near || !(confined.contains(from) || confined.contains(to))),
+        line(from, to),
+        line(to, from));
+  }
+
+  private Line line(String sender, String receiver) {
+    return replicas.contains(sender) ? lineOf(receiver) : new Line();
   }
 
   private boolean passes(String from, String to) {

@@ -11,6 +11,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.OptionalDouble;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.net.Address;
@@ -86,6 +88,27 @@ class WiresTest {
         assertThatThrownBy(() -> otherSite.getInputStream().read())
             .isInstanceOf(SocketTimeoutException.class);
       }
+    }
+  }
+
+  @Test
+  void aSlowLineCarriesWhatReplicasSendAtItsRateOverAllConnections() throws IOException {
+    wires.proxyFor("far", far);
+    wires.noteReplica("far");
+    wires.lineOf("near").setRate(OptionalDouble.of(0.4));
+    byte[] sent = new byte[25_000];
+    new Random(1).nextBytes(sent);
+    try (Socket first = connect();
+        Socket firstFar = listener.accept();
+        Socket second = connect();
+        Socket secondFar = listener.accept()) {
+      long started = System.nanoTime();
+      firstFar.getOutputStream().write(sent);
+      secondFar.getOutputStream().write(sent);
+      assertThat(first.getInputStream().readNBytes(sent.length)).isEqualTo(sent);
+      assertThat(second.getInputStream().readNBytes(sent.length)).isEqualTo(sent);
+      assertThat(Duration.ofNanos(System.nanoTime() - started))
+          .isGreaterThan(Duration.ofSeconds(1));
     }
   }
 

@@ -58,6 +58,39 @@ class DrillTest {
   }
 
   @Test
+  void aTraderOnASmallMachineOfItsOwnIsSlowedAndCountsAsHit() throws IOException {
+    Path scenario =
+        Files.writeString(
+            folder.resolve("slow.toml"),
+            """
+            ledger = { block_ms = 500 }
+            network = { hubs = 2, traders = 4, hubs_per_path = [2] }
+            book = { contracts = 40 }
+            phase = [{ seconds = 5, updates_per_s = 40, update_skew = 0 }]
+            machine = [{ target = "trader:0", cores = 1, heap_mb = 300 }]
+            fault = [
+              { at_s = 0, do = "slow", target = "trader:0", mbit_s = 2 },
+              { at_s = 1, do = "slow", target = "keeper:all", mbit_s = 1, for_s = 2 },
+            ]
+            """);
+    Path file = folder.resolve("report.json");
+    Path work = folder.resolve("work");
+    int code = drill("" + scenario, "--cores", "2", "--report", "" + file, "--work", "" + work);
+
+    assertThat(code).as("%s", output).isZero();
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/faults/0/processes/0").asText()).isEqualTo("trader-0");
+    assertThat(report.at("/faults/1/processes")).hasSize(4);
+    assertThat(work.resolve("trader-0/jvm.toml"))
+        .content()
+        .contains("heapMb = 300", "ActiveProcessorCount=1");
+    assertThat(report.at("/phases/0/update/late").asInt(-1)).isZero();
+    assertThat(report.at("/phases/0/untouched_update/offered").asInt())
+        .isPositive()
+        .isLessThan(report.at("/phases/0/update/offered").asInt());
+  }
+
+  @Test
   void aSilentHubIsLeftAndItsPotsAreAuditedUntilTheLastIsJudged() throws IOException {
     Path scenario =
         Files.writeString(

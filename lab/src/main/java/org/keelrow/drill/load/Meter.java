@@ -22,6 +22,7 @@ final class Meter implements Writable {
   private final Map<String, Integer> failures = new TreeMap<>();
   private long offered;
   private long skipped;
+  private long refusedInTime;
 
   /** Until it is confirmed it counts as failed, so a request that is lost is never left out. */
   void offer() {
@@ -42,6 +43,7 @@ final class Meter implements Writable {
   void record(Result result, long latency) {
     if (!Requests.isDone(result)) {
       failures.merge(Requests.failureOf(result), 1, Integer::sum);
+      refusedInTime += latency > Driver.PATIENCE.toNanos() ? 0 : 1;
     } else if (latency > Driver.PATIENCE.toNanos()) {
       failures.merge("LATE", 1, Integer::sum);
     } else {
@@ -52,6 +54,7 @@ final class Meter implements Writable {
   void report(ObjectNode entry, double seconds) {
     long confirmed = micros.getTotalCount();
     entry.put("offered", offered).put("confirmed", confirmed).put("failed", offered - confirmed);
+    entry.put("late", offered - confirmed - refusedInTime);
     entry.put("per_s", Math.round(confirmed / seconds * 10) / 10.0);
     entry
         .put("p50_ms", millisAt(50))
@@ -68,7 +71,10 @@ final class Meter implements Writable {
   public void write(Out out) {
     ByteBuffer times = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
     int length = micros.encodeIntoByteBuffer(times);
-    out.count(offered).count(skipped).bytes(Arrays.copyOf(times.array(), length));
+    out.count(offered)
+        .count(skipped)
+        .count(refusedInTime)
+        .bytes(Arrays.copyOf(times.array(), length));
     out.count(failures.size());
     failures.forEach((code, count) -> out.text(code).count(count));
   }
@@ -77,6 +83,7 @@ final class Meter implements Writable {
   void merge(In in) {
     offered += in.count();
     skipped += in.count();
+    refusedInTime += in.count();
     micros.add(
         Histogram.decodeFromByteBuffer(ByteBuffer.wrap(in.bytes(Connection.MAX_FRAME_BYTES)), 0));
     for (long left = in.count(); left > 0; left--) {

@@ -1,19 +1,26 @@
 package org.keelrow.drill.local;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Standbys;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.market.SitePlan;
 import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.drill.scenario.Target;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.rig.Addresses;
 
 /** Describes a scenario's network for {@link Layout}. */
 final class Blueprints {
+  private static final String KEEPER = "keeper-";
+
   private final Market market;
   private final Hosting hosting;
   private final Addresses addresses;
@@ -31,7 +38,7 @@ final class Blueprints {
   }
 
   static String keeper(int number) {
-    return "keeper-" + number;
+    return KEEPER + number;
   }
 
   Blueprint build() {
@@ -39,19 +46,65 @@ final class Blueprints {
     return new Founders(market, hosting.hosts())
         .on(
             IntStream.range(0, scenario.replicas())
-                .mapToObj(i -> server(replica(i), hosting.replica()))
+                .mapToObj(i -> server(replica(i), replica(i), hosting.replica()))
                 .toList(),
             IntStream.range(0, scenario.network().keepers())
                 .mapToObj(
                     i ->
-                        addresses.server(
-                            keeper(i), hosting.keeper(), sites == null ? 0 : sites.siteOfKeeper(i)))
+                        server(
+                            keeper(i),
+                            keeper(i),
+                            hosting.keeper(),
+                            sites == null ? 0 : sites.siteOfKeeper(i)))
                 .toList(),
             IntStream.range(0, hosting.nodes().size()).mapToObj(this::node).toList());
   }
 
-  private Blueprint.Server server(String name, Resources resources) {
-    return addresses.server(name, resources, sites == null ? 0 : sites.siteOf(name));
+  private Blueprint.Server server(String name, String copyOf, Resources usual) {
+    return server(name, copyOf, usual, sites == null ? 0 : sites.siteOf(name));
+  }
+
+  /** Where several of the scenario's machines name a process, the later keys count. */
+  private Blueprint.Server server(String name, String copyOf, Resources usual, int site) {
+    Integer cores = null;
+    Integer heapMb = null;
+    for (Scenario.Size machine : market.scenario().machines()) {
+      if (names(machine.target(), copyOf, site)) {
+        cores = machine.cores() != null ? machine.cores() : cores;
+        heapMb = machine.heapMb() != null ? machine.heapMb() : heapMb;
+      }
+    }
+    Resources resources =
+        cores == null && heapMb == null
+            ? usual
+            : Placement.asOnMachine(
+                roleOf(copyOf),
+                requireNonNullElse(cores, Math.max(2, usual.threads())),
+                requireNonNullElse(heapMb, usual.heapMb()));
+    return addresses.server(name, resources, site);
+  }
+
+  private Role roleOf(String process) {
+    if (hosting.nodes().contains(process)) {
+      return Role.NODE;
+    }
+    return process.startsWith(KEEPER) ? Role.KEEPER : Role.LEDGER;
+  }
+
+  private boolean names(Target target, String process, int site) {
+    int number = target.number();
+    return switch (target.kind()) {
+      case HUB -> process.equals(hosting.hosts().get(number));
+      case TRADER -> process.equals(hosting.hosts().get(market.roster().trader(number)));
+      case KEEPER -> process.equals(keeper(number));
+      case LEDGER -> process.equals(replica(number));
+      case SITE -> site == number;
+      case TRADER_ALL -> Hosting.hasTraders(process);
+      case KEEPER_ALL -> roleOf(process) == Role.KEEPER;
+      case LEDGER_ALL -> roleOf(process) == Role.LEDGER;
+      case ALL -> true;
+      case LEDGER_LEADER, ANY -> throw new IllegalArgumentException(target + " has no machine");
+    };
   }
 
   private List<Integer> keepersOf(int node) {
@@ -67,13 +120,13 @@ final class Blueprints {
     Scenario.Parties network = market.scenario().network();
     String name = hosting.nodes().get(number);
     return new Blueprint.Node(
-        server(name, hosting.node(name)),
+        server(name, name, hosting.node(name)),
         addresses.next(),
         keepersOf(number).stream().map(Blueprints::keeper).toList(),
         Founders.policy(market),
         network.standbyHubs().stream().map(hosting.hosts()::get).anyMatch(name::equals)
             ? new Blueprint.Standby(
-                server(Standbys.nameFor(name), hosting.node(name)), addresses.next())
+                server(Standbys.nameFor(name), name, hosting.node(name)), addresses.next())
             : null);
   }
 }

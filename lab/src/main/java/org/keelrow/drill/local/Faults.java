@@ -20,6 +20,7 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.TextFiles;
 import org.keelrow.drill.run.DrillException;
 import org.keelrow.drill.run.Hooks;
+import org.keelrow.drill.run.NodeApi;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
@@ -134,14 +135,16 @@ public final class Faults implements Hooks {
     tally.hit.addAll(names);
     run.log(fault.kind() + " " + String.join(", ", names));
     AtomicBoolean recovered = new AtomicBoolean();
-    run.scenario()
-        .network()
-        .standbyHubs()
-        .forEach(hub -> timeTakeover(hub, victims, recovered, tally));
+    if (fault.stops()) {
+      run.scenario()
+          .network()
+          .standbyHubs()
+          .forEach(hub -> timeTakeover(hub, victims, recovered, tally));
+    }
     atOnce(victims, victim -> begin(victim, fault));
     Threads.sleepUntil(run.nanosAt(until));
     long ended = System.nanoTime();
-    holdOf(fault).ifPresent(hold -> atOnce(victims, victim -> victim.release(hold)));
+    atOnce(victims, victim -> end(victim, fault));
     recoveries.add(
         run.threads()
             .start(
@@ -182,12 +185,30 @@ public final class Faults implements Hooks {
   private void begin(Member victim, Fault fault) {
     switch (fault.kind()) {
       case WIPE -> victim.wipe();
+      case SLOW -> {
+        run.nodes().stream()
+            .filter(node -> node.name().equals(victim.name()))
+            .forEach(NodeApi::noteSlowed);
+        victim.slow(limitOf(fault));
+      }
       case ROLLBACK -> victim.rollBack();
       case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault).orElseThrow());
       // An operator who is refused tries again, and that time counts.
       case SWITCHOVER ->
           Threads.await(run.patience(), () -> pairOf(fault.target().number()).switchOver(victim));
     }
+  }
+
+  private static void end(Member victim, Fault fault) {
+    if (fault.stops()) {
+      holdOf(fault).ifPresent(victim::release);
+    } else {
+      victim.lift(limitOf(fault));
+    }
+  }
+
+  private static Member.Limit limitOf(Fault fault) {
+    return new Member.Limit(fault.cpu(), fault.mbitS());
   }
 
   private static Optional<Member.Hold> holdOf(Fault fault) {
@@ -199,7 +220,7 @@ public final class Faults implements Hooks {
               fault.target().kind() == Target.Kind.SITE
                   ? Member.Hold.SITE_CUT_OFF
                   : Member.Hold.CUT_OFF);
-      case SWITCHOVER -> Optional.empty();
+      case SLOW, SWITCHOVER -> Optional.empty();
     };
   }
 
@@ -238,7 +259,7 @@ public final class Faults implements Hooks {
         yield List.of(candidates.get(leader().orElse(0)));
       }
       case HUB -> candidates.size() == 1 ? candidates : List.of(serving(pairOf(target.number())));
-      case TRADER, TRADER_ALL, KEEPER, LEDGER, LEDGER_ALL, SITE, ALL -> candidates;
+      case TRADER, TRADER_ALL, KEEPER, KEEPER_ALL, LEDGER, LEDGER_ALL, SITE, ALL -> candidates;
     };
   }
 
@@ -255,6 +276,10 @@ public final class Faults implements Hooks {
               .map(network.rig()::member)
               .toList();
       case KEEPER -> List.of(network.rig().member(Blueprints.keeper(number)));
+      case KEEPER_ALL ->
+          IntStream.range(0, run.scenario().network().keepers())
+              .mapToObj(i -> network.rig().member(Blueprints.keeper(i)))
+              .toList();
       case LEDGER -> List.of(network.rig().member(Blueprints.replica(number)));
       case LEDGER_LEADER, LEDGER_ALL ->
           replicas().mapToObj(i -> network.rig().member(Blueprints.replica(i))).toList();

@@ -15,10 +15,10 @@ import org.keelrow.drill.market.SitePlan;
 import org.keelrow.drill.scenario.Scenario;
 
 /**
- * Which process hosts which party, and what each process may use. A hub that a fault or an act
- * names has a process to itself, and the other hubs are spread by load. Traders are dealt out over
- * an even number of processes, which keeps the two ends of every contract apart. With several
- * sites, a {@link SitePlan} says who hosts whom.
+ * Which process hosts which party, and what each process may use. A hub that the scenario names has
+ * a process to itself, and so has a trader with a machine of its own. The other hubs are spread by
+ * load. The other traders are dealt out over an even number of processes, which keeps the two ends
+ * of every contract apart. With several sites, a {@link SitePlan} says who hosts whom.
  */
 final class Hosting {
   // Each process pays for its own group commits, connections and compiling, so few are cheaper.
@@ -41,8 +41,6 @@ final class Hosting {
   private static final int LEASES_AN_EXIT_MB = 350;
 
   private static final int MOST_EXIT_MB = 600;
-
-  private static final String TRADERS = "traders-";
 
   private final Market market;
   private final int cores;
@@ -80,6 +78,10 @@ final class Hosting {
     return hosts;
   }
 
+  static boolean hasTraders(String process) {
+    return process.startsWith("trader");
+  }
+
   Resources replica() {
     // A replica keeps every lease that is handed off, and one hub may have most of them.
     return resources(Math.min(cores, 8), 512 + Math.min(2560, market.deals().size() / 150))
@@ -93,7 +95,7 @@ final class Hosting {
   Resources node(String name) {
     long held = contracts.getOrDefault(name, 0L);
     // The traders do nearly all of an update's work, however few processes they have.
-    int sharers = name.startsWith(TRADERS) ? traderProcesses() : MOST_TRADER_PROCESSES;
+    int sharers = hasTraders(name) ? traderProcesses() : MOST_TRADER_PROCESSES;
     int most = Math.max(cores / 4, (cores - SPARE_CORES) / sharers);
     int threads = Math.clamp(Math.min(most, (int) (2 * size / sharers)), 1, 8);
     if (threads == 1) {
@@ -101,7 +103,7 @@ final class Hosting {
     }
     int baseMb = 1280 + (int) Math.min(MOST_EXIT_MB, held / LEASES_AN_EXIT_MB);
     // An update waits for its two traders and their keepers, and for no hub.
-    return name.startsWith(TRADERS)
+    return hasTraders(name)
         ? Resources.busyNode(threads, baseMb + (int) (held / 800))
         : Resources.busyNode(threads, baseMb + (int) (held / 3000)).givingWay();
   }
@@ -139,15 +141,25 @@ final class Hosting {
   private int traderProcesses() {
     if (sites != null) {
       return sites.traderProcesses();
+    } else if (!market.scenario().tradersApart().isEmpty()) {
+      return 2;
     }
     return 2 * Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
   }
 
   private void placeTraders() {
+    Set<Integer> apart = market.scenario().tradersApart();
+    String lastShared = null;
     for (int trader = 0; trader < market.roster().traders(); trader++) {
-      host(sites != null ? sites.hostOfTrader(trader) : TRADERS + trader % traderProcesses());
+      if (apart.contains(trader)) {
+        host("trader-" + trader);
+      } else {
+        lastShared =
+            sites != null ? sites.hostOfTrader(trader) : "traders-" + trader % traderProcesses();
+        host(lastShared);
+      }
     }
-    hosts.add(hosts.getLast());
+    hosts.add(lastShared != null ? lastShared : hosts.getLast());
   }
 
   private void host(String process) {

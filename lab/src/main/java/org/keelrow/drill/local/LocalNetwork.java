@@ -65,7 +65,9 @@ public final class LocalNetwork implements Testbed {
     return new Wires(
         Duration.ofNanos(Math.round(scenario.network().roundTripMs() * 1e6)),
         Duration.ofNanos(Math.round(scenario.network().siteRoundTripMs() * 1e6)),
-        scenario.has(Fault.Kind.ISOLATE) || scenario.has(Act.Kind.WITHHOLD));
+        scenario.has(Fault.Kind.ISOLATE)
+            || scenario.has(Act.Kind.WITHHOLD)
+            || scenario.faults().stream().anyMatch(fault -> fault.mbitS() != null));
   }
 
   private NodeApi connect(String node) {

@@ -123,7 +123,7 @@ public final class Market {
   private Set<Integer> lostHubs() {
     return Stream.concat(
             scenario.faults().stream()
-                .filter(fault -> fault.forS() == null)
+                .filter(fault -> fault.stops() && fault.forS() == null)
                 .flatMap(fault -> hubsOf(fault.target())),
             scenario.acts().stream()
                 .filter(act -> act.kind() == Act.Kind.DISPUTE_ALL)

@@ -3,6 +3,8 @@ package org.keelrow.drill.market;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Placement;
@@ -19,6 +21,7 @@ public final class SitePlan {
 
   private final Scenario scenario;
   private final int sites;
+  private final Set<Integer> apart;
   private final List<Machine> working;
   private final Placement placement;
 
@@ -26,6 +29,7 @@ public final class SitePlan {
     this.scenario = scenario;
     Scenario.Parties network = scenario.network();
     sites = network.sites();
+    apart = scenario.tradersApart();
     List<Machine> machines = new ArrayList<>();
     while (machines.size() < network.keepers() || workingOf(machines).size() < network.keepers()) {
       int i = machines.size();
@@ -38,8 +42,9 @@ public final class SitePlan {
         IntStream.range(0, traderProcesses())
             .boxed()
             .sorted(Comparator.comparing(trader -> trader % 2))
-            .map(this::hostOfTrader)
-            .toList();
+            .map(this::sharedHost)
+            .collect(Collectors.toCollection(ArrayList::new));
+    apart.forEach(trader -> traderNodes.add(hostOfTrader(trader)));
     placement =
         new Placement(
             machines,
@@ -55,6 +60,10 @@ public final class SitePlan {
   }
 
   public String hostOfTrader(int trader) {
+    return apart.contains(trader) ? "trader-" + trader : sharedHost(trader);
+  }
+
+  private String sharedHost(int trader) {
     return "traders-" + trader % traderProcesses();
   }
 

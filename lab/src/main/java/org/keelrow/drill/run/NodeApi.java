@@ -62,6 +62,11 @@ public final class NodeApi {
     return cutOff;
   }
 
+  /** A fault has slowed it. It is not down for that, so every promise still holds. */
+  public void noteSlowed() {
+    hit = true;
+  }
+
   /** Told by whoever applies the faults. */
   public void setFaults(boolean down, boolean cutOff) {
     if (down) {

@@ -181,7 +181,8 @@ final class Pipe {
       throw new DrillException(
           node.name() + " answered a request that it was not asked: " + result);
     }
-    if (result.getOutcome() == Result.Outcome.PENDING || Errors.isTransient(result.getCode())) {
+    if (!ticket.isEndedBy(result)) {
+      ticket.inDoubt = true;
       ticket.repeatAt = now + (FIRST_PAUSE << Math.min(ticket.repeats++, MOST_DOUBLINGS));
       pausing.add(ticket);
     } else {
@@ -194,6 +195,7 @@ final class Pipe {
     outstanding.values().stream()
         .sorted(Comparator.comparingLong(ticket -> -ticket.call.request().getTag()))
         .forEach(waiting::addFirst);
+    outstanding.values().forEach(ticket -> ticket.inDoubt = true);
     outstanding.clear();
   }
 }

@@ -2,6 +2,7 @@ package org.keelrow.drill.run;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -15,6 +16,10 @@ final class Ticket {
   final boolean perishable;
 
   boolean sent;
+
+  /** Whether an earlier try may have been taken. */
+  boolean inDoubt;
+
   int repeats;
   long repeatAt;
 
@@ -26,6 +31,16 @@ final class Ticket {
 
   boolean hasPerished(long now) {
     return perishable && !sent && now - call.dueNanos() > Driver.PATIENCE.toNanos();
+  }
+
+  /**
+   * A mark that is refused as too much is not offered again, if the refusal shows that it never
+   * acted. Other requests also get that code while their contract is merely busy.
+   */
+  boolean isEndedBy(Result result) {
+    return result.getCode() == ErrorCode.OVERLOADED
+        ? perishable && !inDoubt && call.request().getUpdate().getOperation().hasMark()
+        : result.getOutcome() != Result.Outcome.PENDING && !Errors.isTransient(result.getCode());
   }
 
   /** A repeat gives its age, which is no more than the time since it was due. */

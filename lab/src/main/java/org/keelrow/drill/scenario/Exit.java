@@ -80,6 +80,8 @@ public record Exit(
   }
 
   private static Stream<Fault> onHubs(Scenario scenario) {
-    return scenario.faults().stream().filter(fault -> fault.target().kind() == Target.Kind.HUB);
+    return scenario.faults().stream()
+        .filter(Fault::stops)
+        .filter(fault -> fault.target().kind() == Target.Kind.HUB);
   }
 }

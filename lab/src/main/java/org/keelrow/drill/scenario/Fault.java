@@ -8,9 +8,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forS absent if it lasts until the last phase ends
  * @param everyS present if it repeats until the last phase ends
+ * @param cpu for SLOW, the part of one core that is left to each process, if that is limited
+ * @param mbitS for SLOW, the rate of each process's line from the ledger, if that is limited
  */
 public record Fault(
-    double atS, Kind kind, Target target, @Nullable Double forS, @Nullable Double everyS) {
+    double atS,
+    Kind kind,
+    Target target,
+    @Nullable Double forS,
+    @Nullable Double everyS,
+    @Nullable Double cpu,
+    @Nullable Double mbitS) {
+  /** Whether it keeps its processes from serving. */
+  public boolean stops() {
+    return kind != Kind.SLOW;
+  }
 
   /** In the file, the same names in lower case. */
   public enum Kind {
@@ -19,6 +31,7 @@ public record Fault(
     ISOLATE,
     WIPE,
     ROLLBACK,
+    SLOW,
     /** The operator moves a hub to its standby. */
     SWITCHOVER;
 

@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
@@ -28,6 +30,7 @@ public record Scenario(
     Parties network,
     Book book,
     List<Phase> phases,
+    List<Size> machines,
     List<Fault> faults,
     List<Act> acts) {
 
@@ -51,6 +54,11 @@ public record Scenario(
       Set<Integer> standbyHubs,
       int sites,
       double siteRoundTripMs) {}
+
+  /**
+   * One of the file's {@code [[machine]]} tables. What it leaves out is as the drill would choose.
+   */
+  public record Size(Target target, @Nullable Integer cores, @Nullable Integer heapMb) {}
 
   /** The contracts that are opened before time 0. */
   public record Book(
@@ -108,16 +116,25 @@ public record Scenario(
   }
 
   /**
-   * The hubs that have a standby, or that a fault or an act names. Each has a process of its own.
+   * The hubs that have a standby, or that a machine, a fault or an act names. Each has a process of
+   * its own.
    */
   public Set<Integer> namedHubs() {
     Set<Integer> named = new TreeSet<>(network.standbyHubs());
-    faults.stream()
-        .map(Fault::target)
+    Stream.concat(faults.stream().map(Fault::target), machines.stream().map(Size::target))
         .filter(target -> target.kind() == Target.Kind.HUB)
         .forEach(target -> named.add(target.number()));
     acts.stream().map(Act::hub).filter(Objects::nonNull).forEach(named::add);
     return named;
+  }
+
+  /** The traders that a machine names. Each has a process of its own. */
+  public Set<Integer> tradersApart() {
+    return machines.stream()
+        .map(Size::target)
+        .filter(target -> target.kind() == Target.Kind.TRADER)
+        .map(Target::number)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Random numbers that depend only on the seed and on what they are for. */

@@ -11,6 +11,7 @@ import org.keelrow.drill.scenario.Scenario.Parties;
 import org.keelrow.drill.scenario.Scenario.Phase;
 import org.keelrow.drill.scenario.Scenario.Range;
 import org.keelrow.drill.scenario.Scenario.SharedDeadline;
+import org.keelrow.drill.scenario.Scenario.Size;
 import org.keelrow.drill.scenario.Scenario.ThroughHub;
 import org.keelrow.net.KeeperCount;
 import org.keelrow.protocol.chain.Params;
@@ -48,7 +49,8 @@ public final class ScenarioFile {
   private ScenarioFile(String text, double scale) {
     this.file =
         Section.parse(text)
-            .allowing("name seed cash_out until_judged ledger network book phase fault act");
+            .allowing(
+                "name seed cash_out until_judged ledger network book phase machine fault act");
     this.scale = scale;
     this.ledger =
         file.section("ledger")
@@ -92,6 +94,7 @@ public final class ScenarioFile {
     Book book = book(params, Collections.max(hubsPerPath));
     List<Phase> phases = phases(book);
     double end = phases.stream().mapToDouble(Phase::seconds).sum();
+    List<Size> machines = file.sections("machine").stream().map(this::machine).toList();
     List<Fault> faults = file.sections("fault").stream().map(fault -> fault(fault, end)).toList();
     List<Act> acts = file.sections("act").stream().map(act -> act(act, end)).toList();
     return new Scenario(
@@ -105,6 +108,7 @@ public final class ScenarioFile {
         parties(hubsPerPath),
         book,
         phases,
+        machines,
         faults,
         acts);
   }
@@ -249,9 +253,27 @@ public final class ScenarioFile {
     return phases;
   }
 
+  private Size machine(Section entry) {
+    Target target = target(entry.allowing("target cores heap_mb"));
+    entry.require(
+        target.kind() != Target.Kind.ANY && target.kind() != Target.Kind.LEDGER_LEADER,
+        "target",
+        "cannot be " + target + " for a machine, which is given out before anything runs");
+    return new Size(
+        target,
+        entry.has("cores") ? entry.count("cores", 1, 1024) : null,
+        entry.has("heap_mb") ? entry.count("heap_mb", 32, 1 << 20) : null);
+  }
+
   private Fault fault(Section entry, double end) {
-    entry.allowing("at_s do target for_s every_s");
+    entry.allowing("at_s do target for_s every_s cpu mbit_s");
     Fault.Kind kind = entry.choice("do", Fault.Kind.values());
+    if (kind == Fault.Kind.SLOW) {
+      entry.require(
+          entry.has("cpu") || entry.has("mbit_s"), "do", "is slow, which needs cpu or mbit_s");
+    } else {
+      entry.allowing("at_s do target for_s every_s");
+    }
     Target target = target(entry);
     entry.require(
         !kind.losesData() || !hitsEveryReplica(target),
@@ -267,7 +289,14 @@ public final class ScenarioFile {
       entry.require(lasts == null, "for_s", "has no meaning for a switchover");
       lasts = 0.0;
     }
-    return new Fault(moment(entry, end), kind, target, lasts, every);
+    return new Fault(
+        moment(entry, end),
+        kind,
+        target,
+        lasts,
+        every,
+        entry.has("cpu") ? entry.number("cpu", 0.01, 1) : null,
+        entry.has("mbit_s") ? entry.number("mbit_s", 0.001, 100_000) : null);
   }
 
   private boolean hitsEveryReplica(Target target) {
@@ -278,7 +307,7 @@ public final class ScenarioFile {
 
   private Target target(Section entry) {
     String forms =
-        "hub:N, trader:N, trader:all, keeper:N, ledger:N, ledger:leader, ledger:all, site:N, any or all";
+        "hub:N, trader:N, trader:all, keeper:N, keeper:all, ledger:N, ledger:leader, ledger:all, site:N, any or all";
     Target target =
         Target.parse(entry.text("target"))
             .orElseThrow(() -> entry.refusal("target", "must be " + forms));
@@ -289,7 +318,7 @@ public final class ScenarioFile {
           case KEEPER -> keepers;
           case LEDGER -> replicas;
           case SITE -> sites;
-          case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> 1;
+          case TRADER_ALL, KEEPER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> 1;
         };
     entry.require(
         target.number() < there,

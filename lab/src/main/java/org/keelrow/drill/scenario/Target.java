@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Whose process a fault hits.
+ * Whose process a fault hits, or a machine runs.
  *
  * @param number which hub, trader, keeper, replica or site; 0 for the other kinds
  */
@@ -23,6 +23,7 @@ public record Target(Kind kind, int number) {
     LEDGER,
     SITE,
     TRADER_ALL,
+    KEEPER_ALL,
     LEDGER_LEADER,
     LEDGER_ALL,
     ANY,
@@ -46,7 +47,7 @@ public record Target(Kind kind, int number) {
     String word = kind.name().toLowerCase(Locale.ROOT).replace('_', ':');
     return switch (kind) {
       case HUB, TRADER, KEEPER, LEDGER, SITE -> word + ":" + number;
-      case TRADER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
+      case TRADER_ALL, KEEPER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
     };
   }
 }

@@ -55,6 +55,10 @@ class ScenarioFileTest {
           [[phase]];[[fault]];at_s = 1;do = "kill";target = "hub"  | line 5: target must be hub:N
           [[phase]];[[fault]];do = "kill";target = "keeper:4"      | line 4: target does not exist
           [[phase]];[[fault]];at_s = 60;do = "kill";target = "any" | line 3: at_s must be before
+          [[phase]];[[fault]];at_s = 1;do = "slow";target = "all"  | line 4: do is slow, which needs cpu
+          [[phase]];[[fault]];do = "kill";cpu = 0.5                | line 4: cpu is not a key here
+          [[machine]];target = "ledger:leader"                     | line 2: target cannot be ledger:leader
+          [[machine]];target = "keeper:all";cores = 0              | line 3: cores must be from 1
           [[phase]];;[[act]];at_s = 1;do = "dispute_all"           | line 3: hub is missing
           [[phase]];[[act]];at_s = 1;do = "dance"                  | line 4: do must be one of
           """)
