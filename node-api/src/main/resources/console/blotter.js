@@ -13,6 +13,7 @@ import { badge, link, note, paged, table, warning } from './widgets.js';
 const MAX_BYTES = 6_000_000;
 const IMPORT_LIMIT_MS = 30 * 60_000;
 const LINES_SHOWN = 20;
+const listed = (text) => text.split(',').map((one) => one.trim()).filter(Boolean);
 const MARKS = { 'as the file shows': undefined, point: 'POINT', comma: 'COMMA' };
 
 const describe = (row) =>
@@ -74,6 +75,8 @@ async function importFile(party) {
       lifetime_ms: read('lifetime') ? read('lifetime', readSpan) : 0,
       decimal_mark: MARKS[read('mark')],
       accept_lines: read('accept') ? read('accept', readLines) : [],
+      accept_columns: listed(read('columns')),
+      accept_words: listed(read('words')),
       dry_run,
     }, IMPORT_LIMIT_MS);
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
@@ -96,6 +99,8 @@ async function importFile(party) {
       { name: 'lifetime', label: 'Rows expire in', hint: '24h; give it to renew earlier rows', optional: true },
       { name: 'mark', label: 'Decimal mark', options: Object.keys(MARKS) },
       { name: 'accept', label: 'Accept lines', hint: 'as --accept-line, such as 1, 14', optional: true },
+      { name: 'columns', label: 'Accept columns', hint: 'as --accept-column, such as notes, budget', optional: true },
+      { name: 'words', label: 'Accept words', hint: 'as --accept-word, such as status=signed', optional: true },
       { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
     ],
     steps: { 'Dry run': send(true), Import: send(false) },

@@ -1,8 +1,10 @@
 package org.keelrow.cli;
 
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -54,6 +56,7 @@ final class Converters {
             choice(
                 new Forward.Unit[] {Forward.Unit.DAY, Forward.Unit.TONNE, Forward.Unit.CONTAINER}))
         .registerConverter(Numbers.Mark.class, choice(Numbers.Mark.values()))
+        .registerConverter(ZoneId.class, Converters::zone)
         .registerConverter(Dates.Order.class, choice(Dates.Order.values()))
         .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
         .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
@@ -94,5 +97,13 @@ final class Converters {
       }
       return constant;
     };
+  }
+
+  private static ZoneId zone(String text) {
+    try {
+      return ZoneId.of(text);
+    } catch (DateTimeException noSuchZone) {
+      throw new TypeConversionException("'" + text + "' is not a zone such as Europe/London");
+    }
   }
 }

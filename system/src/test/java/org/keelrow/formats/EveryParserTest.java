@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -232,7 +233,7 @@ class EveryParserTest {
     List<String> columns = List.of("date", "month", "lots", "unit", "price");
     var layout = new Layout(Layout.Kind.TRADES, columns, List.of(), List.of("lots", "price"));
     for (Row row : Sheet.read(file, layout, Notation.UNSTATED)) {
-      row.date("date");
+      row.date("date", LocalDate.of(2027, 1, 9));
       row.read("month", Period::read);
       Lots.of(row.read("lots", row::size), Forward.Unit.DAY);
       row.read("unit", Units::read);

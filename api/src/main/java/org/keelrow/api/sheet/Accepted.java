@@ -3,13 +3,14 @@ package org.keelrow.api.sheet;
 import java.util.Set;
 
 /**
- * The text in a file that its owner has read and found harmless, so that it raises no doubt. It
- * does not change what a status, a currency or another known column says.
+ * The text in a file that its owner has read and found harmless. It does not change what a known
+ * word says in a known column, such as a status or a currency.
  *
  * @param lines a row's number stands for its remarks, and a title's or caption's for that and all
  *     the captions above it, as far as the rows under it go
  * @param columns by their headings
+ * @param words each is a heading, an equals sign, and a cell that the reader does not know there
  */
-public record Accepted(Set<Long> lines, Set<String> columns) {
-  public static final Accepted NOTHING = new Accepted(Set.of(), Set.of());
+public record Accepted(Set<Long> lines, Set<String> columns, Set<String> words) {
+  public static final Accepted NOTHING = new Accepted(Set.of(), Set.of(), Set.of());
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -56,9 +57,8 @@ final class Ambiguities {
   private final Mark bySeparator;
   private final Supplier<Evidence<Mark>> marks;
   private final Map<String, Evidence<Dates.Order>> orders = new HashMap<>();
-  private final Map<String, Long> leads = new HashMap<>();
+  private final Map<String, Boolean> daysFirst = new HashMap<>();
   private final Map<List<String>, LocalDate> dates = new HashMap<>();
-  private final Map<String, List<LocalDate>> namedReadings = new HashMap<>();
 
   /** The rows may be added later, before any is read. */
   Ambiguities(List<Row> rows, Layout layout, char separator, Notation stated) {
@@ -100,14 +100,16 @@ final class Ambiguities {
                 others.examples()));
   }
 
-  LocalDate date(String column, String text) {
-    return dates.computeIfAbsent(List.of(column, text), _ -> readDate(column, text));
+  LocalDate date(String column, String text, LocalDate today) {
+    return dates.computeIfAbsent(
+        List.of(column, text),
+        _ -> TimeOfDay.dayOf(text, readDate(column, text, today), stated.zone()));
   }
 
-  private LocalDate readDate(String column, String text) {
-    boolean named = NAMED.matcher(text).lookingAt();
+  private LocalDate readDate(String column, String text, LocalDate today) {
     Set<Dates.Order> possible =
-        named && leadOfDayFirst(column) >= 0
+        NAMED.matcher(text).lookingAt()
+                && daysFirst.computeIfAbsent(column, _ -> hasDaysFirst(column, today))
             ? Set.of(Dates.Order.DAY_FIRST)
             : EnumSet.allOf(Dates.Order.class);
     List<LocalDate> readings = Dates.readings(text, stated.order().map(Set::of).orElse(possible));
@@ -127,27 +129,6 @@ final class Ambiguities {
     throw ambiguous(readings.get(0), readings.get(1), others.examples());
   }
 
-  /**
-   * In a file of one day, only custom puts the day of 27-Jan-08 first. That is too little if the
-   * other reading is a date of the last month.
-   */
-  LocalDate unlessRecentByItsYear(String column, String text, LocalDate read, LocalDate today) {
-    if (stated.order().isEmpty()
-        && NAMED.matcher(text).lookingAt()
-        && leadOfDayFirst(column) == 0) {
-      for (LocalDate other :
-          namedReadings.computeIfAbsent(
-              text, _ -> Dates.readings(text, EnumSet.allOf(Dates.Order.class)))) {
-        long age = today.toEpochDay() - other.toEpochDay();
-        // Further east it is tomorrow already.
-        if (!other.equals(read) && age >= -1 && age <= RECENT_DAYS) {
-          throw ambiguous(read, other, "");
-        }
-      }
-    }
-    return read;
-  }
-
   private static SheetException ambiguous(LocalDate one, LocalDate other, String examples) {
     return new SheetException(
         "is ambiguous: it could be %s or %s%s; correct the file, or give its order (--date-order)"
@@ -160,32 +141,31 @@ final class Ambiguities {
   }
 
   /**
-   * How much closer together a column's dates like 25-Dec-01 lie with their days first than with
-   * their years first.
+   * Whether a column's dates like 25-Dec-01 make sense only with their days first. They do if only
+   * that makes them all recent, or if their years first would put two of them over a year ahead.
    */
-  private long leadOfDayFirst(String column) {
-    return leads.computeIfAbsent(
-        column,
-        _ -> {
-          List<String> cells =
-              rows.stream()
-                  .map(row -> row.optional(column))
-                  .distinct()
-                  .filter(
-                      text -> NAMED.matcher(text).lookingAt() && Dates.ordersOf(text).size() > 1)
-                  .toList();
-          return cells.isEmpty()
-              ? 0
-              : span(cells, Dates.Order.YEAR_FIRST) - span(cells, Dates.Order.DAY_FIRST);
-        });
+  private boolean hasDaysFirst(String column, LocalDate today) {
+    List<String> cells =
+        rows.stream()
+            .map(row -> TimeOfDay.removeFrom(row.optional(column)))
+            .distinct()
+            .filter(text -> NAMED.matcher(text).lookingAt() && Dates.ordersOf(text).size() > 1)
+            .toList();
+    List<Long> byDay = ages(cells, Dates.Order.DAY_FIRST, today);
+    List<Long> byYear = ages(cells, Dates.Order.YEAR_FIRST, today);
+    // Further east it is tomorrow already.
+    Predicate<Long> recent = age -> age >= -1 && age <= RECENT_DAYS;
+    Predicate<Long> farAhead = age -> age < -366;
+    return (byDay.stream().allMatch(recent) && !byYear.stream().allMatch(recent))
+        || (byDay.stream().noneMatch(farAhead) && byYear.stream().filter(farAhead).count() > 1);
   }
 
-  private static long span(List<String> cells, Dates.Order order) {
-    var days =
-        cells.stream()
-            .mapToLong(text -> Dates.readings(text, Set.of(order)).getFirst().toEpochDay())
-            .summaryStatistics();
-    return days.getMax() - days.getMin();
+  private static List<Long> ages(List<String> cells, Dates.Order order, LocalDate today) {
+    return cells.stream()
+        .map(
+            text ->
+                today.toEpochDay() - Dates.readings(text, Set.of(order)).getFirst().toEpochDay())
+        .toList();
   }
 
   private <W> Evidence<W> evidence(List<String> columns, Function<String, Set<W>> waysToRead) {

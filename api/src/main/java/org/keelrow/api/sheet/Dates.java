@@ -21,16 +21,21 @@ import java.util.stream.Stream;
  * Dates and months in the forms that spreadsheets save. Every form is tried, and all must agree.
  */
 public final class Dates {
-  private static final Pattern TIME = Pattern.compile("[T ]\\d{1,2}:\\d\\d.*$");
-  private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+  private static final Pattern SEPARATORS = Pattern.compile("[-/.,'’ ]+");
   private static final Pattern COMPACT = Pattern.compile("^((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)?$");
   private static final List<DateTimeFormatter> PLAIN_DATES =
-      formats("uuuu M d", "uuuu MMM d", "d MMM uuuu", "MMM d uuuu", "dMMMuuuu");
+      formats(
+          "uuuu M d",
+          "uuuu MMM d",
+          "[EEEE ][EEE ]d MMM uuuu",
+          "[EEEE ][EEE ]MMM d uuuu",
+          "dMMMuuuu");
 
   /** A spreadsheet turns a month into its first day. */
   private static final List<DateTimeFormatter> MONTHS =
       formats(
           "uuuu M",
+          "uuuu MMM",
           "M uuuu",
           "MMM uuuu",
           "MMM uu",
@@ -95,7 +100,7 @@ public final class Dates {
 
   private static <T> List<T> readings(
       String text, Stream<DateTimeFormatter> formats, TemporalQuery<T> query) {
-    String day = MonthNames.inEnglish(TIME.matcher(text.strip()).replaceFirst(""));
+    String day = MonthNames.inEnglish(TimeOfDay.removeFrom(text.strip()));
     String words =
         SEPARATORS.matcher(COMPACT.matcher(day).replaceFirst("$1 $2 $3").strip()).replaceAll(" ");
     return formats.flatMap(format -> reading(words, format, query)).distinct().toList();

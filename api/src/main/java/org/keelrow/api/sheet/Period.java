@@ -2,6 +2,7 @@ package org.keelrow.api.sheet;
 
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,6 +18,24 @@ public record Period(YearMonth first, int months) {
           Pattern.compile("(?i)(?<year>\\d{4})" + GAP + "Q(?<quarter>[1-4])"));
   private static final Pattern CALENDAR = Pattern.compile("(?i)Cal" + GAP + YEAR);
 
+  /** Two parts, one of them a year. A whole date has three, and a number could be anything. */
+  private static final Pattern PLAIN =
+      Pattern.compile(
+          "(?i)(\\p{L}{3,10}\\.?|Q\\d|\\dQ)"
+              + GAP
+              + "(\\d\\d){1,2}|\\d{4}"
+              + GAP
+              + "(Q\\d|\\p{L}{3,10})|20\\d\\d[-/]\\d\\d?|\\d\\d?[-/]20\\d\\d");
+
+  /** The period that a cell plainly is, whatever its heading. */
+  public static Optional<Period> plainlyIn(String cell) {
+    try {
+      return PLAIN.matcher(cell).matches() ? Optional.of(read(cell)) : Optional.empty();
+    } catch (SheetException somethingElse) {
+      return Optional.empty();
+    }
+  }
+
   public static Period read(String text) {
     for (Pattern form : QUARTERS) {
       Matcher quarter = form.matcher(text.strip());
@@ -30,6 +49,10 @@ public record Period(YearMonth first, int months) {
 
   public static Period of(YearMonth month) {
     return new Period(month, 1);
+  }
+
+  public boolean isPlainlyNot(String cell) {
+    return plainlyIn(cell).filter(named -> !equals(named)).isPresent();
   }
 
   public List<YearMonth> all() {

@@ -77,14 +77,9 @@ public final class Row {
         text -> Numbers.whole(ambiguities.number(text, factor > 1), 100L * factor, "cents"));
   }
 
-  public LocalDate date(String column) {
-    return read(column, text -> ambiguities.date(column, text));
-  }
-
-  /** The same, for a date that is usually today's or a little earlier. */
-  public LocalDate recentDate(String column, LocalDate today) {
-    LocalDate date = date(column);
-    return read(column, text -> ambiguities.unlessRecentByItsYear(column, text, date, today));
+  /** The date of something that has happened, or soon will. */
+  public LocalDate date(String column, LocalDate today) {
+    return read(column, text -> ambiguities.date(column, text, today));
   }
 
   /** An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it. */
@@ -132,7 +127,32 @@ public final class Row {
         }
         continue;
       }
-      throw problemAt(place, "does not fit, since this is " + actual.get());
+      if (term == Term.LOTS && !term.isPlainlyStated(header.headingAt(place), cellAt(place))) {
+        doubt(place, actual);
+      } else {
+        throw problemAt(place, "does not fit, since this is " + actual.get());
+      }
+    }
+  }
+
+  /**
+   * Puts the row in doubt if a cell that it is not read by, under any heading, is about something
+   * other than what will be done.
+   */
+  public void mustNotName(Supplier<String> actual, Predicate<String> isAnother) {
+    for (int place : kind.freePlaces()) {
+      if (!cellAt(place).isEmpty() && isAnother.test(cellAt(place))) {
+        doubt(place, actual);
+      }
+    }
+  }
+
+  private void doubt(int place, Supplier<String> actual) {
+    if (!kind.isHarmless(place)) {
+      throw problemAt(
+          place,
+          "does not fit, since this is %s; correct the row, or if that column is about something else give --accept-column '%s'"
+              .formatted(actual.get(), header.nameAt(place)));
     }
   }
 

@@ -8,6 +8,8 @@ import static org.keelrow.api.sheet.Wording.TICK;
 import static org.keelrow.api.sheet.Wording.like;
 import static org.keelrow.api.sheet.Wording.words;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -21,11 +23,14 @@ import java.util.function.Predicate;
 /**
  * What a row's other columns say about it. An export has options, other currencies and dead trades
  * beside its dollar forwards, and only those may be acted on. Under a heading that is known here, a
- * word that is not known refuses the row. Under any other, one that raises a {@link Doubt} does.
+ * word that is not known refuses the row until the user accepts that word. Under any other, one
+ * that raises a {@link Doubt} does. See journal/file-layouts.md.
  */
 final class RowKind {
+  private static final int MOST_ACCEPTED_WORDS = 1000;
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
-  private static final String NO = "n|no|false|0|none|n a|na";
+  private static final String NO = "n|no|f|false|0|none|n a|na";
+  private static final String YES = "y|yes|t|true|1|x|" + TICK;
   private static final String FLAG = "(flag)?(yn|yesno)?";
   static final String LIVE =
       "live|open|active|new|confirmed|done|executed|filled|booked|agreed|matched|traded|affirmed"
@@ -52,8 +57,10 @@ final class RowKind {
   private static final Predicate<String> EVENT =
       like("(trade|deal|lifecycle)?(report)?((action|trans(action)?|txn|event)(type|code)|event)");
 
+  private static final Predicate<String> SAYS_OPTION =
+      like(".*\\b(options?|opt|calls?|puts?|swaption|straddle|strangle|collar)\\b.*");
   private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")" + FLAG);
-  private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + TICK + "|" + DEAD);
+  private static final Predicate<String> SAYS_YES = like(YES + "|" + DEAD);
 
   /** A currency under such a heading is not that of the price or the collateral. */
   private static final Predicate<String> NOT_OF_THE_PRICE =
@@ -67,8 +74,24 @@ final class RowKind {
   private static final String NOT_DOLLARS = "is not USD, the only currency here";
   private static final String OPTION = "is an option, not a forward";
 
-  /** In a column with such a name, a cell must be empty or one of the usual ones. */
-  private record Rule(Predicate<String> column, Predicate<String> usual, String complaint) {}
+  /**
+   * In a column with such a name, a cell must be empty, usual or accepted.
+   *
+   * @param against the cells that are known to speak against their row, which nobody can accept
+   */
+  private record Rule(
+      Predicate<String> column,
+      Predicate<String> usual,
+      Predicate<String> against,
+      String complaint) {
+    Rule(Predicate<String> column, Predicate<String> usual, String complaint) {
+      this(column, usual, words -> !Doubt.raisedBy(words).isEmpty(), complaint);
+    }
+
+    static Rule forbidding(Predicate<String> column, Predicate<String> against, String complaint) {
+      return new Rule(column, against.negate(), against, complaint);
+    }
+  }
 
   /** In a column with such a name, such a cell may cancel its row, though it has no word for it. */
   private record Sign(Predicate<String> column, Predicate<String> cell) {}
@@ -94,11 +117,12 @@ final class RowKind {
         new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
         new Rule(
             like("(is)?(live|active)" + FLAG),
-            like("y|yes|true|1|x|" + TICK),
+            like(YES),
+            like(NO).or(SAYS_DEAD),
             "says that it is not live"),
-        new Rule(
+        Rule.forbidding(
             like("(is)?(approved?|valid|included?)" + FLAG),
-            like("n|no|false|0").negate(),
+            like("n|no|f|false|0"),
             "says to leave it out; delete the row"),
         new Rule(
             like(
@@ -109,15 +133,14 @@ final class RowKind {
         new Rule(
             like(OF + "(type|kind)"),
             onlyWords(FORWARD + alsoUsual),
+            SAYS_OPTION.or(words -> !Doubt.raisedBy(words).isEmpty()),
             "is not a forward, FFA, swap or future"),
-        new Rule(
-            like("(product|instrument|contract|strategy|structure)(name)?"),
-            like(".*\\b(options?|opt|calls?|puts?|swaption|straddle|strangle|collar)\\b.*")
-                .negate(),
-            OPTION),
+        Rule.forbidding(
+            like("(product|instrument|contract|strategy|structure)(name)?"), SAYS_OPTION, OPTION),
         new Rule(
             like("(is)?option(type|style)?|putcall|callput|cp|pc|strike(price)?|premium"),
-            like(NO + "|0 0+"),
+            like(NO + "|\\$? ?0( 0+)?"),
+            like(".*[1-9].*|c|p|" + YES).or(SAYS_OPTION),
             "makes it an option, not a forward"));
   }
 
@@ -131,6 +154,7 @@ final class RowKind {
       List<Rule> rules,
       List<Sign> signs,
       Set<Doubt> doubts,
+      Set<String> acceptedWords,
       Set<String> passed) {
     /** A yes or a tick says what its heading says. */
     List<Doubt> raisedBy(String cell, String words) {
@@ -151,15 +175,18 @@ final class RowKind {
   private final List<Integer> deadFlags;
   private final boolean mayCancel;
   private final Set<Long> acceptedLines;
+  private final Set<Integer> harmless;
+  private final List<Integer> freePlaces = new ArrayList<>();
 
   RowKind(Header header, Layout layout, Accepted accepted) {
     mayCancel = layout.kind() == Layout.Kind.TRADES;
     acceptedLines = accepted.lines();
     List<Rule> all = rules(mayCancel ? "" : OF_A_PRICE);
     // Others choose the names of parties and indexes, so no word in those may stop a file.
-    Set<Integer> harmless = new HashSet<>(header.placesOf(Term.COUNTERPARTY));
+    harmless = new HashSet<>(header.placesOf(Term.COUNTERPARTY));
     harmless.addAll(header.placesOf(Term.INDEX));
     harmless.addAll(header.placesCalled(accepted.columns()));
+    SetMultimap<String, String> acceptedWords = byHeading(accepted.words());
     for (int place = 0; place < header.named(); place++) {
       String name = header.nameAt(place);
       String heading = header.headingAt(place);
@@ -174,11 +201,40 @@ final class RowKind {
       if (!layout.reads(name) || layout.labels().contains(name)) {
         List<Rule> rules = all.stream().filter(rule -> rule.column.test(heading)).toList();
         List<Sign> signs = SIGNS.stream().filter(sign -> sign.column.test(heading)).toList();
-        guards.add(new Guard(place, name, rules, signs, doubts, new HashSet<>()));
+        guards.add(
+            new Guard(place, name, rules, signs, doubts, acceptedWords.get(name), new HashSet<>()));
+      }
+      if (!layout.reads(name) && !harmless.contains(place)) {
+        freePlaces.add(place);
       }
     }
     statuses = header.placesOf(STATUS.or(EVENT));
     deadFlags = header.placesOf(DEAD_FLAG);
+  }
+
+  private static SetMultimap<String, String> byHeading(Set<String> accepted) {
+    if (accepted.size() > MOST_ACCEPTED_WORDS) {
+      throw new SheetException("over 1,000 words are accepted");
+    }
+    SetMultimap<String, String> byHeading = HashMultimap.create();
+    for (String pair : accepted) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length < 2) {
+        throw new SheetException(
+            "the accepted word %s is not in the form HEADING=WORD".formatted(Row.quoted(pair)));
+      }
+      byHeading.put(Sheet.columnName(parts[0].strip()), words(parts[1]));
+    }
+    return byHeading;
+  }
+
+  /** The columns that the file is not read by, and that are not known to be harmless. */
+  List<Integer> freePlaces() {
+    return freePlaces;
+  }
+
+  boolean isHarmless(int place) {
+    return harmless.contains(place);
   }
 
   /**
@@ -198,8 +254,15 @@ final class RowKind {
       }
       String words = words(cell);
       for (Rule rule : guard.rules) {
-        if (!rule.usual.test(words)) {
+        if (rule.usual.test(words)) {
+          continue;
+        } else if (rule.against.test(words)) {
           throw row.problemAt(guard.place, rule.complaint);
+        } else if (!guard.acceptedWords.contains(words)) {
+          throw row.problemAt(
+              guard.place,
+              "%s, as far as the reader can tell; correct the row, or if that word suits a live dollar forward give --accept-word '%s=%s', which --save-layout can keep"
+                  .formatted(rule.complaint, guard.name, words));
         }
       }
       if (beyondDoubt) {

@@ -72,9 +72,10 @@ final class Wording {
     return NOT_IN_WORDS.matcher(both.toLowerCase(Locale.ROOT)).replaceAll(" ").strip();
   }
 
-  /** Empty, or only a dash. */
+  /** Empty, only a dash, or a database's word for an empty cell. */
   static boolean isBlank(String cell) {
     return cell.isEmpty()
+        || cell.equalsIgnoreCase("null")
         || (cell.length() == 1 && Character.getType(cell.charAt(0)) == Character.DASH_PUNCTUATION);
   }
 

@@ -21,6 +21,7 @@ import org.keelrow.api.v1.Forward;
 
 /** What is in doubt is refused, and nothing else in the file can lift the doubt. */
 class FailClosedTest {
+  private static final LocalDate TODAY = LocalDate.of(2027, 1, 9);
   private static final Layout LAYOUT =
       new Layout(Layout.Kind.TRADES, List.of("id", "price"), List.of("what"), List.of("price"));
 
@@ -33,13 +34,16 @@ class FailClosedTest {
   }
 
   private static List<Row> accepting(String text, Set<Long> lines, String... columns) {
-    var accepted = new Accepted(lines, Set.of(columns));
+    var accepted = new Accepted(lines, Set.of(columns), Set.of());
     return Sheet.read(
-        text.getBytes(UTF_8), LAYOUT, new Notation(Optional.empty(), Optional.empty(), accepted));
+        text.getBytes(UTF_8),
+        LAYOUT,
+        new Notation(Optional.empty(), Optional.empty(), Optional.empty(), accepted));
   }
 
   private static Row dated(String cell, Dates.Order order) {
-    var notation = new Notation(Optional.empty(), Optional.of(order), Accepted.NOTHING);
+    var notation =
+        new Notation(Optional.empty(), Optional.of(order), Optional.empty(), Accepted.NOTHING);
     return Sheet.read(("id,price\n" + cell + ",5").getBytes(UTF_8), LAYOUT, notation).getFirst();
   }
 
@@ -190,16 +194,17 @@ class FailClosedTest {
     "Dec-01-25,MONTH_FIRST"
   })
   void aStatedOrderHoldsForAMonthsNameToo(String cell, Dates.Order order) {
-    assertThat(dated(cell, order).date("id")).isEqualTo("2025-12-01");
+    assertThat(dated(cell, order).date("id", TODAY)).isEqualTo("2025-12-01");
   }
 
   @Test
   void datesThatSeemToStartWithTheirYearNeedTheirOrderStated() {
-    assertThatThrownBy(() -> rows("id,price\n25-Dec-01,5\n25-Dec-02,5").getFirst().date("id"))
+    assertThatThrownBy(
+            () -> rows("id,price\n25-Dec-01,5\n25-Dec-02,5").getFirst().date("id", TODAY))
         .hasMessageContaining("--date-order");
-    assertThatThrownBy(() -> dated("25-Dec-01", Dates.Order.MONTH_FIRST).date("id"))
+    assertThatThrownBy(() -> dated("25-Dec-01", Dates.Order.MONTH_FIRST).date("id", TODAY))
         .hasMessageContaining("is not a date");
-    assertThat(rows("id,price\n01-Dec-25,5\n02-Dec-25,5").getFirst().date("id"))
+    assertThat(rows("id,price\n01-Dec-25,5\n30-Dec-25,5\n31-Dec-25,5").getFirst().date("id", TODAY))
         .isEqualTo("2025-12-01");
   }
 
@@ -265,17 +270,27 @@ class FailClosedTest {
 
   @Test
   void oneDaysDateIsAmbiguousIfItWouldBeRecentWithItsYearFirst() {
-    LocalDate today = LocalDate.of(2027, 1, 9);
+
     assertThatThrownBy(
-            () -> rows("id,price\n27-Jan-08,5\n27-Jan-08,6").getFirst().recentDate("id", today))
+            () -> rows("id,price\n27-Jan-08,5\n27-Jan-08,6").getFirst().date("id", TODAY))
         .hasMessageContainingAll("line 2", "2008-01-27", "2027-01-08", "--date-order");
-    assertThat(dated("27-Jan-08", Dates.Order.DAY_FIRST).recentDate("id", today))
-        .isEqualTo("2008-01-27");
-    assertThat(dated("27-Jan-08", Dates.Order.YEAR_FIRST).recentDate("id", today))
+    assertThat(dated("27-Jan-08", Dates.Order.DAY_FIRST).date("id", TODAY)).isEqualTo("2008-01-27");
+    assertThat(dated("27-Jan-08", Dates.Order.YEAR_FIRST).date("id", TODAY))
         .isEqualTo("2027-01-08");
-    assertThat(List.of("08-Jan-27,5", "27-Jun-08,5", "27-Jan-08,5\n28-Jan-08,5"))
-        .map(lines -> rows("id,price\n" + lines).getFirst().recentDate("id", today).toString())
-        .containsExactly("2027-01-08", "2008-06-27", "2008-01-27");
+    assertThat(rows("id,price\n08-Jan-27,5").getFirst().date("id", TODAY)).isEqualTo("2027-01-08");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "26-Nov-10",
+        "27-Jun-08",
+        "25-Dec-01,5\n26-Jan-01,5\n26-Dec-01",
+        "26-Nov-10,5\n62-Nov-11"
+      })
+  void aDateThatMakesSenseWithItsYearFirstNeedsItsOrderStated(String lines) {
+    assertThatThrownBy(() -> rows("id,price\n" + lines + ",5").getFirst().date("id", TODAY))
+        .hasMessageContaining("--date-order");
   }
 
   @Test

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.v1.Forward;
 
 class SheetTest {
+  private static final LocalDate TODAY = LocalDate.of(2027, 3, 26);
+
   private static List<Row> read(byte[] file) {
     return read(file, Notation.UNSTATED);
   }
@@ -85,7 +87,7 @@ class SheetTest {
     byte[] windows = text.replace("\uFEFF", "").getBytes(Charset.forName("windows-1252"));
     for (byte[] file : List.of(text.getBytes(UTF_8), utf16, windows)) {
       Row row = read(file).getFirst();
-      assertThat(row.date("trade_date")).isEqualTo(LocalDate.of(2027, 3, 24));
+      assertThat(row.date("trade_date", TODAY)).isEqualTo(LocalDate.of(2027, 3, 24));
       assertThat(row.cents("value", 1)).isEqualTo(125_050);
     }
   }
@@ -93,7 +95,7 @@ class SheetTest {
   @Test
   void refusesWhatHasTwoReadingsByName() {
     Row row = first("03/04/2027,\"1,250\"");
-    assertThatThrownBy(() -> row.date("trade_date"))
+    assertThatThrownBy(() -> row.date("trade_date", TODAY))
         .hasMessageStartingWith(
             "line 2, trade_date: '03/04/2027' is ambiguous: it could be 2027-04-03 or 2027-03-04")
         .hasMessageContaining("--date-order");
@@ -105,13 +107,13 @@ class SheetTest {
 
   @Test
   void twoOtherCellsShowTheOrderOfADateUnlessOneDisagrees() {
-    assertThat(first("03.04.2027,1").date("trade_date")).isEqualTo("2027-04-03");
+    assertThat(first("03.04.2027,1").date("trade_date", TODAY)).isEqualTo("2027-04-03");
     String days = "03/04/2027,1\n24/03/2027,1\n25/03/2027,1";
-    assertThat(first(days).date("trade_date")).isEqualTo("2027-04-03");
-    assertThat(first("03/04/2027,1\n3/24/2027,1\n3/25/2027,1").date("trade_date"))
+    assertThat(first(days).date("trade_date", TODAY)).isEqualTo("2027-04-03");
+    assertThat(first("03/04/2027,1\n3/24/2027,1\n3/25/2027,1").date("trade_date", TODAY))
         .isEqualTo("2027-03-04");
     for (String lines : List.of(days + "\n3/24/2027,1", "03/04/2027,1\n3/24/2027,1\n3/24/2027,2")) {
-      assertThatThrownBy(() -> first(lines).date("trade_date"))
+      assertThatThrownBy(() -> first(lines).date("trade_date", TODAY))
           .hasMessageContainingAll("ambiguous", "has '3/24/2027'");
     }
   }
@@ -160,19 +162,23 @@ class SheetTest {
   void aNotationThatIsStatedHoldsForEveryCell() {
     var notation =
         new Notation(
-            Optional.of(Numbers.Mark.POINT), Optional.of(Dates.Order.DAY_FIRST), Accepted.NOTHING);
+            Optional.of(Numbers.Mark.POINT),
+            Optional.of(Dates.Order.DAY_FIRST),
+            Optional.empty(),
+            Accepted.NOTHING);
     List<Row> rows =
         read("trade_date;value\n03/04/27;21.250\n3/24/27;2,20\n".getBytes(UTF_8), notation);
-    assertThat(rows.get(0).date("trade_date")).isEqualTo("2027-04-03");
+    assertThat(rows.get(0).date("trade_date", TODAY)).isEqualTo("2027-04-03");
     assertThat(rows.get(0).cents("value", 1)).isEqualTo(21_25);
-    assertThatThrownBy(() -> rows.get(1).date("trade_date")).hasMessageContaining("is not a date");
+    assertThatThrownBy(() -> rows.get(1).date("trade_date", TODAY))
+        .hasMessageContaining("is not a date");
     assertThatThrownBy(() -> rows.get(1).cents("value", 1)).hasMessageContaining("is not a number");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"20270107", "07JAN2027", "20270107 9:15"})
   void readsDatesWithNoSeparators(String text) {
-    assertThat(first(text + ",1").date("trade_date")).isEqualTo("2027-01-07");
+    assertThat(first(text + ",1").date("trade_date", TODAY)).isEqualTo("2027-01-07");
   }
 
   @ParameterizedTest

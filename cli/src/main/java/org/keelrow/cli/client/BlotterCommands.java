@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -77,6 +78,7 @@ public final class BlotterCommands {
           Duration patience,
       @Mixin NotationOptions written,
       @Mixin Session session) {
+    Notation notation = written.notation();
     var upload =
         BlotterUpload.newBuilder()
             .setParty(session.party())
@@ -84,11 +86,11 @@ public final class BlotterCommands {
             .setPublisher(publisher)
             .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
-            .addAllAcceptLines(written.notation().accepted().lines())
-            .addAllAcceptColumns(written.notation().accepted().columns())
+            .addAllAcceptLines(notation.accepted().lines())
+            .addAllAcceptColumns(notation.accepted().columns())
+            .addAllAcceptWords(notation.accepted().words())
             .setSkipBadRows(skipBadRows);
-    written
-        .notation()
+    notation
         .mark()
         .ifPresent(mark -> upload.setDecimalMark(BlotterUpload.DecimalMark.valueOf(mark.name())));
     Function<KeelrowBlockingStub, BlotterReceipt> send =

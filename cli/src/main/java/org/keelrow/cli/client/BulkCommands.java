@@ -2,6 +2,7 @@ package org.keelrow.cli.client;
 
 import static org.keelrow.cli.client.ContractText.label;
 
+import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.SheetException;
@@ -142,12 +142,12 @@ public final class BulkCommands {
               paramLabel = "FILE",
               description = "From 'bulk waiting', without the rows that you do not approve")
           Path file,
-      @Mixin DoubtOptions doubts,
+      @Mixin NotationOptions written,
       @Mixin Confirmation confirmation,
       @Mixin Order order) {
     order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
-    new SheetFile(file, ASKS, doubts.notation(Optional.empty(), Optional.empty()))
+    new SheetFile(file, ASKS, written.notation())
         .read(
             Order.NOTHING_SENT,
             row -> {
@@ -224,6 +224,7 @@ public final class BulkCommands {
         name -> forward(named.getOrDefault(Labels.key(name), List.of()));
     // Marks are too many to keep. A repeat of one whose name has become unclear sends nothing.
     return file.read(
+        Iterables.concat(named.values()),
         file.byMonth()
             ? now
             : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId())));

@@ -81,7 +81,7 @@ final class FixingsFile {
   }
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
-    LocalDate date = row.recentDate("date", LocalDate.now(ZoneOffset.UTC));
+    LocalDate date = row.date("date", LocalDate.now(ZoneOffset.UTC));
     // A forward curve has a price for each later month, and none of them is the date's value.
     row.mustFit(
         Term.MONTH,
@@ -90,6 +90,12 @@ final class FixingsFile {
             Dates.bareMonth(text)
                 .map(date.getMonth()::equals)
                 .orElseGet(() -> Period.read(text).all().contains(YearMonth.from(date))));
+    row.mustNotName(
+        () -> "the index's value on " + date,
+        text ->
+            Period.plainlyIn(text)
+                .filter(named -> !named.all().contains(YearMonth.from(date)))
+                .isPresent());
     IndexValue.Builder value =
         IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {

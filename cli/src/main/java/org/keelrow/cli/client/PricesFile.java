@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,7 +41,15 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
   record Priced(Contract contract, String month, long price) {}
 
   /** All of its rows, or a failure that names those at fault. */
-  List<Priced> read(Function<String, Contract> named) {
+  List<Priced> read(Iterable<Contract> book, Function<String, Contract> named) {
+    Set<String> indexes = new HashSet<>();
+    Set<String> peers = new HashSet<>();
+    for (Contract contract : book) {
+      if (contract.getTerms().hasForward()) {
+        indexes.add(keyOf(contract.getTerms().getForward().getIndex()));
+        peers.add(keyOf(ContractText.peer(contract)));
+      }
+    }
     List<Priced> prices = new ArrayList<>();
     SetMultimap<String, String> listed = HashMultimap.create();
     new SheetFile(file, LAYOUT, notation)
@@ -54,6 +63,8 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
                       ? row.read("month", text -> monthOf(terms, text))
                       : "";
               checkTerms(row, contract, month);
+              mustNotNameAnother(row, "on", terms.getIndex(), indexes);
+              mustNotNameAnother(row, "with", ContractText.peer(contract), peers);
               row.read("contract", _ -> once(month, listed.get(contract.getId())));
               long cents = row.cents("price", Dollars.unitsPerLot(terms.getUnit()));
               prices.add(
@@ -68,6 +79,10 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
     String period = month.isEmpty() ? terms.getMonth() : month;
     String peer = ContractText.peer(contract);
     row.mustFit(Term.MONTH, () -> "for " + period, text -> names(text, Period.read(period)));
+    row.mustNotName(
+        () -> "for " + period,
+        text ->
+            Period.plainlyIn(text).filter(named -> !named.toString().equals(period)).isPresent());
     row.mustFit(
         Term.INDEX,
         () -> "on " + terms.getIndex(),
@@ -78,6 +93,16 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
       new Position(ContractText.isBuyer(contract), terms.getUnit(), lots(contract, month))
           .check(row);
     }
+  }
+
+  private static void mustNotNameAnother(Row row, String relation, String own, Set<String> known) {
+    row.mustNotName(
+        () -> relation + " " + own,
+        cell -> known.contains(keyOf(cell)) && !keyOf(cell).equals(keyOf(own)));
+  }
+
+  private static String keyOf(String name) {
+    return IndexNames.key(Labels.key(name));
   }
 
   private static boolean names(String cell, Period period) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
+import picocli.CommandLine;
 
 /** Files of settlement prices and of fixings, whose other columns must fit what will be done. */
 class PricesFileTest {
@@ -30,6 +32,12 @@ class PricesFileTest {
     "Period,203503,Q1-35",
     "Contract Month,Mar-35,30-Apr-35",
     "Period,Mar,Apr",
+    "expiry_month,Mar 2035,Apr 2035",
+    "Strip,Mar'35,Q1-35",
+    "Month/Year,03/2035,04/2035",
+    "Maturity,2035-04-03,2035-04",
+    "route,C5TC,P5TC",
+    "Traded With,Shipowner,Miller",
     "Tenor,Monthly,2H35",
     "unit,$/day,tonne",
     "side,buy,sell",
@@ -49,6 +57,7 @@ class PricesFileTest {
     "Period,Dec-25,Q1-26",
     "UoM,feu,day",
     "Month,12,11",
+    "expiry_month,Dec 2025,Apr 2035",
     "Month,December,Jan",
     "Type,Time Charter,Forecast"
   })
@@ -59,7 +68,41 @@ class PricesFileTest {
         .hasMessageContainingAll("Nothing was posted", "line 2", other);
   }
 
-  private List<PricesFile.Priced> prices(String column, String cell) throws IOException {
+  @Test
+  void aSavedLayoutLetsInTheNextFileFromThatSource() throws IOException {
+    String layout = folder.resolve("exchange.toml").toString();
+    String columns = "volume,Order Type,Budget";
+    String cells = "125,Limit,Cal-35";
+    assertThatThrownBy(() -> prices("volume", "125"))
+        .hasMessageContaining("--accept-column 'volume'");
+
+    prices(
+        "volume", "125", "--accept-column=volume", "--decimal-mark=POINT", "--save-layout", layout);
+    prices(
+        columns,
+        cells,
+        "--accept-word=order_type=limit",
+        "--accept-column=budget",
+        "--layout",
+        layout,
+        "--save-layout",
+        layout);
+
+    assertThat(prices(columns, cells, "--layout", layout)).hasSize(1);
+    assertThatThrownBy(() -> prices(columns, "125,Stop,Cal-35", "--layout", layout))
+        .hasMessageContaining("order_type=stop");
+  }
+
+  @Test
+  void savingALayoutReplacesNoOtherFile() {
+    Path export = folder.resolve("file.csv");
+    assertThatThrownBy(() -> prices("note", "a", "--save-layout", export.toString()))
+        .hasMessageContaining("is not a layout");
+    assertThat(export).content().contains("T1,1900");
+  }
+
+  private List<PricesFile.Priced> prices(String column, String cell, String... options)
+      throws IOException {
     Contract.Builder contract = Contract.newBuilder().setEnd(End.FIRST);
     contract.getSecondBuilder().setName("shipowner");
     contract
@@ -70,7 +113,12 @@ class PricesFileTest {
         .setMonth("2035-03")
         .setLots(100);
     Path file = write("contract,price,%s\nT1,1900,%s\n".formatted(column, cell));
-    return new PricesFile(file, Notation.UNSTATED, false).read(_ -> contract.build());
+    Contract.Builder other = contract.clone();
+    other.getSecondBuilder().setName("miller");
+    other.getTermsBuilder().getForwardBuilder().setIndex("P5TC");
+    Notation notation = CommandLine.populateCommand(new NotationOptions(), options).notation();
+    return new PricesFile(file, notation, false)
+        .read(List.of(contract.build(), other.build()), _ -> contract.build());
   }
 
   private List<IndexValue> fixings(String column, String cell) throws IOException {

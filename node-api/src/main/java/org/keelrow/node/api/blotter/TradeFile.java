@@ -73,12 +73,13 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     var accepted =
         new Accepted(
             new HashSet<>(upload.getAcceptLinesList()),
-            new HashSet<>(upload.getAcceptColumnsList()));
+            new HashSet<>(upload.getAcceptColumnsList()),
+            new HashSet<>(upload.getAcceptWordsList()));
     try {
       return Sheet.read(
           upload.getCsv().toByteArray(),
           LAYOUT,
-          new Notation(mark, Optional.empty(), accepted),
+          new Notation(mark, Optional.empty(), Optional.empty(), accepted),
           TradeFile::looksLikeATotal);
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
@@ -122,7 +123,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     try {
       return written.isEmpty()
           ? ""
-          : row.recentDate("trade_time", LocalDate.now(ZoneOffset.UTC)).toString();
+          : row.date("trade_time", LocalDate.now(ZoneOffset.UTC)).toString();
     } catch (SheetException _) {
       return Inputs.text("trade_time", written, TradeNote.MAX_LABEL);
     }
@@ -160,6 +161,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           Term.MONTH,
           () -> "for " + period,
           text -> text.equals(row.optional("month")) || Period.read(text).equals(period));
+      row.mustNotName(() -> "for " + period, period::isPlainlyNot);
     }
     LotUnit unit = LotUnit.valueOf(lots.unit().name());
     long wholeLot = row.cents("price", unit.perLot());
