@@ -334,7 +334,7 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <version>3.5.6</version>
+        <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true ${test.flags}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
