@@ -306,8 +306,9 @@ public record ViewMapping(Host host, Names names) {
     if (view.verdict() != null) {
       shown.addAllInterest(view.verdict().interest());
     } else if (term != null) {
+      long end = view.status() instanceof Status.Lease status ? status.earnsUntil(height) : height;
       int blockMs = host.network().params().blockMs();
-      shown.addAllInterest(term.earnedBy(height, view.terms().total(), blockMs));
+      shown.addAllInterest(term.earnedBy(end, view.terms().total(), blockMs));
     }
   }
 
@@ -321,6 +322,11 @@ public record ViewMapping(Host host, Names names) {
   }
 
   private static long endOfInterest(LeaseView view, long height) {
+    long end = endOf(view, height);
+    return view.status() instanceof Status.Lease status ? status.earnsUntil(end) : end;
+  }
+
+  private static long endOf(LeaseView view, long height) {
     Status.Lease status = view.status();
     if (view.verdict() instanceof Verdict.HandedOff && status != null && status.pot() != null) {
       return status.pot().height();

@@ -32,6 +32,10 @@ final class LeaseExit {
       }
       return;
     }
+    // Past the deadline a hand-off takes a closed channel, which a close can still spare.
+    if (LeaseInterest.hasStopped(lease) && c.height() < term.deadline()) {
+      now(c, lease, "the ledger has stopped its interest");
+    }
     noticeFailure(c, lease, term);
     Exit exit = lease.ending.exit();
     long due = Math.min(exit.dueAt().orElse(Long.MAX_VALUE), afterClaim(c, lease));
