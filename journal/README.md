@@ -11,6 +11,7 @@ is a measurement, investigation or review, which decides no design.
 
 - [before-the-code](before-the-code.md): The decisions that came with the design, and the model that checked them. **Current.**
 - [what-the-tests-missed](what-the-tests-missed.md): Why a million schedules and the drills missed two dozen faults, and what looks there now. **Record.**
+- [modules](modules.md): Splitting the modules by their jobs. **Current.**
 
 ## The party's protocol
 
@@ -131,6 +132,7 @@ is a measurement, investigation or review, which decides no design.
 ## Rules that ended a kind of bug
 
 - [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
+- [file-layouts](file-layouts.md): Judging a cell by what it is, and letting the user settle an unknown word once. **Current.**
 - [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
 - [lock-gate](lock-gate.md): One target for each channel, and one gate for what is locked. **Current.**
 - [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
