@@ -4,8 +4,11 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.8.0
 
+- [console-11](console-11.md): An unwind that freed nothing, a closed contract and a settlement's gain were shown wrongly.
+- [firm-2](firm-2.md): A top-up that both ends had agreed failed, and neither was told.
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
+- [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
 - [roam-2](roam-2.md): Dates that were written as instants landed a day early.
 - [roam-3](roam-3.md): No option let a clean export in.
 - [roam-4](roam-4.md): April's price settled a quarter, and March.

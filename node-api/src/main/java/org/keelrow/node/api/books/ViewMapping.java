@@ -159,6 +159,11 @@ public record ViewMapping(Host host, Names names) {
     if (forward != null) {
       new ForwardReport(forward, fixings).addTo(shown, view);
     }
+    if (rules != null && !version.settled() && view.leases().contains(version.lease())) {
+      long needed = rules.stakes(terms.params(), version.state()).of(view.side());
+      shown.setStillLocked(Math.max(0, view.stakes().of(view.side()) - needed));
+    }
+    shown.addAllRemarks(StepResults.remarks(shown.getStillLocked(), shown.getCutByCap()));
     dispute(view.status()).ifPresent(shown::setDispute);
     if (withDocuments) {
       shown.getDocumentsBuilder().setTerms(encode(terms)).setSigned(encode(view.signed()));
@@ -167,7 +172,7 @@ public record ViewMapping(Host host, Names names) {
   }
 
   /** A contract that has ended gained what it paid, whatever its last mark or settlement said. */
-  private static long valueOf(ContractView view, @Nullable ContractRules rules) {
+  static long valueOf(ContractView view, @Nullable ContractRules rules) {
     ContractVersion version = view.version();
     if (view.phase() == ContractView.Phase.ENDED) {
       return view.payout() - view.stakes().of(view.side());
