@@ -93,9 +93,7 @@ public final class EncodedBlock {
     if (accounts == null) {
       picked.set(0, starts.length - 1);
     } else {
-      if (!accounts.contains(Follow.WITHOUT_DIRECTORY)) {
-        picked.or(forEveryone);
-      }
+      picked.or(forEveryone);
       IntSet fewer = accounts.size() < lastLinks.size() ? accounts : lastLinks.keySet();
       fewer.forEach(
           account -> {

@@ -71,7 +71,7 @@ public final class Snapshots implements AutoCloseable {
       done.whenComplete((_, _) -> release(client));
       if (!done.isDone()) {
         taken.complete(
-            encoder.encode(source.snapshot(accounts, encoder.height()), accounts, pages));
+            encoder.encode(source.snapshot(accounts, encoder.height()), pages));
       }
     }
 

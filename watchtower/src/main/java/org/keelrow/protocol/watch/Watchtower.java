@@ -139,9 +139,8 @@ public final class Watchtower {
   public void onBlock(Block block) {
     height = block.height();
     onStatuses(height, block.statuses());
-    if (block.snapshot()) {
-      open.values().removeIf(dispute -> dispute.seenAt() != height);
-    }
+    // The ledger sends nothing when a window runs to its end.
+open.values().removeIf(dispute -> dispute.end() <= height || (block.snapshot() && dispute.seenAt() != height));
     logs.values().forEach(watch -> watch.onBlock(height));
   }
 
