@@ -1,8 +1,8 @@
 package org.keelrow.keeper;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;

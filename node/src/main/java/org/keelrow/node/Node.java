@@ -118,7 +118,7 @@ public final class Node implements Host, AutoCloseable {
   private final LedgerClient ledger;
   private final Bookmarks bookmarks;
   private final LedgerFeed feed;
-private final WindowWatch windowWatch;
+  private final WindowWatch windowWatch;
 
   private final Transport transport;
   private final Peers peers;
@@ -244,8 +244,14 @@ private final WindowWatch windowWatch;
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
     feed.followFounders(genesis);
-this.windowWatch = new WindowWatch(cache, () -> state.get() == State.RESTORING ? cache : store, ledger, this::toLedger,
- () -> state.get() != State.SERVING || feed.lag().compareTo(staleAfter.dividedBy(3)) > 0);
+    this.windowWatch =
+        new WindowWatch(
+            cache,
+            () -> state.get() == State.RESTORING ? cache : store,
+            ledger,
+            this::toLedger,
+            () ->
+                state.get() != State.SERVING || feed.lag().compareTo(staleAfter.dividedBy(3)) > 0);
     this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
     this.standingBy =
         new StandingBy(
@@ -321,7 +327,7 @@ this.windowWatch = new WindowWatch(cache, () -> state.get() == State.RESTORING ?
       listen();
     }
     windowWatch.start();
-try (standbyView) {
+    try (standbyView) {
       attempts.untilAccepted(this::openLog);
     }
     begun.note();
@@ -602,7 +608,7 @@ try (standbyView) {
     }
     packer.stop();
     checkup.close();
-windowWatch.close();
+    windowWatch.close();
     ledger.close();
     stopShards();
     trail.stop();

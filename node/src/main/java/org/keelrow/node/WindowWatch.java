@@ -1,14 +1,11 @@
 package org.keelrow.node;
 
-import java.util.function.Supplier;
-import org.keelrow.protocol.store.Store;
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
@@ -19,19 +16,23 @@ import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 /**
- * Answers disputes while the node does not see new blocks in good time: while its start waits, as for keepers that are down, and while its feed is behind, for a thin line or a busy party. It follows only windows, on a connection of its own. An answer needs no signature, fee or save, and one from an old disk is still a true version.
+ * Answers disputes while the node does not see new blocks in good time: while its start waits, as
+ * for keepers that are down, and while its feed is behind, for a thin line or a busy party. It
+ * follows only windows, on a connection of its own. An answer needs no signature, fee or save, and
+ * one from an old disk is still a true version.
  */
 final class WindowWatch implements Follower, AutoCloseable {
   /** A usual start is over sooner, and then costs the ledger no second snapshot. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-/** So that a feed which is only just keeping up does not cost a snapshot every second. */
-private static final int CALM_INTERVALS = 5;
+  /** So that a feed which is only just keeping up does not cost a snapshot every second. */
+  private static final int CALM_INTERVALS = 5;
 
   private final Cache cache;
-private volatile boolean closed;
+  private volatile boolean closed;
   private final Sentry sentry;
   private final BooleanSupplier isBehind;
   private final Thread thread;
@@ -39,7 +40,12 @@ private volatile boolean closed;
   /**
    * @param saved where the latest saved records are now
    */
-  WindowWatch(Cache cache, Supplier<Store> saved, LedgerClient ledger, Consumer<Answer> submit, BooleanSupplier isBehind) {
+  WindowWatch(
+      Cache cache,
+      Supplier<Store> saved,
+      LedgerClient ledger,
+      Consumer<Answer> submit,
+      BooleanSupplier isBehind) {
     this.cache = cache;
     this.sentry = new Sentry(saved, submit);
     this.isBehind = isBehind;
@@ -58,10 +64,10 @@ private volatile boolean closed;
 
   @Override
   public synchronized void onBlock(Block block) {
-if (closed) {
-return;
-}
-try {
+    if (closed) {
+      return;
+    }
+    try {
       sentry.onBlock(block, _ -> true);
     } catch (ConfigException replaced) {
       // StartAttempts ends the node once the new records are whole.
@@ -69,9 +75,9 @@ try {
   }
 
   /** Once it returns, no answer is looked for. */
-@Override
-public synchronized void close() {
-closed = true;
+  @Override
+  public synchronized void close() {
+    closed = true;
     thread.interrupt();
   }
 

@@ -43,7 +43,7 @@ class WindowWatchTest {
       var network = new Network(Hash.ZERO, Params.DEFAULT);
       try (var ledger = new LedgerClient(transport, List.of(replica), network);
           var watch = new WindowWatch(replaced, () -> replaced, ledger, _ -> {}, () -> true)) {
-watch.start();
+        watch.start();
         assertThat(reads.await(20, SECONDS)).isTrue();
       }
     }

@@ -1,12 +1,13 @@
 package org.keelrow.protocol.engine;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
@@ -31,20 +32,22 @@ public final class Sentry {
 
   private long repeatedAt = -1;
 
-public Sentry(Store store, Consumer<? super Answer> submit) {
+  public Sentry(Store store, Consumer<? super Answer> submit) {
     this(() -> store, submit);
-}
+  }
 
-public Sentry(Supplier<Store> store, Consumer<? super Answer> submit) {
-this.store = store;
+  public Sentry(Supplier<Store> store, Consumer<? super Answer> submit) {
+    this.store = store;
     this.submit = submit;
   }
 
   public void onBlock(Block block, IntPredicate hosted) {
     Map<Blob, Status> due = new LinkedHashMap<>();
     if (block.height() % REPEAT_BLOCKS == 0 && block.height() != repeatedAt) {
-repeatedAt = block.height();
-answered.values().removeIf(status -> requireNonNull(status.answerWindow()).end() <= block.height());
+      repeatedAt = block.height();
+      answered
+          .values()
+          .removeIf(status -> requireNonNull(status.answerWindow()).end() <= block.height());
       due.putAll(answered);
     }
     for (Status status : block.statuses()) {

@@ -53,8 +53,8 @@ public final class Following implements AutoCloseable {
 
   private static final int PROBES_PER_THIRD = 8;
 
-/** On a very short clock, a busy moment is no reason to begin again. */
-private static final long SHORTEST_BACKLOG_MS = 3000;
+  /** On a very short clock, a busy moment is no reason to begin again. */
+  private static final long SHORTEST_BACKLOG_MS = 3000;
 
   /** A stream may have to wait for others' snapshots before it starts. */
   private static final Duration TURN_FOR_A_SNAPSHOT = Duration.ofSeconds(90);
@@ -81,7 +81,7 @@ private static final long SHORTEST_BACKLOG_MS = 3000;
   // Used by the thread only.
   private long height;
   private int failures;
-private boolean skipsBacklog;
+  private boolean skipsBacklog;
   private @Nullable Bookmark bookmark;
 
   /** It is on the heap only while a snapshot is wanted. */
@@ -142,10 +142,10 @@ private boolean skipsBacklog;
   }
 
   boolean isClosed() {
-return closed;
-}
+    return closed;
+  }
 
-/** A replica would refuse too long a list, and the follower would see nothing. */
+  /** A replica would refuse too long a list, and the follower would see nothing. */
   private boolean followsAll() {
     return all || accounts.size() > Request.Follow.MAX_ACCOUNTS;
   }
@@ -221,10 +221,10 @@ return closed;
     private boolean streaming;
     private long lastPartNanos = ViewClock.now();
     private volatile boolean followerFound;
-private final boolean onlyWindows;
+    private final boolean onlyWindows;
 
-/** When the stream began, or was last known to be current. */
-private long behindSinceNanos;
+    /** When the stream began, or was last known to be current. */
+    private long behindSinceNanos;
 
     Session(Caller replica, Link link, Inbox inbox) {
       this.replica = replica;
@@ -238,7 +238,7 @@ private long behindSinceNanos;
         wanted = followsAll() ? null : List.copyOf(accounts);
       }
       onlyWindows = wanted != null && wanted.contains(Request.Follow.ONLY_WINDOWS);
-if (!covering.isDone()) {
+      if (!covering.isDone()) {
         openDirectory();
       }
       this.request =
@@ -296,7 +296,8 @@ if (!covering.isDone()) {
     }
 
     private Request.Follow whatIsLeft() {
-      return covering.isDone() && directory == null && !skipsBacklog ? new Request.Follow(request.accounts(), height, bookmark, null)
+      return covering.isDone() && directory == null && !skipsBacklog
+          ? new Request.Follow(request.accounts(), height, bookmark, null)
           : request;
     }
 
@@ -378,8 +379,8 @@ if (!covering.isDone()) {
         throw new IOException(e.getMessage(), e);
       }
       lastPartNanos = ViewClock.now();
-behindSinceNanos = streaming ? behindSinceNanos : lastPartNanos;
-streaming = true;
+      behindSinceNanos = streaming ? behindSinceNanos : lastPartNanos;
+      streaming = true;
       midBlock = !part.last();
       if (directory != null) {
         directory.add(arrived, part.statuses().length);
@@ -391,7 +392,7 @@ streaming = true;
         var block = new Block(part.height(), part.snapshot(), part.byLane(), statuses);
         statuses = new ArrayList<>();
         height = block.height();
-skipsBacklog = false;
+        skipsBacklog = false;
         Hash all = In.decode(shown.digest(), Hash::read);
         if (header != null) {
           follower.onSighting(new Sighting(header, request.accounts(), all));

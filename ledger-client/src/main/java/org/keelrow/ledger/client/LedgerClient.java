@@ -107,12 +107,16 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * Follows only the windows of these accounts, and of those that are {@linkplain Following#add added}. A snapshot has the open ones, first those on channels and then the soonest to end. Its statuses may be of later blocks. A block has those that open or change a window, or end it early. Nothing is sent when a window runs to its end.
+   * Follows only the windows of these accounts, and of those that are {@linkplain Following#add
+   * added}. A snapshot has the open ones, first those on channels and then the soonest to end. Its
+   * statuses may be of later blocks. A block has those that open or change a window, or end it
+   * early. Nothing is sent when a window runs to its end.
    */
   public Following followWindows(Collection<Integer> accounts, Follower follower) {
-    return start(Stream.concat(accounts.stream(), Stream.of(Request.Follow.ONLY_WINDOWS)).toList(), follower);
+    return start(
+        Stream.concat(accounts.stream(), Stream.of(Request.Follow.ONLY_WINDOWS)).toList(),
+        follower);
   }
-  
 
   /** Follows every status. */
   public Following followAll(Follower follower) {
@@ -134,14 +138,13 @@ public final class LedgerClient implements AutoCloseable {
             after,
             follower,
             this::hear,
-            known == null
-                    || (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS))
+            known == null || (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS))
                 ? null
                 : known.beside("directory"),
             () -> keepers,
             threads);
     followings.removeIf(Following::isClosed);
-followings.add(following);
+    followings.add(following);
     return following;
   }
 

@@ -93,7 +93,8 @@ public sealed interface Request extends Writable {
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
-     * Among the accounts, it asks for nothing but the windows of the others. No account has this number.
+     * Among the accounts, it asks for nothing but the windows of the others. No account has this
+     * number.
      */
     public static final int ONLY_WINDOWS = Integer.MAX_VALUE;
 

@@ -1,10 +1,8 @@
 package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Collections;
-import org.keelrow.protocol.chain.Lane;
-import org.keelrow.protocol.chain.Status;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -15,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.BlockHeader;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 
 /** The latest blocks. Subscriptions pull from here, so a slow follower costs no memory. */
@@ -23,13 +23,13 @@ public final class Feed {
   private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   /** A follower answers nothing in a part until it has all of it. */
-private static final int WINDOWS_PART_BYTES = 16 << 10;
+  private static final int WINDOWS_PART_BYTES = 16 << 10;
 
-private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+  private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
   private final NavigableMap<Long, BlockHeader> chained = new TreeMap<>();
   private OpenWindows windows = new OpenWindows(0, List.of());
-private long bytes;
+  private long bytes;
   private volatile long height;
   private volatile long releasedNanos = System.nanoTime();
 
@@ -72,7 +72,7 @@ private long bytes;
         return;
       }
       windows.release(agreed);
-height = agreed;
+      height = agreed;
       releasedNanos = System.nanoTime();
     }
     subscriptions.forEach(Subscription::wake);
@@ -80,7 +80,7 @@ height = agreed;
 
   /** The ledger has jumped to this height, over blocks that this replica will never see. */
   public synchronized void skipTo(long restored, List<Status> withOpenWindows) {
-windows = new OpenWindows(restored, withOpenWindows);
+    windows = new OpenWindows(restored, withOpenWindows);
     recent.clear();
     chained.clear();
     bytes = 0;
@@ -102,7 +102,7 @@ windows = new OpenWindows(restored, withOpenWindows);
     }
     recent.put(block.header().height(), block);
     bytes += block.heapBytes();
-windows.add(block.header().height(), statuses);
+    windows.add(block.header().height(), statuses);
   }
 
   synchronized @Nullable EncodedBlock at(long wanted) {
@@ -116,7 +116,8 @@ windows.add(block.header().height(), statuses);
         ? new Parts(next.header(), windows.changedAt(sent + 1, accounts), WINDOWS_PART_BYTES)
         : new Parts(
             new Block(height, true, Collections.nCopies(Lane.values().length, 0), List.of()),
-            windows.openedBy(height, accounts), WINDOWS_PART_BYTES);
+            windows.openedBy(height, accounts),
+            WINDOWS_PART_BYTES);
   }
 
   void add(Subscription subscription) {

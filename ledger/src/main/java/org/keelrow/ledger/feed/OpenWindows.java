@@ -1,8 +1,7 @@
 package org.keelrow.ledger.feed;
 
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.crypto.Hash;
+import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import com.google.common.collect.Iterators;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * The open windows, for followers that only defend. Those are sent what opens or changes a window,
@@ -33,7 +33,11 @@ final class OpenWindows {
 
   private record News(Key key, long opened, int[] accounts, byte[] status) {
     News(Key key, long opened, Status status) {
-      this(key, opened, status.accounts().stream().mapToInt(Integer::intValue).toArray(), status.encode());
+      this(
+          key,
+          opened,
+          status.accounts().stream().mapToInt(Integer::intValue).toArray(),
+          status.encode());
     }
 
     boolean concerns(IntSet followed) {
@@ -112,7 +116,8 @@ final class OpenWindows {
 
   /** The windows that had opened by a height, each as it is when its turn comes. */
   Iterator<byte[]> openedBy(long height, IntSet accounts) {
-    return pick(Iterators.filter(open.values().iterator(), news -> news.opened <= height), accounts);
+    return pick(
+        Iterators.filter(open.values().iterator(), news -> news.opened <= height), accounts);
   }
 
   /** What a block that has been released did to windows that are not yet past their end. */

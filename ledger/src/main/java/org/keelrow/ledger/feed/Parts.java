@@ -19,15 +19,19 @@ import org.keelrow.protocol.crypto.Hash;
  * @param held the pages that the follower has, which are only named
  */
 record Parts(
-    Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses, int partBytes) {
+    Block header,
+    Queue<DirectoryPage> directory,
+    LongSet held,
+    Iterator<byte[]> statuses,
+    int partBytes) {
   static final int PART_BYTES = 128 << 10;
 
   Parts(Block header, Iterator<byte[]> statuses) {
     this(header, statuses, PART_BYTES);
-}
+  }
 
-Parts(Block header, Iterator<byte[]> statuses, int partBytes) {
-this(header, new ArrayDeque<>(0), LongSet.of(), statuses, partBytes);
+  Parts(Block header, Iterator<byte[]> statuses, int partBytes) {
+    this(header, new ArrayDeque<>(0), LongSet.of(), statuses, partBytes);
   }
 
   BlockPart next() {

@@ -1,15 +1,12 @@
 package org.keelrow.ledger.feed;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.DirectoryPage;
-import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -31,7 +28,7 @@ final class SnapshotEncoder {
   }
 
   /** For a follower that has those pages of the directory. */
-  Parts encode(StatusSnapshot whole,  Blob held) {
+  Parts encode(StatusSnapshot whole, Blob held) {
     Block snapshot = whole.head();
     if (snapshot.height() != height) {
       height = snapshot.height();
@@ -47,6 +44,11 @@ final class SnapshotEncoder {
     long[] names = new long[held.size() / Long.BYTES];
     In in = new In(held.bytes());
     Arrays.setAll(names, _ -> in.i64());
-    return new Parts(header, new ArrayDeque<>(pages), new LongOpenHashSet(names), rest.iterator(), Parts.PART_BYTES);
+    return new Parts(
+        header,
+        new ArrayDeque<>(pages),
+        new LongOpenHashSet(names),
+        rest.iterator(),
+        Parts.PART_BYTES);
   }
 }

@@ -1,25 +1,26 @@
 package org.keelrow.ledger.feed;
 
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.ledger.wire.BlockPart;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
 
 class WindowFeedTest {
   private static final int HUB = 0;
@@ -64,14 +65,22 @@ class WindowFeedTest {
     publish(List.of(later, pot(3, null)));
     Status channel = channel(opening(), 1);
     publish(List.of(channel));
-    feed.add(new Block(feed.height() + 1, false, List.of(), List.of(pot(2, null), pot(4, opening()))));
+    feed.add(
+        new Block(feed.height() + 1, false, List.of(), List.of(pot(2, null), pot(4, opening()))));
 
     assertThat(after(-1)).containsExactly(channel, restored, later);
   }
 
   /** A third of the line is what a keeper has beside its machine's node, if that is behind. */
   @ParameterizedTest
-  @CsvSource({"1, 0, false, 0", "3, 0, false, 0", "1, 200, false, 10", "1, 200, true, 10", "3, 200, false, 29", "3, 200, true, 29"})
+  @CsvSource({
+    "1, 0, false, 0",
+    "3, 0, false, 0",
+    "1, 200, false, 10",
+    "1, 200, true, 10",
+    "3, 200, false, 29",
+    "3, 200, true, 29"
+  })
   void everyWindowIsHeardOfInTimeWhileTheBusiestHubsPotsAreJudged(
       int sharers, int awayFor, boolean restarts, int longestWait) {
     Map<Object, Long> unheard = new HashMap<>();

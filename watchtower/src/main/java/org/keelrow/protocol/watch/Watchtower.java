@@ -140,7 +140,9 @@ public final class Watchtower {
     height = block.height();
     onStatuses(height, block.statuses());
     // The ledger sends nothing when a window runs to its end.
-open.values().removeIf(dispute -> dispute.end() <= height || (block.snapshot() && dispute.seenAt() != height));
+    open.values()
+        .removeIf(
+            dispute -> dispute.end() <= height || (block.snapshot() && dispute.seenAt() != height));
     logs.values().forEach(watch -> watch.onBlock(height));
   }
 
