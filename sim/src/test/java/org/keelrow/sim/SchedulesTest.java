@@ -186,7 +186,6 @@ class SchedulesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
   void anEndWithNoStakeHandsOffASpareLeaseInTime() {
     Schedule.of(7263069, null).run();
   }

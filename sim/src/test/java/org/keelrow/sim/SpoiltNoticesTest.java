@@ -107,6 +107,18 @@ class SpoiltNoticesTest {
     plot.scene.audit();
   }
 
+  @Test
+  void aRunningEndHandsOffASpareLeaseBeforeItsTermRunsOut() {
+    var plot = new Plot(HUB, List.of(HUB), 5, true);
+    plot.settleAndSwitchOff();
+    plot.world.run(plot.term.deadline() - 4 - plot.world.height());
+    plot.world.host(BOB).start();
+    plot.world.run(4);
+    assertThat(plot.world.chain.ledger.lease(plot.terms.address()))
+        .isNotNull()
+        .matches(status -> status.pot() != null);
+  }
+
   /** One lease, and one cheat that does only what a test does for it. */
   private static final class Plot {
     final Scene scene;

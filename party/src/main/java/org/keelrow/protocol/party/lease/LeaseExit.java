@@ -54,7 +54,7 @@ final class LeaseExit {
                   ? slot
                   : c.margins.fallback(slot, term.deadline(), lease.isHub()));
     }
-    long last = lease.isHub() ? lastCall(c, lease, term) : Long.MAX_VALUE;
+    long last = lease.isHub() ? lastCall(c, lease, term) : endsLastCall(c, lease, term);
     due = Math.min(due, last);
     boolean chooses = choosesItsHop(c, lease);
     // Whatever is planned leaves time to ask the neighbours first.
@@ -94,6 +94,13 @@ final class LeaseExit {
       last = Math.min(last, c.outOfTime(unpaid, 0));
     }
     return last;
+  }
+
+  /** An end waits for a spare lease's close only while it can still leave with its channel open. */
+  private static long endsLastCall(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return c.height() < term.deadline() && SpareLeases.isWaitedOut(c, lease)
+        ? term.deadline() - c.margins.window() / 3
+        : Long.MAX_VALUE;
   }
 
   private static void noticeFailure(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
