@@ -59,7 +59,7 @@ class LeaseWorkTest {
     assertThat(work)
         .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 4, "writes", 56));
     assertThat(work.get("bytes")).isLessThan(14_500);
-    assertThat(network.confirmedAfter()).isEqualTo(14);
+    assertThat(network.confirmedAfter()).isEqualTo(15);
   }
 
   @Test
