@@ -20,6 +20,7 @@ is a measurement, investigation or review, which decides no design.
 - [one-sequencer](one-sequencer.md): Who numbers versions when both parties propose. **Current.**
 - [reserved-numbers](reserved-numbers.md): Whether to save a proposal first, or only reserve its number. **Current.**
 - [open-as-a-move](open-as-a-move.md): An open is a re-route from nothing. **Current.**
+- [stopped-interest](stopped-interest.md): A notice stops the interest even if it hands nothing off. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**
 - [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option. **Partly replaced** by [edition-3](edition-3.md), in which a frozen contract thaws.
