@@ -285,7 +285,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | caller lead 9 | An invalid request by reference uses up its id. | shown and fixed | [broker-9](bugs/broker-8.md) |
 | caller lead 10 | It is caveat lead 5 again. | shown and fixed | [empty-request-id](bugs/empty-request-id.md) |
 | tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and open | It was seen 18 times on 0.7.0, with the money right. The manual's recipe now covers it, and the events are unchanged. |
-| tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and open | It was seen once on 0.7.0. [endless-rebalancing](bugs/endless-rebalancing.md) fixes only the policy's withdrawals. |
+| tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and fixed | [endless-rebalancing](bugs/endless-rebalancing.md) for the policy's, and [scribe-3](bugs/scribe-3.md) for the owner's, in 0.9.0 |
 | tape lead 3 | A passing error is saved as an unknown reference. | did not show | Payments by reference held in one run with no quorum of keepers. |
 | tape lead 4 | A party pays itself. | did not show | Two testers got `INVALID`. |
 | tape lead 5 | A read during a stop gets `INTERNAL`. | shown and fixed | [newcomers-first-hour](bugs/newcomers-first-hour.md) |

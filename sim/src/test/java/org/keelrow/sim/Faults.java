@@ -92,12 +92,17 @@ final class Faults {
     }
   }
 
-  /** Its keepers run elsewhere, and stay awake. */
+  /** It is stopped, or paused with its mail held. Its keepers run elsewhere, and stay awake. */
   private void sleep(Host host) {
     long end = world.plan.blocks() * Clock.BLOCK;
     long from = dice.between(0, world.plan.isLong() && dice.percent(60) ? end / 8 : end / 2);
-    world.clock.at(from, host::kill);
-    world.clock.at(dice.between((from + end) / 2, end - 1), host::start);
+    long until = dice.between((from + end) / 2, end - 1);
+    if ((world.plan.seed() / 10 + host.account) % 2 == 0) {
+      world.clock.at(from, host::kill);
+      world.clock.at(until, host::start);
+    } else {
+      world.clock.at(from, () -> host.pause(until - from - host.feedTicks));
+    }
   }
 
   /** Often their node dies with them, so that it starts from what they have left. */
