@@ -38,8 +38,6 @@ public sealed interface Request extends Writable {
       case 41 -> new Rehearse(in.id(), Item.read(in));
       case 11 -> new AskSizes();
       case 12 -> new AskTime();
-      case 13 -> new Collect();
-      case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
       case 16 -> Follow.read(in);
       case 17 -> new AskArchive(ArchiveQuery.read(in));
@@ -361,22 +359,6 @@ public sealed interface Request extends Writable {
 
   /** Only replicas may send these. */
   sealed interface AmongReplicas extends Request {}
-
-  /** A call of the replicated log that could not be sent by dialling, if there is one. */
-  record Collect() implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(13);
-    }
-  }
-
-  /** Nothing. It carries the reply to a collected call, which is absent if the call failed. */
-  record Return(long number, @Nullable Blob reply) implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(14).count(number).maybe(reply);
-    }
-  }
 
   /** A call of the replicated log, and its reply. */
   record FromReplica(byte[] call) implements AmongReplicas {
