@@ -17,6 +17,18 @@ token back. It was not built.
 
 **Cost.** The note grows by a line with each replacement.
 
-**Left open.** Every other change to a token in the lost saves is lost with them, so an issued token that was revoked there works again.
-`StoppedTokensTest.anOlderLogBringsBackNoIssuedTokenThatWasRevoked` shows that, and is expected to fail. By reading, the operator's old token comes back
-too in a folder from a backup that is older than the replacement. [A later backup](tally-2.md) has the note.
+**What that left open.** Every other change to a token in the lost saves was lost with them, so an issued token that was revoked there worked again. By
+reading, so did the operator's old token in a folder from an older backup.
+
+**The second fix, in 0.9.0.** Nothing can know what the lost saves revoked, so nothing tries. A `recover` that may lose a save writes a new operator's token,
+and notes `all` in `operator.replaces`. The next start refuses every other token, saves their revocations, and only then drops the note or issues a token.
+A restore writes a new operator's token too, and a backup no longer has one. That removes the objection to the option that lost, and the list of 100 is gone.
+
+**Not taken.** `recover` could have kept the folder's own operator's token. But a standby's folder may hold just the one that the lost saves replaced.
+
+**Tests.** `StoppedTokensTest.aRecoveryRevokesEarlierTokensAtBothCopiesAndNoLaterOne`, `RecoverTest.aRecoveryThatMayLoseSavesRevokesEveryToken` and
+`BackupTest.aRestoreMakesANewOperatorsTokenEvenIfTheBackupHasOne`.
+
+**Cost.** Every program needs a new token after such a recovery. The rig's clients cannot change theirs, so it puts its operator's token back.
+
+**Left open, by reading.** A standby that takes over before the revocations are saved takes the old tokens. It also keeps one that only its own file has.

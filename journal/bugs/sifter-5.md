@@ -20,3 +20,7 @@ then tells that start from the first.
 **Not taken.** A mark next to `data` would be on the volume too if `data` is a folder within it.
 
 **Expected to fail.** `RecoverTest.aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog` shows what is left.
+
+**Why a command alone does not close it.** The plan for 0.9.0 was that only a command creates a log. But a planned machine is started with `keelrow run`, which is
+also what a boot runs, and a machine that has gone back is the same byte for byte. So either a planned network needs one more command after its first
+`run`, or the witness must be off the machine, such as the ledger. Neither is built.

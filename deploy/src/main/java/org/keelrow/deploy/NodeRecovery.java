@@ -12,6 +12,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.api.access.Tokens;
 
 /**
  * Lets a node go on from the best disk that is left, when its keepers cannot vouch for that.
@@ -52,7 +53,11 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public void accept(Recovery shown) {
     ProcessConfig config = node.config();
     try (var _ = DataFolder.claim(config.data())) {
-      new NodeData(config.data()).replaceLastSave(surveyAgain(shown).decision());
+      Recovery now = surveyAgain(shown);
+      if (shown.mayLoseSaves()) {
+        Tokens.revokeAll(config.nodeSettings().tokens());
+      }
+      new NodeData(config.data()).replaceLastSave(now.decision());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock " + config.data(), e);
     }

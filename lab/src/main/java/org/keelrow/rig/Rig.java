@@ -28,6 +28,7 @@ import org.keelrow.deploy.Standbys;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
@@ -142,7 +143,10 @@ public final class Rig implements AutoCloseable {
     var recovery = new NodeRecovery(node.child().home(), List.of());
     Recovery found = recovery.survey();
     if (found.absent().isEmpty() && found.isNeeded()) {
+      // Its clients outlive the node, so it puts their token back as the new one.
+      String token = recovery.node().operatorToken();
       recovery.accept(found);
+      PrivateFiles.write(recovery.node().operatorTokenFile(), token + "\n");
     }
     return found.absent().isEmpty();
   }

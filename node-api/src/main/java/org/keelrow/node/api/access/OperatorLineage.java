@@ -3,24 +3,24 @@ package org.keelrow.node.api.access;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.keelrow.net.PrivateFiles;
 
 /**
- * Notes which operator's tokens this copy's own has taken the place of. A token that the log lacks
- * may be new, or may have lain in a standby's folder or a backup while a later one was made. Or a
- * recovery may have taken the log back to before it.
+ * Notes what this copy's operator's token has taken the place of. A token that the log lacks may be
+ * new, or may have lain in a standby's folder while a later one was made.
  */
 final class OperatorLineage {
-  private static final String ANY = "any";
-  private static final int MOST_NOTED = 100;
+  /** Every operator's token. */
+  static final String ANY = "any";
+
+  /** Every token, issued ones too. */
+  static final String ALL = "all";
 
   private final Path file;
 
-  /** The latest comes first, and only that may be {@link #ANY}. */
-  private volatile List<String> replaced;
+  /** A token's id, {@link #ANY} or {@link #ALL}. It is empty if nothing is noted. */
+  private volatile String replaced;
 
   OperatorLineage(Path tokens) {
     this.file = tokens.resolveSibling(Tokens.REPLACED_FILE);
@@ -28,12 +28,12 @@ final class OperatorLineage {
   }
 
   /** A note that is missing or damaged says nothing, and is written afresh. */
-  private static List<String> read(Path file) {
+  private static String read(Path file) {
     try {
-      List<String> noted = Files.readString(file).strip().lines().toList();
-      return noted.stream().allMatch(id -> id.matches(ANY + "|[0-9a-f]{16}")) ? noted : List.of();
+      String noted = Files.readString(file).strip().lines().findFirst().orElse("");
+      return noted.matches(ANY + "|" + ALL + "|[0-9a-f]{16}") ? noted : "";
     } catch (IOException unreadable) {
-      return List.of();
+      return "";
     }
   }
 
@@ -43,8 +43,8 @@ final class OperatorLineage {
    * @param isNew whether the folder had no token
    */
   void onBoot(String own, boolean isNew, boolean isPaired) {
-    boolean hasChanged = isNew || !(replaced.isEmpty() || replaced.getFirst().equals(own));
-    if (hasChanged && !isPaired) {
+    boolean hasChanged = isNew || !(replaced.isEmpty() || replaced.equals(own));
+    if (hasChanged && !isPaired && !replacesAll()) {
       note(ANY);
     } else if (replaced.isEmpty()) {
       note(own);
@@ -56,24 +56,19 @@ final class OperatorLineage {
     note(own);
   }
 
-  /** Nobody can tell which token a damaged file had. */
-  void onUnreadable() {
-    note(ANY);
+  boolean replacesAll() {
+    return replaced.equals(ALL);
   }
 
   /** Whether this copy's token, which the log lacks, is later than these, which it has in force. */
   boolean supersedes(Set<String> inForce) {
-    return inForce.isEmpty()
-        || replaced.contains(ANY)
-        || replaced.stream().anyMatch(inForce::contains);
+    return inForce.isEmpty() || replacesAll() || replaced.equals(ANY) || inForce.contains(replaced);
   }
 
-  private void note(String id) {
-    if (replaced.indexOf(id) != 0) {
-      Stream<String> earlier = replaced.stream().filter(one -> !one.equals(ANY));
-      List<String> all = Stream.concat(Stream.of(id), earlier).limit(MOST_NOTED).toList();
-      PrivateFiles.write(file, String.join("\n", all) + "\n");
-      replaced = all;
+  void note(String what) {
+    if (!replaced.equals(what)) {
+      PrivateFiles.write(file, what + "\n");
+      replaced = what;
     }
   }
 }

@@ -6,6 +6,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
@@ -182,6 +184,22 @@ public final class TokenRecords implements AutoCloseable {
     if (!caughtUp) {
       throw new ApiError(ErrorCode.NOT_READY, "the node cannot save this until it has started");
     }
+    finishRevokingAll();
+  }
+
+  /** After a loss of saves, any token may be one whose revocation was lost. */
+  private void finishRevokingAll() {
+    if (!tokens.lineage().replacesAll()) {
+      return;
+    }
+    Set<String> earlier = new TreeSet<>(tokens.byId().keySet());
+    earlier.addAll(Maps.filterValues(latest, change -> !change.token.equals(REVOKED)).keySet());
+    earlier.remove(tokens.operatorId());
+    for (String id : earlier) {
+      save(id, REVOKED);
+      tokens.remove(id);
+    }
+    unlessClosed(() -> tokens.lineage().onInForce(tokens.operatorId()));
   }
 
   /** Until the records are read, the operator's token that asks for this may be a revoked one. */
@@ -216,6 +234,19 @@ public final class TokenRecords implements AutoCloseable {
                 id,
                 In.decode(change, Change::read),
                 (one, other) -> one.number > other.number ? one : other));
+    if (tokens.lineage().replacesAll()) {
+      tokens.byId().keySet().forEach(id -> tokens.stop(id, Caller.STOPPED));
+    } else {
+      applyLatest();
+    }
+    try {
+      succeedRevokedOperator();
+    } finally {
+      caughtUp = true;
+    }
+  }
+
+  private void applyLatest() {
     settleSuspensions();
     boolean replacesOperators = !latest.containsKey(tokens.operatorId()) && !isOperatorOutdated();
     latest.forEach(
@@ -224,11 +255,6 @@ public final class TokenRecords implements AutoCloseable {
             apply(id, change);
           }
         });
-    try {
-      succeedRevokedOperator();
-    } finally {
-      caughtUp = true;
-    }
   }
 
   private boolean isOperatorOutdated() {
@@ -281,6 +307,7 @@ public final class TokenRecords implements AutoCloseable {
             throw unwritten;
           }
         }
+        finishRevokingAll();
         succeedRevokedOperator();
         String present = tokens.operatorId();
         Change known = latest.get(present);

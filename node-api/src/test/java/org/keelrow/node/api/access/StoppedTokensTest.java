@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
@@ -177,6 +176,7 @@ class StoppedTokensTest {
       Files.delete(folder.resolve(Tokens.OPERATOR_FILE));
       serve(latest, whileRunning ? running : new Tokens(file));
     }
+    Tokens.revokeAll(file);
     String present = latest.operatorToken();
 
     for (int start = 0; start < 2; start++) {
@@ -190,7 +190,6 @@ class StoppedTokensTest {
   }
 
   @Test
-  @ExpectedToFail("ferry-1: only the lost part of the log knew of the revocation")
   void anOlderLogBringsBackNoIssuedTokenThatWasRevoked(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
     ScriptedHost older = new ScriptedHost(folder);
@@ -203,7 +202,52 @@ class StoppedTokensTest {
       records.revoke(id);
     }
 
+    Tokens.revokeAll(file);
+
     assertThat(caughtUp(older, file).all()).isEmpty();
+    serve(older, new Tokens(file));
+    assertThat(caughtUp(older, file).all()).isEmpty();
+  }
+
+  @Test
+  void aRecoveryRevokesEarlierTokensAtBothCopiesAndNoLaterOne(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("tokens");
+    Path standby = Files.createDirectory(folder.resolve("standby")).resolve("tokens");
+    ScriptedHost host = new ScriptedHost(folder);
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    List<String> earlier;
+    Tokens before = new Tokens(file);
+    try (TokenRecords records = new TokenRecords(host, before)) {
+      records.keepOperator();
+      String unsaved = before.create(wanted).getSecret();
+      earlier = List.of(host.operatorToken(), records.create(wanted).getSecret(), unsaved);
+    }
+    for (String name : List.of("tokens", Tokens.OPERATOR_FILE)) {
+      Files.copy(folder.resolve(name), standby.resolveSibling(name));
+    }
+
+    Tokens.revokeAll(file);
+
+    assertRefuses(caughtUp(host, file), earlier);
+    String later;
+    try (TokenRecords records = new TokenRecords(host, new Tokens(file))) {
+      later = records.create(wanted).getSecret();
+      records.keepOperator();
+    }
+    for (Path copy : List.of(file, standby)) {
+      Tokens tokens = caughtUp(host, copy);
+      assertRefuses(tokens, earlier);
+      assertThat(tokens.authenticate("Bearer " + later).isStopped()).isFalse();
+      assertThat(tokens.authenticate("Bearer " + host.operatorToken()).isStopped()).isFalse();
+    }
+  }
+
+  private static void assertRefuses(Tokens tokens, List<String> secrets) {
+    for (String secret : secrets) {
+      assertThatThrownBy(() -> tokens.authenticate("Bearer " + secret))
+          .isInstanceOf(ApiError.class);
+    }
   }
 
   private static void serve(Host host, Tokens tokens) {
