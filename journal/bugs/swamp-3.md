@@ -7,4 +7,7 @@ honest node answered the claim.
 
 **Fix.** Keepers, and nodes that are behind, [follow only windows](../window-feed.md).
 
+A drill now names its claims in a folder, and the cheat's node and keepers withhold their answers (`StagedClaims`). That needs a JVM property which only
+a drill sets. The other option was a rule that no party answers its own claim. It would have taken a defence from real parties for the sake of a test.
+
 **Test.** `WindowFeedTest`, and `ServingTest.aFollowerOfWindowsGetsNothingElse`.

@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.keelrow.ledger.client.StagedClaims;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -242,7 +243,9 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   }
 
   private CompletableFuture<?> send(Found found) {
-    return submit.apply(found.answer()).whenComplete((_, _) -> tower.onReply(found));
+    boolean withheld = StagedClaims.isAgainst(account -> vault.logsOf(account).contains(found.log()), found.answer());
+CompletableFuture<?> reply = withheld ? CompletableFuture.completedFuture(null) : submit.apply(found.answer());
+return reply.whenComplete((_, _) -> tower.onReply(found));
   }
 
   private void locked(Runnable task) {

@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.ledger.client.StagedClaims;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -739,6 +740,9 @@ public final class Node implements Host, AutoCloseable {
 
   /** Parties repeat a submission until they see its effect, so a refusal is only counted. */
   private void toLedger(Submission submission) {
+if (StagedClaims.isAgainst(followed::contains, submission)) {
+return;
+}
     tally.submissions.increment();
     // Many thousands may wait at once, so the callback does not keep the submission itself.
     String kind = submission.getClass().getSimpleName();

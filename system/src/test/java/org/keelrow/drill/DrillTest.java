@@ -91,6 +91,31 @@ class DrillTest {
   }
 
   @Test
+  void aStaleClaimStandsIfOnlyTheCheatsOwnNodeCouldAnswerIt() throws IOException {
+    Path scenario =
+        Files.writeString(
+            folder.resolve("undefended.toml"),
+            """
+            ledger = { block_ms = 250, window_blocks = 20 }
+            network = { hubs = 2, traders = 2, hubs_per_path = [2] }
+            book = { contracts = 10 }
+            phase = [{ seconds = 20 }]
+            fault = [
+              { at_s = 0, do = "pause", target = "hub:0" },
+              { at_s = 0, do = "pause", target = "keeper:all" },
+            ]
+            act = [{ at_s = 2, do = "stale_channels", hub = 0 }]
+            """);
+    Path file = folder.resolve("report.json");
+    int code = drill("" + scenario, "--cores", "2", "--report", "" + file, "--work", "" + folder.resolve("work"));
+
+    assertThat(code).as("%s", output).isOne();
+    assertThat(file).as("%s", output).exists();
+    JsonNode disputes = new ObjectMapper().readTree(file.toFile()).path("disputes");
+    assertThat(disputes.path("stale_won").asInt()).as("%s", output).isPositive();
+  }
+
+  @Test
   void aSilentHubIsLeftAndItsPotsAreAuditedUntilTheLastIsJudged() throws IOException {
     Path scenario =
         Files.writeString(

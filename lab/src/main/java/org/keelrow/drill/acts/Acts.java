@@ -1,5 +1,6 @@
 package org.keelrow.drill.acts;
 
+import org.keelrow.drill.run.Testbed;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -32,13 +33,13 @@ public final class Acts implements Hooks {
 
   private final Map<Play, Play.Score> scores = new ConcurrentHashMap<>();
 
-  public Acts(Run run, Audit audit) {
+  public Acts(Run run, Audit audit, Testbed network) {
     this.run = run;
     Exports exports =
         new Exports(
             party -> run.client(party).calls().withDeadlineAfter(5, TimeUnit.SECONDS),
             Duration.ZERO);
-    Stage stage = new Stage(run, audit.ledger(), audit.misconduct(), exports);
+    Stage stage = new Stage(run, audit.ledger(), audit.misconduct(), exports, network);
     List<Act> acts = run.scenario().acts();
     for (Act act : acts) {
       switch (act.kind()) {

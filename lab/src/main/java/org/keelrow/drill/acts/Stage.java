@@ -1,5 +1,6 @@
 package org.keelrow.drill.acts;
 
+import org.keelrow.drill.run.Testbed;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,7 +31,7 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.Refusal;
 
 /** What every act works with. */
-record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports exports) {
+record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports exports, Testbed network) {
   private static final int REPEAT_BLOCKS = 3;
 
   /** An item that a cheat sends, and how to tell from the blocks that it was taken. */
@@ -111,7 +112,8 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
   /** Sends each attempt until it is in a block or refused for good, or patience runs out. */
   Play.Score cheat(List<Attempt> attempts) {
     attempts.forEach(attempt -> misconduct.cheats(attempt.sender()));
-    Set<Attempt> open = new LinkedHashSet<>(attempts);
+    attempts.forEach(attempt -> network.disown(attempt.sender(), attempt.item()));
+Set<Attempt> open = new LinkedHashSet<>(attempts);
     Set<Attempt> refused = ConcurrentHashMap.newKeySet();
     Set<Attempt> taken = new HashSet<>();
     long expiry = ledger.height() + 3L * run.network().params().window();

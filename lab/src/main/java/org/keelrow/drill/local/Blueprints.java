@@ -1,5 +1,8 @@
 package org.keelrow.drill.local;
 
+import java.util.ArrayList;
+import java.nio.file.Path;
+import org.keelrow.ledger.client.StagedClaims;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -24,9 +27,11 @@ final class Blueprints {
   private final Market market;
   private final Hosting hosting;
   private final Addresses addresses;
+private final Path stagedClaims;
   private final @Nullable SitePlan sites;
 
-  Blueprints(Market market, Hosting hosting, Addresses addresses) {
+  Blueprints(Market market, Hosting hosting, Addresses addresses, Path stagedClaims) {
+this.stagedClaims = stagedClaims;
     this.market = market;
     this.hosting = hosting;
     this.addresses = addresses;
@@ -81,7 +86,11 @@ final class Blueprints {
                 roleOf(copyOf),
                 requireNonNullElse(cores, Math.max(2, usual.threads())),
                 requireNonNullElse(heapMb, usual.heapMb()));
-    return addresses.server(name, resources, site);
+    List<String> flags = new ArrayList<>(resources.flags());
+if (!market.scenario().acts().isEmpty()) {
+flags.add("-D" + StagedClaims.PROPERTY + "=" + stagedClaims);
+}
+return addresses.server(name, new Resources(resources.threads(), resources.heapMb(), flags), site);
   }
 
   private Role roleOf(String process) {

@@ -1,5 +1,7 @@
 package org.keelrow.drill.local;
 
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.ledger.client.StagedClaims;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,6 +38,7 @@ public final class LocalNetwork implements Testbed {
   private static final Duration CRASH_POLL = Duration.ofMillis(500);
 
   private final Rig rig;
+private final Path stagedClaims;
   private final Access access;
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
@@ -44,12 +47,13 @@ public final class LocalNetwork implements Testbed {
   }
 
   public LocalNetwork(Market market, Path folder, int cores, Function<Site, Fleet> starter) {
-    Hosting hosting = new Hosting(market, cores);
+    stagedClaims = folder.resolve("staged-claims").toAbsolutePath();
+Hosting hosting = new Hosting(market, cores);
     rig =
         new Rig(
             folder,
             wires(market.scenario()),
-            addresses -> new Blueprints(market, hosting, addresses).build(),
+            addresses -> new Blueprints(market, hosting, addresses, stagedClaims).build(),
             starter);
     Map<String, NodeApi> nodes = new LinkedHashMap<>();
     hosting.nodes().forEach(name -> nodes.put(name, connect(name)));
@@ -99,6 +103,11 @@ public final class LocalNetwork implements Testbed {
   }
 
   @Override
+public void disown(int cheat, Item item) {
+StagedClaims.note(stagedClaims, cheat, item);
+}
+
+@Override
   public int processes() {
     return rig.members().size();
   }
