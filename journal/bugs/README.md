@@ -566,6 +566,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [stress-4](stress-4.md): A post of fixings was FAILED with most values on the ledger.
 - [sum-1](sum-1.md): A stake that a stale close lost was booked as returned.
 - [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
+- [swamp-3](swamp-3.md): Stale claims stood while keepers on thin lines read an exit's hand-offs.
 - [told-1](told-1.md): An open that stood was first told as failed.
 - [told-2](told-2.md): `keys new-identity` exited with 1 in the middle of a change.
 - [trace-1](trace-1.md): A lease that closed after its deadline showed too early an end for its interest.
