@@ -1,6 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.ledger.client.StagedClaims;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -25,6 +24,7 @@ import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.StagedClaims;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Scrape;
@@ -243,9 +243,12 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   }
 
   private CompletableFuture<?> send(Found found) {
-    boolean withheld = StagedClaims.isAgainst(account -> vault.logsOf(account).contains(found.log()), found.answer());
-CompletableFuture<?> reply = withheld ? CompletableFuture.completedFuture(null) : submit.apply(found.answer());
-return reply.whenComplete((_, _) -> tower.onReply(found));
+    boolean withheld =
+        StagedClaims.isAgainst(
+            account -> vault.logsOf(account).contains(found.log()), found.answer());
+    CompletableFuture<?> reply =
+        withheld ? CompletableFuture.completedFuture(null) : submit.apply(found.answer());
+    return reply.whenComplete((_, _) -> tower.onReply(found));
   }
 
   private void locked(Runnable task) {

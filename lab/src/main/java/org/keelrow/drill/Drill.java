@@ -51,7 +51,8 @@ public final class Drill {
     this.run = new Run(market, crew.share(), network.access(), threads, log);
     this.publisher = new Publisher(run);
     Audit audit = new Audit(run, network.children());
-    this.hooks = List.of(network.faults(run), new Acts(run, audit, network), audit, network.costs(run));
+    this.hooks =
+        List.of(network.faults(run), new Acts(run, audit, network), audit, network.costs(run));
   }
 
   /**

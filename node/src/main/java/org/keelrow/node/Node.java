@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.ledger.client.StagedClaims;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.StagedClaims;
 import org.keelrow.ledger.seen.SeenBlocks;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -740,9 +740,9 @@ public final class Node implements Host, AutoCloseable {
 
   /** Parties repeat a submission until they see its effect, so a refusal is only counted. */
   private void toLedger(Submission submission) {
-if (StagedClaims.isAgainst(followed::contains, submission)) {
-return;
-}
+    if (StagedClaims.isAgainst(followed::contains, submission)) {
+      return;
+    }
     tally.submissions.increment();
     // Many thousands may wait at once, so the callback does not keep the submission itself.
     String kind = submission.getClass().getSimpleName();

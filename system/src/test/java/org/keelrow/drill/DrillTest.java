@@ -107,7 +107,15 @@ class DrillTest {
             act = [{ at_s = 2, do = "stale_channels", hub = 0 }]
             """);
     Path file = folder.resolve("report.json");
-    int code = drill("" + scenario, "--cores", "2", "--report", "" + file, "--work", "" + folder.resolve("work"));
+    int code =
+        drill(
+            "" + scenario,
+            "--cores",
+            "2",
+            "--report",
+            "" + file,
+            "--work",
+            "" + folder.resolve("work"));
 
     assertThat(code).as("%s", output).isOne();
     assertThat(file).as("%s", output).exists();

@@ -1,6 +1,5 @@
 package org.keelrow.drill.acts;
 
-import org.keelrow.drill.run.Testbed;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.keelrow.drill.audit.Exports;
 import org.keelrow.drill.run.DrillException;
 import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
 

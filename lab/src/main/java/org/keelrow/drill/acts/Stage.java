@@ -1,6 +1,5 @@
 package org.keelrow.drill.acts;
 
-import org.keelrow.drill.run.Testbed;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.keelrow.drill.audit.Exports;
 import org.keelrow.drill.audit.LedgerRecord;
 import org.keelrow.drill.audit.Misconduct;
 import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
 import org.keelrow.protocol.chain.Item;
@@ -31,7 +31,8 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.Refusal;
 
 /** What every act works with. */
-record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports exports, Testbed network) {
+record Stage(
+    Run run, LedgerRecord ledger, Misconduct misconduct, Exports exports, Testbed network) {
   private static final int REPEAT_BLOCKS = 3;
 
   /** An item that a cheat sends, and how to tell from the blocks that it was taken. */
@@ -113,7 +114,7 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
   Play.Score cheat(List<Attempt> attempts) {
     attempts.forEach(attempt -> misconduct.cheats(attempt.sender()));
     attempts.forEach(attempt -> network.disown(attempt.sender(), attempt.item()));
-Set<Attempt> open = new LinkedHashSet<>(attempts);
+    Set<Attempt> open = new LinkedHashSet<>(attempts);
     Set<Attempt> refused = ConcurrentHashMap.newKeySet();
     Set<Attempt> taken = new HashSet<>();
     long expiry = ledger.height() + 3L * run.network().params().window();

@@ -1,10 +1,9 @@
 package org.keelrow.drill.local;
 
-import java.util.ArrayList;
-import java.nio.file.Path;
-import org.keelrow.ledger.client.StagedClaims;
 import static java.util.Objects.requireNonNullElse;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,7 @@ import org.keelrow.drill.market.Market;
 import org.keelrow.drill.market.SitePlan;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.drill.scenario.Target;
+import org.keelrow.ledger.client.StagedClaims;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.rig.Addresses;
 
@@ -27,11 +27,11 @@ final class Blueprints {
   private final Market market;
   private final Hosting hosting;
   private final Addresses addresses;
-private final Path stagedClaims;
+  private final Path stagedClaims;
   private final @Nullable SitePlan sites;
 
   Blueprints(Market market, Hosting hosting, Addresses addresses, Path stagedClaims) {
-this.stagedClaims = stagedClaims;
+    this.stagedClaims = stagedClaims;
     this.market = market;
     this.hosting = hosting;
     this.addresses = addresses;
@@ -87,10 +87,11 @@ this.stagedClaims = stagedClaims;
                 requireNonNullElse(cores, Math.max(2, usual.threads())),
                 requireNonNullElse(heapMb, usual.heapMb()));
     List<String> flags = new ArrayList<>(resources.flags());
-if (!market.scenario().acts().isEmpty()) {
-flags.add("-D" + StagedClaims.PROPERTY + "=" + stagedClaims);
-}
-return addresses.server(name, new Resources(resources.threads(), resources.heapMb(), flags), site);
+    if (!market.scenario().acts().isEmpty()) {
+      flags.add("-D" + StagedClaims.PROPERTY + "=" + stagedClaims);
+    }
+    return addresses.server(
+        name, new Resources(resources.threads(), resources.heapMb(), flags), site);
   }
 
   private Role roleOf(String process) {

@@ -1,7 +1,5 @@
 package org.keelrow.drill.local;
 
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.ledger.client.StagedClaims;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,6 +25,8 @@ import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Fault;
 import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.ledger.client.StagedClaims;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.rig.Member;
 import org.keelrow.rig.Pair;
 import org.keelrow.rig.Rig;
@@ -38,7 +38,7 @@ public final class LocalNetwork implements Testbed {
   private static final Duration CRASH_POLL = Duration.ofMillis(500);
 
   private final Rig rig;
-private final Path stagedClaims;
+  private final Path stagedClaims;
   private final Access access;
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
@@ -48,7 +48,7 @@ private final Path stagedClaims;
 
   public LocalNetwork(Market market, Path folder, int cores, Function<Site, Fleet> starter) {
     stagedClaims = folder.resolve("staged-claims").toAbsolutePath();
-Hosting hosting = new Hosting(market, cores);
+    Hosting hosting = new Hosting(market, cores);
     rig =
         new Rig(
             folder,
@@ -103,11 +103,11 @@ Hosting hosting = new Hosting(market, cores);
   }
 
   @Override
-public void disown(int cheat, Item item) {
-StagedClaims.note(stagedClaims, cheat, item);
-}
+  public void disown(int cheat, Item item) {
+    StagedClaims.note(stagedClaims, cheat, item);
+  }
 
-@Override
+  @Override
   public int processes() {
     return rig.members().size();
   }

@@ -1,8 +1,8 @@
 package org.keelrow.drill.run;
 
-import org.keelrow.protocol.chain.Item;
 import java.util.List;
 import org.keelrow.deploy.Child;
+import org.keelrow.protocol.chain.Item;
 
 /** The network that a drill runs on, whether it started it or found it running. */
 public interface Testbed extends AutoCloseable {
@@ -11,8 +11,8 @@ public interface Testbed extends AutoCloseable {
   /** How many replicas, keepers and nodes there are. */
   int processes();
 
-/** Keeps a cheat's own node and keepers from answering its claim, if they run on this machine. */
-default void disown(int cheat, Item item) {}
+  /** Keeps a cheat's own node and keepers from answering its claim, if they run on this machine. */
+  default void disown(int cheat, Item item) {}
 
   /** Those of them that the drill started, and so can measure. */
   List<Child> children();

@@ -1,15 +1,15 @@
 package org.keelrow.ledger.client;
 
-import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Submission;
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Submission;
 
 /**
  * The claims that a drill has made in a party's name. That party's node and keepers leave them
@@ -35,7 +35,10 @@ public final class StagedClaims {
     try {
       if (subject != null) {
         Path draft = Files.createTempFile(Files.createDirectories(folder), "draft", "");
-        Files.move(Files.writeString(draft, Integer.toString(sender)), folder.resolve(subject.toString()), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(
+            Files.writeString(draft, Integer.toString(sender)),
+            folder.resolve(subject.toString()),
+            StandardCopyOption.ATOMIC_MOVE);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -54,7 +57,8 @@ public final class StagedClaims {
           default -> null;
         };
     try {
-      return subject != null && own.test(Integer.parseInt(Files.readString(Path.of(FOLDER, subject.toString()))));
+      return subject != null
+          && own.test(Integer.parseInt(Files.readString(Path.of(FOLDER, subject.toString()))));
     } catch (IOException notStaged) {
       return false;
     }
