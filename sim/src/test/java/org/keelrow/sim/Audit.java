@@ -141,8 +141,7 @@ final class Audit {
         || pot.height() > term.deadline()) {
       return null;
     }
-    Verdict signedFor =
-        term.handedOff(pot.hop(), status.earnsUntil(pot.height()), terms.total(), Plan.BLOCK_MS);
+    Verdict signedFor = term.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
     return signedFor.interestOn(0) > verdict.interestOn(0) ? signedFor : null;
   }
 
@@ -163,8 +162,7 @@ final class Audit {
     }
     Status.Pot pot = requireNonNull(fast.pot());
     Function<LeaseVersion.Active, Verdict> by =
-        each ->
-            each.handedOff(pot.hop(), fast.earnsUntil(pot.height()), terms.total(), Plan.BLOCK_MS);
+        each -> each.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
     Verdict verdict = by.apply(term);
     boolean certain =
         archive.versionsOfLease(address).stream()

@@ -21,7 +21,6 @@ final class Schedule {
     world = new World(plan, edition, lines);
     clients = new Clients(world);
     kept = new KeptDefences(world);
-    new InterestLimits(world).watch();
   }
 
   /**

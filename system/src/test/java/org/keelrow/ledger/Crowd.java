@@ -80,7 +80,7 @@ final class Crowd {
             } else {
               var _ =
                   client
-                      .followWindows(List.of(), follower)
+                      .followWithoutDirectory(follower)
                       .add(new Random(i).ints(120, 0, nodes).boxed().toList());
             }
           }

@@ -188,7 +188,7 @@ class UpgradeTest {
             .hasMessageContaining(card.toString());
 
         var watch = new Recorder();
-        atKeeper.followWindows(List.of(), watch);
+        atKeeper.followWithoutDirectory(watch);
         watch.awaitCurrent();
         assertThat(upgrade(net).edition()).isEqualTo(FULL.latest());
       }

@@ -148,7 +148,6 @@ public final class DeskCommands {
             ">unrealised",
             ">by fixings",
             ">realised",
-            ">closed today",
             ">collateral",
             "nearest its cap");
     for (Position position : positions.getPositionsList()) {
@@ -169,11 +168,6 @@ public final class DeskCommands {
           Dollars.change(position.getUnrealised()),
           position.hasLatestFixing() ? Dollars.change(position.getPublishedUnrealised()) : "",
           Dollars.change(position.getRealised()),
-          positions.getClosedUnknown()
-              ? "not known"
-              : position.getContractsClosedToday() == 0
-                  ? ""
-                  : Dollars.change(position.getClosedToday()),
           Dollars.of(position.getOwnCollateral()),
           position.getContracts() == 0 ? "" : nearestCap(position));
     }

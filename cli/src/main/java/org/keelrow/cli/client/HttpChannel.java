@@ -22,7 +22,6 @@ import java.net.Proxy;
 import java.net.SocketException;
 import java.net.URI;
 import java.net.UnknownHostException;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
@@ -41,10 +40,6 @@ import org.keelrow.net.Causes;
 final class HttpChannel extends Channel {
   private static final int CONNECT_MS = 10_000;
   private static final int SILENCE_MS = 90_000;
-  private static final String PROTOBUF = "application/protobuf";
-
-  /** The content types of a node's statement and of its metrics. */
-  private static final List<String> PAGES = List.of("text/csv", "text/plain; version=0.0.4");
 
   static {
     // The JDK would send a call again by itself if its connection closed with no answer.
@@ -86,7 +81,7 @@ final class HttpChannel extends Channel {
 
   /** Fails as a call does. */
   void get(String path, Body body) {
-    try (InputStream in = answer(connect(path), PAGES)) {
+    try (InputStream in = answer(connect(path))) {
       body.read(in);
     } catch (IOException e) {
       throw unreachable(e);
@@ -99,12 +94,12 @@ final class HttpChannel extends Channel {
       long leftMs =
           Objects.requireNonNull(options.getDeadline()).timeRemaining(TimeUnit.MILLISECONDS);
       http.setReadTimeout(Math.clamp(leftMs, 1, Integer.MAX_VALUE));
-      http.setRequestProperty("Content-Type", PROTOBUF);
+      http.setRequestProperty("Content-Type", "application/protobuf");
       http.setDoOutput(true);
       try (OutputStream out = http.getOutputStream()) {
         method.streamRequest(query).transferTo(out);
       }
-      try (InputStream in = answer(http, List.of(PROTOBUF))) {
+      try (InputStream in = answer(http)) {
         byte[] whole = in.readAllBytes();
         if (whole.length < http.getContentLengthLong()) {
           throw new IOException("its answer was cut short");
@@ -128,11 +123,8 @@ final class HttpChannel extends Channel {
     return http;
   }
 
-  /** A proxy's own 200 may be empty, which is a valid message. Only the type tells them apart. */
-  private static InputStream answer(HttpURLConnection http, List<String> types) throws IOException {
-    if (http.getResponseCode() == HttpURLConnection.HTTP_OK
-        && http.getContentType() instanceof String type
-        && types.stream().anyMatch(type::startsWith)) {
+  private static InputStream answer(HttpURLConnection http) throws IOException {
+    if (http.getResponseCode() == HttpURLConnection.HTTP_OK) {
       return http.getInputStream();
     }
     JsonNode error = errorOf(http);

@@ -130,8 +130,7 @@ final class LeaseBook {
     if (status != null && status.unjudged() != null && stands.deadline() < pot.height()) {
       return null;
     }
-    long end = status == null ? pot.height() : status.earnsUntil(pot.height());
-    return new Ending(0, pot.hop(), earned(lease, stands, end), end);
+    return new Ending(0, pot.hop(), earned(lease, stands, pot.height()), pot.height());
   }
 
   /** A close after a torn renewal also pays for the blocks since the held term's deadline. */

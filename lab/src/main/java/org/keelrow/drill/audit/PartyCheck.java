@@ -89,9 +89,8 @@ final class PartyCheck {
           Finding.of(
               Finding.Kind.WRONG,
               place.lease(),
-              "party %d %s a proxy that the first end does not know of",
-              party,
-              line.removed ? "has removed" : "still has"));
+              "party %d has a proxy that the first end does not know of",
+              party));
       return;
     }
     Ending ending = book.ending(lease);

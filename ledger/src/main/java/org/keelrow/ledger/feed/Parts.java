@@ -19,19 +19,11 @@ import org.keelrow.protocol.crypto.Hash;
  * @param held the pages that the follower has, which are only named
  */
 record Parts(
-    Block header,
-    Queue<DirectoryPage> directory,
-    LongSet held,
-    Iterator<byte[]> statuses,
-    int partBytes) {
-  static final int PART_BYTES = 128 << 10;
+    Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses) {
+  private static final int PART_BYTES = 128 << 10;
 
   Parts(Block header, Iterator<byte[]> statuses) {
-    this(header, statuses, PART_BYTES);
-  }
-
-  Parts(Block header, Iterator<byte[]> statuses, int partBytes) {
-    this(header, new ArrayDeque<>(0), LongSet.of(), statuses, partBytes);
+    this(header, new ArrayDeque<>(0), LongSet.of(), statuses);
   }
 
   BlockPart next() {
@@ -40,7 +32,7 @@ record Parts(
       named.add(directory.remove().hash());
     }
     Out out = new Out();
-    while (hasMore() && !isHeldNext() && out.size() < partBytes) {
+    while (hasMore() && !isHeldNext() && out.size() < PART_BYTES) {
       out.raw(directory.isEmpty() ? statuses.next() : directory.remove().statuses().bytes());
     }
     return new BlockPart(
