@@ -41,9 +41,9 @@
     <test.flags/>
     <!-- For tests that mostly start things and wait, so that optimising their code wastes cores. -->
     <test.light>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.light>
-    <armeria.version>1.35.0</armeria.version>
+    <armeria.version>1.44.0</armeria.version>
     <bouncycastle.version>1.83</bouncycastle.version>
-    <grpc.version>1.85.1</grpc.version>
+    <grpc.version>1.86.0</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
     <!-- Error Prone checks about taste, not bugs. -->
@@ -55,7 +55,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>4.2.22.Final</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -151,6 +151,12 @@
         <groupId>com.linecorp.armeria</groupId>
         <artifactId>armeria-grpc</artifactId>
         <version>${armeria.version}</version>
+      </dependency>
+      <!-- It only describes the schema's messages at /docs. It does not resolve at 1.44.0. -->
+      <dependency>
+        <groupId>com.linecorp.armeria</groupId>
+        <artifactId>armeria-protobuf</artifactId>
+        <version>1.35.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -20,6 +20,7 @@ is a measurement, investigation or review, which decides no design.
 - [one-sequencer](one-sequencer.md): Who numbers versions when both parties propose. **Current.**
 - [reserved-numbers](reserved-numbers.md): Whether to save a proposal first, or only reserve its number. **Current.**
 - [open-as-a-move](open-as-a-move.md): An open is a re-route from nothing. **Current.**
+- [stopped-interest](stopped-interest.md): A notice stops the interest even if it hands nothing off. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**
 - [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option. **Partly replaced** by [edition-3](edition-3.md), in which a frozen contract thaws.
@@ -67,6 +68,7 @@ is a measurement, investigation or review, which decides no design.
 - [replica-digests](replica-digests.md): How replicas check each other. **Current.**
 - [changing-replicas](changing-replicas.md): Admitting and removing replicas while the ledger runs, and how members find out. **Current.**
 - [thirty-thousand-nodes](thirty-thousand-nodes.md): One connection a node, a directory in pages, and what an idle node costs. **Current.**
+- [window-feed](window-feed.md): Keepers, and nodes that are behind, follow only windows. **Current.**
 - [ledger-archive](ledger-archive.md): Keeping all history as one stream, in which a gap and damage are the same thing. **Current.**
 - [ledger-memory](ledger-memory.md): Moving finished leases off the heap, into segments that the state lists by hash. **Current.**
 - [ledger-in-an-exit](ledger-in-an-exit.md): The bytes and CPU of a hand-off at the replicas, and a month's end in pots. **Current.**

@@ -4,8 +4,23 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.8.0
 
+- [console-11](console-11.md): An unwind that freed nothing, a closed contract and a settlement's gain were shown wrongly.
+- [firm-2](firm-2.md): A top-up that both ends had agreed failed, and neither was told.
+- [a-half-signed-top-up](a-half-signed-top-up.md): A half-signed top-up stayed locked past its promised height.
+- [an-unshown-acceptance](an-unshown-acceptance.md): An end that died as it accepted a step left the proposer a choice.
+- [herald-3](herald-3.md): A hub used up a sleeper's notice, and a settled lease earned for 16 more days.
+- [herald-4](herald-4.md): A hub undid a sleeper's lower rate by claiming its pot with no version.
+- [herald-8](herald-8.md): A stream of extensions undid a lower rate, though the first end ran.
+- [libs-1](libs-1.md): One API connection with no token ran a node out of memory.
+- [libs-3](libs-3.md): A certificate that could not be served shut the API.
+- [libs-4](libs-4.md): The Java client cut its own stream after a fall-back to HTTP/1.1.
+- [roam-1](roam-1.md): A proxy's empty 200 passed for the node's answer.
+- [scribe-3](scribe-3.md): A hub closed an honest sleeper's channel.
+- [stacked-waits](stacked-waits.md): A cheat had one wait for a move, and another for its lease.
+- [swamp-3](swamp-3.md): Stale claims stood while keepers on thin lines read an exit's hand-offs.
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
+- [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
 - [roam-2](roam-2.md): Dates that were written as instants landed a day early.
 - [roam-3](roam-3.md): No option let a clean export in.
 - [roam-4](roam-4.md): April's price settled a quarter, and March.

@@ -15,9 +15,9 @@ less, and a close with no part paid. The four earlier named seeds of the standby
 
 `StoredStateTest` met a notice's record only by the luck of its samples, and lost it when the schedules changed. It now also reads one that a script leaves.
 
-**Left.** Two more seeds still fail. Their traces point at the checks, which were not changed, since each would need an allowance and a second reader.
+**Later.** Two more checks asked for more than is promised. Seed 7221995, which looked like a third, was [a real fault](stacked-waits.md).
 
-| seed | check | what its trace shows |
+| seed | what its trace shows | the check now |
 |---|---|---|
-| 7218349 | `REPORTS_TRUE` | A hub's payout missed its promised height. Every block was full from the time that it was sent, and the promise holds only while the ledger has room. |
-| 7221995 | `NO_IDLE_STAKE` | An end left a spare lease's pot uncollected. Its stake there was 0, so the pot held only the cheat's money. |
+| 7218349 | A hub's payout missed its promised height. Every block was full from the time that it was sent. | A payout that was sent before that height gets one block for each full block. The height itself is held to a bound that the node does not supply. |
+| 7261395 | A stub of 25 cents waited for its verdict, as rule 4 says, while cheats used up the ration of claims. | The stakes are due as before. A stub may stay until a window after the verdict, if a neighbour has signed a term that it does not hold. Its claim may wait only while the ration is spent. |

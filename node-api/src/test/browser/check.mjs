@@ -133,7 +133,7 @@ await check(async () => {
     await look(miller, 'approve', false);
     await see(desk.locator('.notice.warn'), 'is pending');
     await submit(miller, 'Approve');
-    await see(miller.locator('.notice.good'), 'takes effect only if both ends can still sign it');
+    await see(miller.locator('.notice.good'), /Approve .*: done/);
     await see(desk, 'The trade with miller: done.');
     assert.equal(await desk.locator('.notice.warn').count(), 0);
     await miller.setViewportSize({ width: 1400, height: 900 });
@@ -159,7 +159,7 @@ await check(async () => {
     await act(miller, 'Reject', { reason: `too high ${run}` });
     await see(desk.locator('.notice.bad'), `too high ${run}`);
     await press(desk.locator('.notice.bad'), 'Close');
-    await see(card(desk, 'Rejected and withdrawn'), `too high ${run}; the ask was to settle, with this end gaining $43,500.00`);
+    await see(card(desk, 'Asks that did not happen'), `too high ${run}; the ask was to settle, with this end gaining $43,500.00`);
     await look(desk, 'rejected');
     await follow(desk, 'Desk');
     for (const [page, party, after] of ends) await seeEvent(page, party, after, 'ASK_REJECTED', 'ask rejected');
@@ -254,7 +254,60 @@ await check(async () => {
     await act(page, 'Withdraw');
     await see(page.locator('.notice.plain'), 'withdrawn by this end');
     assert.equal(await page.locator('.notice.bad').count(), 0);
-    await see(card(page, 'Rejected and withdrawn'), 'the ask was to unwind 10 of the lots at $25.125 a tonne');
+    await see(card(page, 'Asks that did not happen'), 'the ask was to unwind 10 of the lots at $25.125 a tonne');
+    await page.close();
+  });
+
+  await step('an approved top-up that fails is shown as failed at both ends', async () => {
+    const [page, reference] = [await signIn('charterer'), `more-${run}`];
+    await execute('charterer', 'off', { hand_off: { id: reference } });
+    await execute('charterer', 'cheap', { accept_rate: { contract: reference, rate_ppm: 1 } });
+    await openContract(page, reference);
+    await act(page, 'Top up', { own: '1,000' });
+    await press(miller.getByRole('row', { name: '$106,000.00 theirs' }), 'Approve');
+    await press(miller.locator('dialog'), 'Approve');
+    await see(miller.locator('dialog, .notice.bad'), 'RATE_TOO_LOW');
+    await miller.keyboard.press('Escape');
+    await see(card(page, 'Asks that did not happen'), /RATE_TOO_LOW: .*the ask was to set the buyer's collateral/);
+    await page.close();
+  });
+
+  await step('an unwind says what stays locked, and what a cap has cut', async () => {
+    const page = await signIn('charterer');
+    await openContract(page, `more-${run}`);
+    await press(page, 'Unwind');
+    await fill(page, { lots: '15', price: '28.55' });
+    await see(page.locator('dialog'), 'cuts your gain by $10,000.00');
+    await submit(page, 'Unwind');
+    await Promise.all([
+      see(page.locator('.notice.good'), /cuts your gain by \$10,000.00.* \$102,500.00 of your collateral stays locked/),
+      see(miller.locator('.notice.good'), 'cuts your loss by $10,000.00'),
+      act(miller.getByRole('row', { name: 'Unwind 15 lots' }), 'Approve'),
+    ]);
+    for (const shown of [/\$102,500.00 of your collateral stays locked.* must re-route it/, 'it is on the ledger']) await see(page.locator('main'), shown);
+    await look(page, 'still-locked');
+    await act(page, 'Re-route', { rate: '26%' });
+    await page.locator('main').getByText('stays locked').waitFor({ state: 'detached' });
+    await page.close();
+  });
+
+  await step("a settlement tells its lots' gain from what was realised, and stays in the day's result", async () => {
+    const page = await signIn('charterer');
+    const later = `${new Date().getUTCFullYear() + 1}-07`;
+    await act(page, 'New trade', { ...trade('shipowner', `day-${run}`), month: later }, 'Open');
+    await openContract(page, `day-${run}`);
+    await act(page, 'Unwind', { lots: '10', price: '25.05' });
+    await see(page.locator('h1'), 'buy 20');
+    await press(page, 'Settle');
+    await fill(page, { price: '24.35' });
+    await see(page.locator('dialog'), 'In all');
+    assert.match(await page.locator('dialog').innerText(), /-\$4,000.00 on these lots\s+Already realised\s+\+\$5,000.00\s+In all\s+\+\$1,000.00/);
+    await submit(page, 'Settle');
+    await see(page.locator('h1'), /buy 30 .*ended/);
+    await follow(page, 'Desk');
+    await see(card(page, 'Positions').getByRole('row').filter({ hasText: later }), '+$1,000.00');
+    await see(page.locator('.tiles'), 'Closed today');
+    await look(page, 'closed-today');
     await page.close();
   });
 

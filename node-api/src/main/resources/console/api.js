@@ -28,7 +28,7 @@ const hangUps = new Map([['', new AbortController()]]);
 /** The standby when this page was loaded, which is the only one that its security policy lets it call. */
 let standbyAtLoad;
 
-async function send(path, { signal: limit, ...options } = {}) {
+async function send(path, type, { signal: limit, ...options } = {}) {
   const headers = {
     Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN))}`,
     'Content-Type': 'application/json',
@@ -46,6 +46,11 @@ async function send(path, { signal: limit, ...options } = {}) {
     if (code === 'NOT_READY') giveUpOn(copy);
     throw new ApiError(code, detail);
   }
+  // A proxy may answer 200 by itself, with nothing or with a page of its own.
+  if (!response.headers.get('Content-Type')?.startsWith(type)) {
+    giveUpOn(copy);
+    throw new ApiError('UNREACHABLE', 'something answered, but not as a node does');
+  }
   return response;
 }
 
@@ -54,7 +59,7 @@ export const toJson = (whole) => JSON.stringify(whole, (_, value) => (typeof val
 export async function call(name, query = {}, limitMs = TIME_LIMIT_MS) {
   const body = toJson(query);
   const signal = AbortSignal.timeout(limitMs);
-  return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
+  return (await send(`/keelrow.v1.Keelrow/${name}`, 'application/json', { method: 'POST', body, signal })).json();
 }
 
 /**
@@ -117,5 +122,5 @@ export const attempt = (request, first, isRepeat) =>
       : { outcome: 'PENDING', detail: error.message });
 
 export async function statement(party) {
-  return (await send(`/statement.csv?${new URLSearchParams({ party })}`)).blob();
+  return (await send(`/statement.csv?${new URLSearchParams({ party })}`, 'text/csv')).blob();
 }

@@ -33,11 +33,11 @@ export function contractView(party, { id }) {
       content: drawing((_, contract) => asksTable(party, contract.asks.map((each) => ({ ...each, contract })))),
     }),
     historyPanel(party, {
-      title: 'Rejected and withdrawn',
+      title: 'Asks that did not happen',
       searches: async () => [{ subject_prefix: (await load()).id }],
-      kinds: ['ASK_REJECTED', 'CONTRACT_FAILED'],
+      kinds: ['ASK_REJECTED', 'ASK_FAILED', 'CONTRACT_FAILED'],
       columns: { 'When (UTC)': timeOf, 'What happened': (event) => html('span', { class: 'wrap' }, event.text) },
-      ifEmpty: 'Nothing has been.',
+      ifEmpty: 'There are none.',
     }),
   ];
 }
@@ -51,6 +51,9 @@ async function headline(party, contract) {
       actions(party, contract, lease)),
     contract.reason && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
     contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
+    contract.remarks.map((remark) => warning(remark)),
+    contract.still_locked !== '0' && lease?.verdict === 'HANDED_OFF' &&
+      note('Until then it is on the ledger with the rest of your stake, since the contract has been handed off.'),
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
     contract.phase === 'FROZEN' &&
@@ -143,7 +146,6 @@ export function asksTable(party, asks) {
         facts(...effectOf(row.contract, row)),
         terms(party, row.contract),
       ],
-      done: approve ? 'your approval is given. It takes effect only if both ends can still sign it' : 'done',
       fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
       command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');
@@ -198,7 +200,7 @@ function updates(contract) {
     },
     {
       verb: 'Unwind',
-      about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots, and frees their collateral.`,
+      about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots. Their collateral comes free once the contract has moved to a smaller lease.`,
       fields: [{ name: 'lots', label: isStrip(contract) ? 'Lots a month' : 'Lots' }, priceField(contract), ...month, lifetimeField()],
       preview(read) {
         const { unit } = contract.terms.forward;
@@ -260,7 +262,10 @@ function settle(contract) {
     fields: forward ? [priceField(contract), lifetimeField()] : [lifetimeField()],
     preview: forward && ((read) => {
       const at = priceIn(read, contract);
-      return settlementPreview(contract, { lots: positionOf(contract).lots, at, gain: firstsGainAt(contract, at) * (contract.end === 'FIRST' ? 1n : -1n) });
+      const [whole, earlier] = [at, forward.price].map((each) => firstsGainAt(contract, each) * (contract.end === 'FIRST' ? 1n : -1n));
+      const now = positionOf(contract);
+      const lots = now.months.filter((each) => each.outcome).reduce((open, each) => open - BigInt(each.position.lots), BigInt(now.lots));
+      return settlementPreview(contract, { lots, at, gain: whole - earlier, earlier });
     }),
     command: (read) => ({
       settle: { contract: contract.id, gain: forward && firstsGainAt(contract, priceIn(read, contract)) },

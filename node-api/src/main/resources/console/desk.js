@@ -38,7 +38,7 @@ export const deskView = (party, place) => [
 ];
 
 async function totals(party) {
-  const [summary, { positions: all }] = await Promise.all([
+  const [summary, { positions: all, closed_unknown: unknown }] = await Promise.all([
     shared('GetSummary', { party }),
     shared('GetPositions', { party }),
   ]);
@@ -52,6 +52,7 @@ async function totals(party) {
     ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
     ['By the fixings', gain(sum('published_unrealised')), 'unrealised, at the latest values'],
     ['Realised', gain(sum('realised')), 'on unwound or matured lots of open forwards'],
+    ['Closed today', unknown ? 'not known' : gain(sum('closed_today')), 'the whole gain of forwards that ended today, in UTC'],
     ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`])];
 }
 
@@ -81,7 +82,8 @@ async function positions(party) {
     '>Unrealised': (row) => gain(row.unrealised),
     '>By the fixings': (row) => row.latest_fixing && [gain(row.published_unrealised), row.published_nearest_cap &&
       html('small', {}, link(`up to ${Math.floor(row.published_nearest_cap_ppm / 1e4)}% used`, 'contract', party, { id: row.published_nearest_cap }))],
-    '>Realised': (row) => gain(row.realised),
+    '>Realised': (row) => [gain(BigInt(row.realised) + BigInt(row.closed_today)),
+      row.contracts_closed_today > 0 && html('small', {}, `with ${count(row.contracts_closed_today)} closed today`)],
     '>Collateral': (row) => dollars(row.own_collateral),
     'Nearest its cap': (row) =>
       row.contracts > 0 && link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),

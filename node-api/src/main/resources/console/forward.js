@@ -58,7 +58,8 @@ export function describe(contract) {
   const terms = contract.terms.forward;
   if (!terms) return contract.terms.balance ? 'running balance' : contract.terms.raw.rules;
   const side = isBuyer(contract) ? 'buy' : 'sell';
-  const lots = size(positionOf(contract).lots, terms.unit) + (isStrip(contract) ? ' in all of' : '');
+  const held = isOver(contract) ? String(terms.lots * (1 + terms.later_cut_offs.length)) : positionOf(contract).lots;
+  const lots = size(held, terms.unit) + (isStrip(contract) ? ' in all of' : '');
   return `${side} ${lots} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
 }
 

@@ -1,10 +1,13 @@
 // Follows each command from before it is sent until it ends, whatever becomes of its form or of the page.
 
-import { attempt, toJson } from './api.js';
+import { attempt, call, toJson } from './api.js';
 import { lastingNotice, notice } from './notices.js';
 
 const KEPT = 'keelrow.orders';
 const ASK_AGAIN_MS = 2000;
+const STEP_PAUSE_MS = 200;
+
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 /** How a request ends when its own party takes it back, which is no bad news. */
 const WITHDRAWN = 'withdrawn by this end';
@@ -32,26 +35,37 @@ export const resumeOrders = () => reloaded.splice(0).forEach((order) => follow(o
 
 const tell = (order, error) => notice('bad', `${nameOf(order)}: ${error.message}`);
 
+/** An approval ends as the step does that it lets happen. Most take a moment, so it first waits for that. */
+async function stepOf(party, { contract, ask }) {
+  for (const end = Date.now() + ASK_AGAIN_MS; ; await pause(STEP_PAUSE_MS)) {
+    const result = await call('GetAskOutcome', { party, contract, ask }).catch((error) => ({ outcome: 'PENDING', detail: error.message }));
+    if (result.outcome !== 'PENDING' || Date.now() > end) return result;
+  }
+}
+
 /** Ends when the order does, and throws if it failed. */
 async function follow(order, wasSent, onPending = () => {}) {
   const { party, id, commands, first, done } = order;
   const caution = (state) => `${nameOf(order)} is ${state}. It may still happen, so do not enter it again.`;
   const box = lastingNotice('warn', caution('under way'));
+  let remarks = '';
   try {
     for (const [part, command] of commands.entries()) {
       for (let isRepeat = wasSent; ; isRepeat = true) {
         if (!orders.includes(order)) return;
-        const { outcome, code, detail } = await attempt({ party, request_id: `${id}/${part}`, ...command }, first, isRepeat);
+        const result = await attempt({ party, request_id: `${id}/${part}`, ...command }, first, isRepeat);
+        const { outcome, code, detail } = result.outcome === 'DONE' && command.decide?.approve ? await stepOf(party, command.decide) : result;
+        remarks = detail;
         if (!orders.includes(order)) return;
         if (outcome === 'DONE') break;
         if (code === 'REJECTED' && detail === WITHDRAWN) return notice('plain', `${nameOf(order)}: ${WITHDRAWN}.`);
         if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);
         box.firstChild.textContent = caution(`pending (${detail})`);
         onPending();
-        await new Promise((resume) => setTimeout(resume, ASK_AGAIN_MS));
+        await pause(ASK_AGAIN_MS);
       }
     }
-    notice('good', `${nameOf(order)}: ${done}.`);
+    notice('good', `${nameOf(order)}: ${done}. ${remarks}`.trim());
   } finally {
     box.remove();
     keep(orders.filter((each) => each !== order));

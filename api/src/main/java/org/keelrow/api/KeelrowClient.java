@@ -136,7 +136,9 @@ public final class KeelrowClient {
   }
 
   private static Channel channelTo(URI node, String token, ClientFactory factory) {
-    return GrpcClients.builder(node)
+    // Armeria would fall back to HTTP/1.1, where a ping waits behind the call that it should test.
+    String http2 = node.toString().replaceFirst("^https:", "h2:").replaceFirst("^http:", "h2c:");
+    return GrpcClients.builder(http2)
         .factory(factory)
         .auth(AuthToken.ofOAuth2(token))
         .decorator(KeelrowClient::watched)

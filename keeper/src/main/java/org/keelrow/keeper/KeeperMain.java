@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
@@ -77,7 +78,7 @@ public final class KeeperMain implements AutoCloseable {
     takeBack = new Scrubber(damage, _ -> server.takeBackReadableFiles());
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
-    watch.start(ledger.followWithoutDirectory(watch)::add);
+    watch.start(ledger.followWindows(List.of(), watch)::add);
     notices = new NoticeSender(server.vault(), watch::height, ledger, network.params());
     notices.start();
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.

@@ -79,6 +79,11 @@ final class Relay extends ChannelInboundHandlerAdapter {
       if (bytes == null) {
         held.remove();
         to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      } else if (!to.isActive()) {
+        bytesHeld -= bytes.readableBytes();
+        bytesOnLine = 0;
+        held.remove();
+        bytes.release();
       } else if (bytesOnLine == 0 && bytes.isReadable()) {
         bytesOnLine = Math.min(bytes.readableBytes(), line.packetBytes());
         arrivesAt = line.carry(bytesOnLine);

@@ -369,7 +369,7 @@ final class Chain implements Machine<Chain.Applied> {
     }
     recording = history;
     listedNodes.readFrom(ledger);
-    feed.skipTo(ledger.height());
+    feed.skipTo(ledger.height(), locked(state -> state.endingFirst(Integer.MAX_VALUE)));
   }
 
   @Override

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class FrameReader extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
   private static final AttributeKey<Throwable> FAILURE = AttributeKey.valueOf("keelrow.failure");

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.condition.OS;
     value = OS.LINUX,
     disabledReason = "the strangers need loopback addresses of their own")
 class StrangersTest {
-  private static final int GREETING = 'K' << 24 | 'R' << 16 | 3;
+  private static final int GREETING = 'K' << 24 | 'R' << 16 | 4;
   private static final int MIB = 1 << 20;
 
   private final Transport honest = new Transport(Identity.generate(), null, 1);

@@ -118,6 +118,7 @@ public final class Node implements Host, AutoCloseable {
   private final LedgerClient ledger;
   private final Bookmarks bookmarks;
   private final LedgerFeed feed;
+  private final WindowWatch windowWatch;
 
   private final Transport transport;
   private final Peers peers;
@@ -243,6 +244,14 @@ public final class Node implements Host, AutoCloseable {
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
     feed.followFounders(genesis);
+    this.windowWatch =
+        new WindowWatch(
+            cache,
+            () -> state.get() == State.RESTORING ? cache : store,
+            ledger,
+            this::toLedger,
+            () ->
+                state.get() != State.SERVING || feed.lag().compareTo(staleAfter.dividedBy(3)) > 0);
     this.standbyView = new StandbyView(feed::onDirectory, staleAfter);
     this.standingBy =
         new StandingBy(
@@ -317,8 +326,8 @@ public final class Node implements Host, AutoCloseable {
       standbyView.start(ledger, followed);
       listen();
     }
-    try (standbyView;
-        var _ = new StartingWatch(cache, ledger, this::toLedger)) {
+    windowWatch.start();
+    try (standbyView) {
       attempts.untilAccepted(this::openLog);
     }
     begun.note();
@@ -599,6 +608,7 @@ public final class Node implements Host, AutoCloseable {
     }
     packer.stop();
     checkup.close();
+    windowWatch.close();
     ledger.close();
     stopShards();
     trail.stop();

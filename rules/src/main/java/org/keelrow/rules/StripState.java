@@ -52,6 +52,11 @@ public record StripState(long buyerCollateral, long sellerCollateral, List<Month
       return realised + openGainAt(price);
     }
 
+    /** What the buyer would gain on those lots with no cap, less what it does gain. */
+    public long cutAt(long price) {
+      return uncapped(price - terms.price(), lots) - openGainAt(price);
+    }
+
     /** What the buyer gains on the lots that are left, if they settle at this price. */
     public long openGainAt(long price) {
       return ForwardState.payoff(price - terms.price(), lots, buyerCollateral, sellerCollateral);
@@ -150,6 +155,21 @@ public record StripState(long buyerCollateral, long sellerCollateral, List<Month
             .toList();
     Refusal.INVALID.unless(!named.isEmpty(), "the strip has no lots in " + asked.month());
     return named;
+  }
+
+  /** What the buyer would gain by an unwind with no cap, less what it does gain. Otherwise 0. */
+  public long cutFrom(StripTerms terms, StripOperation asked) {
+    if (!(asked.operation() instanceof ForwardOperation.Unwind(long lots, long price))) {
+      return 0;
+    }
+    long gained = after(terms, asked).whole().realised() - whole().realised();
+    return uncapped(price - terms.first().price(), lots * named(terms, asked).size()) - gained;
+  }
+
+  /** An index can have any value, so this stops at the most money that there can be. */
+  private static long uncapped(long move, long lots) {
+    long most = In.MAX_CENTS / Math.max(1, lots);
+    return Math.clamp(move, -most, most) * lots;
   }
 
   public StripState after(StripTerms terms, StripOperation asked) {

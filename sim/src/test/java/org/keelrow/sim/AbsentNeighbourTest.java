@@ -214,6 +214,26 @@ class AbsentNeighbourTest {
     assertThat(world.host(HUB).withdrawnAlone(scene.channel(HUB, ALICE).id())).isPositive();
   }
 
+  @Test
+  void theOwnersWithdrawalsInARowMakeWayForALoneWithdrawal() {
+    world.host(ALICE).kill();
+    int channel = scene.channel(HUB, ALICE).id();
+    scene.clients.ask(BOB, new Command.HandOff(lease().address()));
+
+    Command withdraw = new Command.Withdraw(channel, 1);
+    Clients.Request[] last = {scene.clients.ask(HUB, withdraw)};
+    world.clock.every(
+        Clock.BLOCK / 4,
+        () -> {
+          last[0] = last[0].hasEnded() ? scene.clients.ask(HUB, withdraw) : last[0];
+          return true;
+        });
+    world.run(PATIENCE + 6 * WINDOW);
+
+    scene.assertEveryChannelIsOpen();
+    assertThat(world.host(HUB).withdrawnAlone(channel)).isGreaterThanOrEqualTo(2 * STAKE);
+  }
+
   private void rebalanceWithoutAlice() {
     world.host(ALICE).kill();
     Policy usual = world.host(HUB).policy;

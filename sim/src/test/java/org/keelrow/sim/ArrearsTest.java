@@ -72,12 +72,13 @@ class ArrearsTest {
                 || !(letter.message() instanceof ChannelMessage.Propose
                     || letter.message() instanceof ChannelMessage.Accept));
     long promised = lease().backBy();
+    long bound = new PromisedHeights(world, world.host(HUB)).bound(terms().address(), false);
 
     long repaidBy = terms().armBy() + PATIENCE + 8L * WINDOW;
     world.run(repaidBy - world.height());
 
     // The promise also allows three windows for a neighbour that comes and goes.
-    assertThat(promised).isBetween(repaidBy, repaidBy + 3L * WINDOW);
+    assertThat(promised).isBetween(repaidBy, Math.min(bound, repaidBy + 3L * WINDOW));
     assertThat(scene.channel(HUB, NEXT).closed()).isTrue();
     assertThat(scene.summary(HUB).recovering()).isZero();
   }

@@ -141,7 +141,8 @@ final class Audit {
         || pot.height() > term.deadline()) {
       return null;
     }
-    Verdict signedFor = term.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
+    Verdict signedFor =
+        term.handedOff(pot.hop(), status.earnsUntil(pot.height()), terms.total(), Plan.BLOCK_MS);
     return signedFor.interestOn(0) > verdict.interestOn(0) ? signedFor : null;
   }
 
@@ -162,7 +163,8 @@ final class Audit {
     }
     Status.Pot pot = requireNonNull(fast.pot());
     Function<LeaseVersion.Active, Verdict> by =
-        each -> each.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS);
+        each ->
+            each.handedOff(pot.hop(), fast.earnsUntil(pot.height()), terms.total(), Plan.BLOCK_MS);
     Verdict verdict = by.apply(term);
     boolean certain =
         archive.versionsOfLease(address).stream()

@@ -43,6 +43,7 @@ final class Cheats {
   private final ThawCheats thaws;
   private final LoneCheats lone;
   private final MandateCheats mandates;
+  private final InterestCheats interest;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -87,6 +88,7 @@ final class Cheats {
     thaws = new ThawCheats(world, loot, claims, forgeries);
     lone = new LoneCheats(world, loot, claims);
     mandates = new MandateCheats(world, loot, claims, forgeries);
+    interest = new InterestCheats(world, clients, loot, claims.fast);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -101,6 +103,9 @@ final class Cheats {
     world.chain.watchers.add(this::onBlock);
     harassment.schedule();
     informers.schedule();
+    if (world.plan.hasInterestPlots()) {
+      interest.schedule();
+    }
     for (int account : world.plan.cheats()) {
       Host host = world.host(account);
       host.keepers.watching = dice.percent(25);
@@ -136,6 +141,9 @@ final class Cheats {
     informers.onBlock();
     thaws.onBlock(block);
     lone.onBlock(block);
+    if (world.plan.hasInterestPlots()) {
+      interest.onBlock(block);
+    }
     soon(mandates::onBlock);
     soon(switchedAsks::step);
     soon(claims.fast::handOffLate);
@@ -205,6 +213,7 @@ final class Cheats {
         || !plots.passes(letter)
         || !informers.passes(letter)
         || !tail.passes(letter)
+        || (world.plan.hasInterestPlots() && !interest.passes(letter))
         || !claims.fast.passes(letter)) {
       return false;
     }

@@ -11,13 +11,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.crypto.Hash;
 
-/** An open's ask, grant and offers leave before they are saved. */
+/** An open's ask and grant, and its hubs' offers, leave before they are saved. */
 class EarlyMailTest {
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
 
   @ParameterizedTest
-  @ValueSource(ints = {ALICE, BOB, 2, 3})
+  @ValueSource(ints = {BOB, 2, 3})
   void anOpenOutlivesAPartyThatForgetsWhatItSent(int party) {
     scene.open(LEASE);
     world.run(1);
@@ -78,7 +78,7 @@ class EarlyMailTest {
     Clients.Request later = scene.askToOpen(LEASE);
     world.run(1);
 
-    assertThat(world.host(BOB).leases()).hasSize(3);
+    assertThat(world.host(BOB).contracts()).hasSize(3);
     scene.done(later);
   }
 }

@@ -24,6 +24,8 @@ final class Exits {
   /** The least that each channel has held. */
   private final Map<Integer, Long> leastHeld = new HashMap<>();
 
+  private final Map<Hash, Long> decidedAt = new HashMap<>();
+
   Exits(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
@@ -37,6 +39,9 @@ final class Exits {
   }
 
   private void check(Status status) {
+    if (status instanceof Status.Lease lease && lease.verdict() != null) {
+      decidedAt.putIfAbsent(lease.address(), world.height());
+    }
     if (status instanceof Status.Channel channel) {
       leastHeld.merge(channel.id(), channel.holds(), Math::min);
       if (channel.window() != null && channel.accounts().stream().allMatch(world.plan::isHonest)) {
@@ -105,9 +110,34 @@ final class Exits {
     if (channel.accounts().stream().allMatch(world.plan::isHonest) && channel.isUsable()) {
       LeaseView lease = world.host(terms.parties().get(position)).views().lease(terms.address());
       Proxy proxy = lease == null ? null : hop == position ? lease.right() : lease.left();
+      if (proxy != null && proxy.isStub() && awaitsItsVerdict(terms, channel)) {
+        world.clock.after(Clock.BLOCK, () -> checkRepaid(terms, position, hop));
+        return;
+      }
       Check.LEAVES_ALONE.that(
           proxy == null, "a working neighbour did not repay %s", String.valueOf(lease));
     }
+  }
+
+  /**
+   * Rule 4 keeps the interest in a stub until the verdict, if a neighbour has signed a term that it
+   * does not hold. The claim may wait only while blocks spend their whole ration.
+   */
+  private boolean awaitsItsVerdict(LeaseTerms terms, Status.Channel channel) {
+    Status.Lease status = requireNonNull(world.chain.ledger.lease(terms.address()));
+    Long decided = decidedAt.get(terms.address());
+    return (decided == null
+            ? status.window() != null || world.chain.rationSpent
+            : world.height() < decided + world.window())
+        && channel.accounts().stream().anyMatch(party -> hasSignedAhead(party, terms.address()));
+  }
+
+  private boolean hasSignedAhead(int party, Hash lease) {
+    return world.archive.versionsOfLease(lease).stream()
+        .anyMatch(
+            version ->
+                version.rank() > world.defences.highest(party, lease)
+                    && world.archive.hasSigned(party, lease, version));
   }
 
   private boolean isClosedByItsOwner(Status.Channel channel) {

@@ -154,7 +154,15 @@ final class InterestAudit {
     return profiles.stream().mapToLong(profile -> requireNonNull(profile.offer()).ratePpm());
   }
 
+  /** {@link InterestLimits} checks the height at which the ledger stops the interest. */
   private long endHeight(Verdict verdict) {
+    long end = closeOrPotHeight(verdict);
+    return world.chain.ledger.lease(lease) instanceof Status.Lease status
+        ? status.earnsUntil(end)
+        : end;
+  }
+
+  private long closeOrPotHeight(Verdict verdict) {
     return world.archive.versionsOfLease(lease).stream()
         .filter(LeaseVersion.Closed.class::isInstance)
         .map(LeaseVersion.Closed.class::cast)

@@ -57,9 +57,9 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work)
-        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 2, "writes", 54));
+        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 4, "writes", 56));
     assertThat(work.get("bytes")).isLessThan(14_500);
-    assertThat(network.confirmedAfter()).isEqualTo(14);
+    assertThat(network.confirmedAfter()).isEqualTo(15);
   }
 
   @Test
@@ -192,7 +192,7 @@ class LeaseWorkTest {
 
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 20, "versions", 4));
     int notices = work.getOrDefault("NOTICES bytes", 0);
-    assertThat(notices).isLessThan(1500);
+    assertThat(notices).isLessThan(1600);
     assertThat(work.get("bytes")).isLessThan(24_400 + notices);
   }
 

@@ -305,6 +305,28 @@ class NoticesTest {
   }
 
   @Test
+  void anEndThatDiesAsItAcceptsASettlementLeavesTheProposerNoChoice() {
+    int torn = 0;
+    for (int effects = 0; effects < 24; effects++) {
+      Scene one = new Scene(1, 40, false, 240 * WINDOW);
+      Hash contract = one.open(LIFE);
+      one.world.run(WINDOW);
+      one.world.chain.heldUp = sender -> sender == ALICE;
+      one.world.host(BOB).crashAfter(effects, LIFE * Clock.BLOCK);
+      one.clients.ask(ALICE, new Command.Settle(contract, 0L));
+      one.world.run(BOUND + 1);
+      long settled = one.view(ALICE, contract).version().number();
+      if (settled > one.world.defences.highest(BOB, contract)) {
+        torn++;
+        assertThat(one.world.chain.ledger.contract(contract))
+            .isNotNull()
+            .matches(status -> status.shown().number() == settled);
+      }
+    }
+    assertThat(torn).isPositive();
+  }
+
+  @Test
   void noCrashDuringASettlementLeavesANotice() {
     boolean crashed = true;
     for (int effects = 0; crashed; effects++) {

@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
@@ -46,6 +50,10 @@ final class OptionAudit {
 
   private final Map<Spare, Long> spareSince = new HashMap<>();
   private final Map<Spare, Long> idleSince = new HashMap<>();
+
+  /** When the last hand-off that an end sent for a lease expires. */
+  private final Map<Spare, Long> queuedUntil = new HashMap<>();
+
   private final Set<Long> unapprovedMoves = new HashSet<>();
   private final Set<Long> routedMoves = new HashSet<>();
   private final Set<Hash> onceNamed = new HashSet<>();
@@ -71,12 +79,33 @@ final class OptionAudit {
   void watch() {
     world.wires.gates.add(this::note);
     world.wires.readers.add(this::noteRoute);
+    world.chain.readers.add(this::noteHandOffs);
+    world.chain.watchers.add(this::excuseIfFull);
     world.chain.watchers.add(
         block -> {
           if (block.height() % world.window() == 0) {
             traders().forEach(host -> host.contracts().forEach(each -> checkSpares(host, each)));
           }
         });
+  }
+
+  private void noteHandOffs(Submission submission) {
+    if (submission instanceof Tx tx) {
+      for (Item item : tx.items()) {
+        if (item instanceof Item.HandOff handOff) {
+          queuedUntil.put(new Spare(tx.sender(), handOff.terms().address()), tx.expiry());
+        }
+      }
+    }
+  }
+
+  /** An end is not idle while the hand-off that it has sent waits behind a full block. */
+  private void excuseIfFull(Block block) {
+    if (block.transactions() == world.plan.params().blockCap()) {
+      idleSince.replaceAll(
+          (spare, since) ->
+              block.height() <= queuedUntil.getOrDefault(spare, 0L) ? since + 1 : since);
+    }
   }
 
   private boolean note(Wires.Letter letter) {

@@ -380,6 +380,35 @@ class OptionsTest {
     assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveThatIsWithheldAndThenFailsGivesNoSecondWait(boolean handedOff) {
+    Hash contract = scene.openForward(2 * LIFE);
+    withholdFromBob(ContractMessage.Propose.class);
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    askForAMove(contract, 7);
+    world.run(WINDOW);
+    Hash spare =
+        scene.view(ALICE, contract).leases().stream()
+            .filter(lease -> !lease.equals(scene.view(ALICE, contract).version().lease()))
+            .findAny()
+            .orElseThrow();
+    if (handedOff) {
+      scene.clients.ask(BOB, new Command.HandOff(spare));
+      world.run(1);
+    }
+    world.host(BOB).kill();
+    world.run(SPARE_STAKE - WINDOW - 3);
+    overtakeWithAMark(contract, 7);
+    world.run(OPTION - 1);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).leases()).contains(spare);
+
+    world.run(4 * WINDOW + 1);
+
+    assertThat(scene.view(ALICE, contract).leases()).doesNotContain(spare);
+  }
+
   @Test
   void theSecondEndsMovesLockOneMoreStakeAndNotForLong() {
     Hash contract = scene.open(LIFE);

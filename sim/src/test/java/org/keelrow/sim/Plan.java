@@ -123,6 +123,11 @@ record Plan(
     return weather == Weather.STORMY && seed / 10 % 11 < 3;
   }
 
+  /** Whether the cheats also follow the plots of {@link InterestCheats}. */
+  boolean hasInterestPlots() {
+    return commands > 0 && !cheats.isEmpty() && (seed / 10 + 21) % 73 < 13;
+  }
+
   /** Whether nodes are paused just as they sign. */
   boolean hasPauses() {
     return weather == Weather.STORMY && (seed / 10 + 13) % 17 < 6;

@@ -8,6 +8,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -80,6 +81,72 @@ class RejectionsTest {
         .singleElement()
         .asString()
         .contains(reason + "; the ask was to set the buyer's collateral");
+  }
+
+  @Test
+  void anAskThatExpiresHasAnEventAtBothEnds() {
+    assertThat(outcomeAtBob(contract, ask)).isInstanceOf(Reply.Pending.class);
+    scene.ended(settle);
+    world.run(2 * WINDOW);
+
+    assertFailedAtBothEnds(contract, ask, Refusal.EXPIRED);
+  }
+
+  @Test
+  void soHasAnApprovedTopUpThatNoHubsCarry() {
+    Clients.Request open = scene.askForForward(3 * LEASE, Scene.STAKE);
+    Event invited = approveTheLatest();
+    Hash forward = invited.subject();
+    scene.done(open);
+    world.run(1);
+    assertThat(outcomeAtBob(forward, invited.amount())).isInstanceOf(Reply.Done.class);
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(Policy.DEFAULT)));
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(forward)));
+    world.run(2 * WINDOW);
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(forward, 1)));
+    var more = new ForwardOperation.Collateral(2 * Scene.STAKE, 2 * Scene.STAKE);
+    Clients.Request topUp = scene.clients.ask(ALICE, new Command.Update(forward, more.toBlob()));
+    long id = approveTheLatest().amount();
+    assertThat(((Reply.Failed) Objects.requireNonNull(scene.ended(topUp).outcome)).code())
+        .isEqualTo(Refusal.RATE_TOO_LOW);
+    world.run(1);
+    scene.restart(BOB);
+
+    assertFailedAtBothEnds(forward, id, Refusal.RATE_TOO_LOW);
+  }
+
+  @Test
+  void anApproverLearnsTheOutcomeThatTheAskerGets() {
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    scene.done(settle);
+    world.run(1);
+
+    assertThat(outcomeAtBob(contract, ask)).isEqualTo(settle.outcome);
+    assertThat(events(BOB, Event.Kind.ASK_FAILED)).isEmpty();
+  }
+
+  private Event approveTheLatest() {
+    world.run(1);
+    Event asked = events(BOB, Event.Kind.APPROVAL_NEEDED).getLast();
+    scene.done(scene.clients.ask(BOB, new Command.Decide(asked.subject(), asked.amount(), true)));
+    return asked;
+  }
+
+  private Reply outcomeAtBob(Hash address, long id) {
+    return Objects.requireNonNull(world.host(BOB).views().askOutcome(address, id));
+  }
+
+  private void assertFailedAtBothEnds(Hash address, long id, Refusal code) {
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(events(end, Event.Kind.ASK_FAILED))
+          .filteredOn(event -> event.amount() == id)
+          .map(Event::text)
+          .singleElement()
+          .asString()
+          .startsWith(code + ": ")
+          .contains("; the ask was to ");
+    }
+    assertThat(((Reply.Failed) outcomeAtBob(address, id)).code()).isEqualTo(code);
   }
 
   private List<String> rejections(int account) {

@@ -8,7 +8,6 @@ import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Summary;
-import org.keelrow.protocol.party.Views;
 
 /**
  * Checks that honest parties' locks add up to their totals, and that they have their money by the
@@ -26,21 +25,13 @@ final class ReportAudit {
   private final World world;
   private final Map<Host, Gap> gaps = new HashMap<>();
 
-  /** For each party and lock, the first height that it was promised. */
-  private final Map<Host, Map<String, Long>> promised = new HashMap<>();
-
   ReportAudit(World world) {
     this.world = world;
   }
 
   void watch() {
     long from = world.height() + world.window();
-    world.chain.watchers.add(
-        block -> {
-          if (block.height() >= from) {
-            world.honest().stream().filter(host -> !host.isRetired()).forEach(this::check);
-          }
-        });
+    world.honest().forEach(host -> new PromisedHeights(world, host).watchFrom(from));
   }
 
   /** Asks each party for its totals in every block. Its records may lag, but not for long. */
@@ -90,33 +81,5 @@ final class ReportAudit {
     List<ChannelView> channels = new ArrayList<>();
     host.views().channels(0, channels::add);
     return channels;
-  }
-
-  private void check(Host host) {
-    Map<String, Long> locks = locksOf(host);
-    locks.replaceAll(promised.getOrDefault(host, Map.of())::getOrDefault);
-    promised.put(host, locks);
-    locks.forEach(
-        (lock, backBy) ->
-            Check.REPORTS_TRUE.that(
-                world.height() <= backBy, "%s promised %s by %d", host, lock, backBy));
-  }
-
-  private Map<String, Long> locksOf(Host host) {
-    Views views = host.views();
-    Map<String, Long> locks = new HashMap<>();
-    for (LeaseView lease : host.leases()) {
-      if (lease.stage() == LeaseView.Stage.RECOVERING && lease.locked() > lease.withdrawn()) {
-        locks.put("lease " + lease.address(), lease.backBy());
-      }
-    }
-    for (ChannelView channel : channelsOf(host)) {
-      if (channel.halfSigned() > 0) {
-        locks.put(
-            "what is half signed on " + channel.version() + " for " + channel.changing(),
-            views.halfSignedBackBy(channel, world.height()));
-      }
-    }
-    return locks;
   }
 }

@@ -187,7 +187,7 @@ final class Scene {
       LeaseTerms invented =
           new LeaseTerms(
               Hash.ZERO,
-              List.of(victim, cheat, BOB),
+              List.of(victim, cheat, victim == BOB ? ALICE : BOB),
               List.of(channel.id(), channel.id()),
               new Amounts(channel.holds() / pots, 0),
               0,

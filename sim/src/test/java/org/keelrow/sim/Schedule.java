@@ -21,6 +21,7 @@ final class Schedule {
     world = new World(plan, edition, lines);
     clients = new Clients(world);
     kept = new KeptDefences(world);
+    new InterestLimits(world).watch();
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Edition;
 
 class SchedulesTest {
@@ -178,47 +177,37 @@ class SchedulesTest {
     assertThat(new Schedule(Plan.of(29), null).run()).isNotEqualTo(fingerprint);
   }
 
-  /** The seeds that once failed were found under edition 2, and take another course under 3. */
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
   void hubsRemoveAProxyOfInterestInTime() {
-    Schedule.of(7261395, null).run();
+    passes(7261395);
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
   void anEndWithNoStakeHandsOffASpareLeaseInTime() {
     Schedule.of(7263069, null).run();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the check seems to ignore full blocks",
-      withExceptions = Check.Violation.class)
   void aPayoutIsLateOnlyIfTheLedgerHasRoom() {
-    Schedule.of(7218349, null).run();
+    passes(7218349);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the check seems to count a stake of 0",
-      withExceptions = Check.Violation.class)
-  void anEndWithNoStakeMayLeaveAPot() {
-    Schedule.of(7221995, null).run();
+  void anEndWithNoStakeCollectsItsPotInTimeToo() {
+    passes(7221995);
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
   void anEndCollectsItsPotInTime() {
-    Schedule.of(7427096, null).run();
+    passes(7427096);
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Check.Violation.class)
   void whatIsHalfSignedIsBackByItsPromisedHeight() {
-    Schedule.of(7376129, null).run();
+    passes(7376129);
   }
 
+  /** A seed takes another course under each edition. */
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
     for (int edition = 2; edition <= Edition.LATEST; edition++) {

@@ -46,6 +46,14 @@ enum Situation {
               >= 30),
   A_THIRD_LEASE_OF_A_CONTRACT(
       run -> mostAlike(armed(run), lease -> run.world.archive.terms(lease).contract()) >= 3),
+  INTEREST_STOPPED_BY_A_SPOILT_NOTICE(
+      run ->
+          armed(run)
+              .anyMatch(
+                  lease ->
+                      run.world.chain.ledger.lease(lease) instanceof Status.Lease status
+                          && status.stoppedAt() > 0
+                          && !status.potReturned())),
   A_SECOND_RENEWAL(run -> armed(run).anyMatch(lease -> terms(run, lease).size() > 2)),
   A_RENEWAL_AT_ANOTHER_RATE(
       run ->

@@ -70,7 +70,8 @@ class SleepersRatesTest {
     HAND_OFF,
     FAST_HAND_OFF,
     LAST_ANSWER,
-    AFTER_A_CLAIM
+    AFTER_A_CLAIM,
+    FIRST_ANSWER
   }
 
   @Test
@@ -153,13 +154,20 @@ class SleepersRatesTest {
             : extension;
     world.chain.submitNow(
         HUB,
-        exit == Exit.FAST_HAND_OFF
+        exit == Exit.FAST_HAND_OFF || exit == Exit.FIRST_ANSWER
             ? new Item.FastHandOff(terms, 1)
             : new Item.HandOff(terms, 1, shown, null));
     world.run(1);
     Verdict fair = cheap.endingAt(height()).handedOff(1, height(), terms.total(), Plan.BLOCK_MS);
-    world.chain.submitNow(HUB, new Item.ClaimPot(terms.address(), extension));
-    world.run(WINDOW - 1);
+    world.chain.submitNow(
+        HUB, new Item.ClaimPot(terms.address(), exit == Exit.FIRST_ANSWER ? null : extension));
+    world.run(1);
+    if (exit == Exit.FIRST_ANSWER) {
+      world.chain.submitNow("cheat", new Answer.OnLease(terms.address(), extension, List.of()));
+      // One answer in time must be enough.
+      world.clock.after(Clock.BLOCK, () -> world.host(ALICE).keepers.watching = false);
+    }
+    world.run(WINDOW - 2);
     world.chain.submitNow("cheat", new Answer.OnLease(terms.address(), extension, List.of()));
     world.run(3);
 

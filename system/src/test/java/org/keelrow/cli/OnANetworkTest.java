@@ -188,11 +188,15 @@ class OnANetworkTest {
   }
 
   private void approve(String party, String reference, String words) {
+    approval(party, reference, words).done();
+  }
+
+  private Outcome approval(String party, String reference, String words) {
     await("contract show " + reference + " --as " + party, words);
     String shown = as(party, "contract show " + reference).done();
     String ask = shown.replaceFirst("(?s).*waits for you[^\n]*\\((--ask=-?\\d+)\\).*", "$1");
     String id = shown.replaceFirst("(?s).*?([0-9a-f]{64}).*", "$1");
-    as(party, "contract approve " + id + " " + ask).done();
+    return as(party, "contract approve " + id + " " + ask);
   }
 
   @Test
@@ -204,7 +208,7 @@ class OnANetworkTest {
     // With this collateral no trust that another test has given approves it.
     assertThat(as("charterer", "contract open --json --wait 1ms --ref DEAR" + trade).failed(3))
         .contains("--accept-rate");
-    approve("shipowner", "DEAR", "--ask");
+    assertThat(approval("shipowner", "DEAR", "--ask").failed(1)).contains("RATE_TOO_LOW");
     await("contract show DEAR --as charterer", "the first end has accepted 25.5%");
     as("athens", "hub offer --rate 9%").done();
   }

@@ -80,7 +80,7 @@ final class Crowd {
             } else {
               var _ =
                   client
-                      .followWithoutDirectory(follower)
+                      .followWindows(List.of(), follower)
                       .add(new Random(i).ints(120, 0, nodes).boxed().toList());
             }
           }

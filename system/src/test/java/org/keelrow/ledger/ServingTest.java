@@ -103,16 +103,19 @@ class ServingTest {
   }
 
   @Test
-  void aFollowerWithoutTheDirectoryGetsOnlyWhatConcernsItsAccounts() throws Exception {
+  void aFollowerOfWindowsGetsNothingElse() throws Exception {
     var recorder = new Recorder();
-    try (Following following = net.client.followWithoutDirectory(recorder)) {
-      recorder.awaitCurrent();
-      assertThat(recorder.statuses(Status.class)).isEmpty();
+    var whole = new Recorder();
+    try (Following following = net.client.followWindows(List.of(), recorder);
+        Following _ = net.client.follow(List.of(1), whole)) {
+      whole.awaitCurrent();
       following.add(List.of(1)).get();
-      assertThat(recorder.statuses(Status.Channel.class)).isNotEmpty();
       net.client.submit(net.tx(12, new Item.Transfer(0, 1, 7))).get();
-      Await.until("the transfer", () -> recorder.statuses(Status.Balance.class).size() > 1);
+      Await.until("the transfer", () -> whole.statuses(Status.Balance.class).size() > 1);
+      recorder.awaitCurrent();
 
+      assertThat(recorder.statuses(Status.Balance.class)).isEmpty();
+      assertThat(recorder.statuses(Status.Listing.class)).isEmpty();
       assertThat(recorder.statuses(Status.class)).allMatch(seen -> seen.accounts().contains(1));
     }
   }

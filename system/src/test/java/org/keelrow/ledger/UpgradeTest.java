@@ -188,7 +188,7 @@ class UpgradeTest {
             .hasMessageContaining(card.toString());
 
         var watch = new Recorder();
-        atKeeper.followWithoutDirectory(watch);
+        atKeeper.followWindows(List.of(), watch);
         watch.awaitCurrent();
         assertThat(upgrade(net).edition()).isEqualTo(FULL.latest());
       }

@@ -236,7 +236,7 @@ public final class ContractCommands {
         order, confirmation, request, contract, Operation.newBuilder().setCollateral(collateral));
   }
 
-  @Command(description = "Approve what the other end has asked for")
+  @Command(description = "Approve what the other end has asked for, and wait until it is done")
   void approve(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Option(

@@ -144,6 +144,7 @@ final class ContractText {
             ? "Your gain"
             : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         valueOf(contract));
+    contract.getRemarksList().forEach(remark -> facts.row("Note", remark));
     if (contract.hasAcceptedRatePpm()) {
       facts.row(
           "Hubs' price", "you accepted " + Percent.of(contract.getAcceptedRatePpm()) + " a year");

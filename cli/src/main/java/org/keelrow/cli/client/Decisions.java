@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.keelrow.api.v1.AskQuery;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.DecideAsk;
@@ -42,7 +43,16 @@ final class Decisions {
     long ask = chosen(order, "approve", contract, id, () -> confirmed(session, contract));
     Request.Builder request = request(contract, ask, DecideAsk.newBuilder().setApprove(true));
     confirmation.require(ContractText.label(contract), request, order);
-    decide(order, contract, request);
+    var query =
+        AskQuery.newBuilder().setParty(session.party()).setContract(contract.getId()).setAsk(ask);
+    order.sendAndFollow(
+        request,
+        () -> {
+          session.screen().show(ContractText.facts(contract, session.times()));
+          session.screen().say(said("Approved", contract, ask));
+        },
+        () -> session.calls().getAskOutcome(query.build()),
+        result -> "It is done, at version %d.".formatted(result.getNumber()));
   }
 
   private static String meant(Session session, String name, boolean askIsGiven) {
@@ -70,7 +80,9 @@ final class Decisions {
             contract,
             id,
             () -> only(contract, ContractAsk::getNeedsDecision, NONE_WAITS));
-    decide(order, contract, request(contract, ask, DecideAsk.newBuilder().setReason(reason)));
+    order.send(
+        request(contract, ask, DecideAsk.newBuilder().setReason(reason)),
+        _ -> said("Rejected", contract, ask));
   }
 
   static void withdraw(Order order, String name, Optional<Long> id) {
@@ -101,19 +113,6 @@ final class Decisions {
 
   private static Request.Builder request(Contract contract, long ask, DecideAsk.Builder decide) {
     return Request.newBuilder().setDecide(decide.setContract(contract.getId()).setAsk(ask));
-  }
-
-  private static void decide(Order order, Contract contract, Request.Builder request) {
-    Session session = order.session();
-    DecideAsk decide = request.getDecide();
-    order.send(
-        request,
-        _ -> {
-          if (decide.getApprove()) {
-            session.screen().show(ContractText.facts(contract, session.times()));
-          }
-          return said(decide.getApprove() ? "Approved" : "Rejected", contract, decide.getAsk());
-        });
   }
 
   /** On a repeat the ask may be gone. */

@@ -148,6 +148,7 @@ public final class DeskCommands {
             ">unrealised",
             ">by fixings",
             ">realised",
+            ">closed today",
             ">collateral",
             "nearest its cap");
     for (Position position : positions.getPositionsList()) {
@@ -168,6 +169,11 @@ public final class DeskCommands {
           Dollars.change(position.getUnrealised()),
           position.hasLatestFixing() ? Dollars.change(position.getPublishedUnrealised()) : "",
           Dollars.change(position.getRealised()),
+          positions.getClosedUnknown()
+              ? "not known"
+              : position.getContractsClosedToday() == 0
+                  ? ""
+                  : Dollars.change(position.getClosedToday()),
           Dollars.of(position.getOwnCollateral()),
           position.getContracts() == 0 ? "" : nearestCap(position));
     }

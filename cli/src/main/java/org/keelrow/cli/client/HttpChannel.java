@@ -22,6 +22,7 @@ import java.net.Proxy;
 import java.net.SocketException;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
@@ -40,6 +41,10 @@ import org.keelrow.net.Causes;
 final class HttpChannel extends Channel {
   private static final int CONNECT_MS = 10_000;
   private static final int SILENCE_MS = 90_000;
+  private static final String PROTOBUF = "application/protobuf";
+
+  /** The content types of a node's statement and of its metrics. */
+  private static final List<String> PAGES = List.of("text/csv", "text/plain; version=0.0.4");
 
   static {
     // The JDK would send a call again by itself if its connection closed with no answer.
@@ -81,7 +86,7 @@ final class HttpChannel extends Channel {
 
   /** Fails as a call does. */
   void get(String path, Body body) {
-    try (InputStream in = answer(connect(path))) {
+    try (InputStream in = answer(connect(path), PAGES)) {
       body.read(in);
     } catch (IOException e) {
       throw unreachable(e);
@@ -94,12 +99,12 @@ final class HttpChannel extends Channel {
       long leftMs =
           Objects.requireNonNull(options.getDeadline()).timeRemaining(TimeUnit.MILLISECONDS);
       http.setReadTimeout(Math.clamp(leftMs, 1, Integer.MAX_VALUE));
-      http.setRequestProperty("Content-Type", "application/protobuf");
+      http.setRequestProperty("Content-Type", PROTOBUF);
       http.setDoOutput(true);
       try (OutputStream out = http.getOutputStream()) {
         method.streamRequest(query).transferTo(out);
       }
-      try (InputStream in = answer(http)) {
+      try (InputStream in = answer(http, List.of(PROTOBUF))) {
         byte[] whole = in.readAllBytes();
         if (whole.length < http.getContentLengthLong()) {
           throw new IOException("its answer was cut short");
@@ -123,8 +128,11 @@ final class HttpChannel extends Channel {
     return http;
   }
 
-  private static InputStream answer(HttpURLConnection http) throws IOException {
-    if (http.getResponseCode() == HttpURLConnection.HTTP_OK) {
+  /** A proxy's own 200 may be empty, which is a valid message. Only the type tells them apart. */
+  private static InputStream answer(HttpURLConnection http, List<String> types) throws IOException {
+    if (http.getResponseCode() == HttpURLConnection.HTTP_OK
+        && http.getContentType() instanceof String type
+        && types.stream().anyMatch(type::startsWith)) {
       return http.getInputStream();
     }
     JsonNode error = errorOf(http);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -151,11 +152,39 @@ public final class Order {
   }
 
   void send(Request.Builder request, Function<Result, String> done) {
-    Result result = execute(request, "");
+    finish(execute(request, ""), done);
+  }
+
+  private void finish(Result result, Function<Result, String> done) {
     session.screen().effects().allDone();
     if (!session.json()) {
-      session.screen().say(done.apply(result));
+      session.screen().say(withRemarks(done.apply(result), result));
     }
+  }
+
+  private static String withRemarks(String words, Result done) {
+    return done.getDetail().isEmpty() ? words : words + " " + Words.plain(done.getDetail());
+  }
+
+  /** For a request that only lets something happen. The command ends as that does. */
+  void sendAndFollow(
+      Request.Builder request,
+      Runnable taken,
+      Supplier<Result> outcome,
+      Function<Result, String> done) {
+    long giveUp = System.nanoTime() + patience.toNanos();
+    check(request, "");
+    if (!session.json()) {
+      taken.run();
+    }
+    session.screen().effects().sending(advice());
+    Result result = outcome.get();
+    while (result.getOutcome() == Result.Outcome.PENDING && System.nanoTime() - giveUp < 0) {
+      LockSupport.parkNanos(LEAST_WAIT.toNanos());
+      result = outcome.get();
+    }
+    session.screen().effects().answered();
+    finish(require(result), done);
   }
 
   /**
@@ -212,7 +241,7 @@ public final class Order {
       Result result = results.get(i);
       String words = Words.of(result.getOutcome()) + ", " + Words.plain(result.getDetail());
       try {
-        words = done.apply(require(result));
+        words = withRemarks(done.apply(require(result)), result);
       } catch (Failure failure) {
         failures.add(failure);
       }

@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.End;
@@ -15,12 +16,51 @@ import org.keelrow.rules.ForwardState;
 final class Settling {
   private Settling() {}
 
-  /** Lots that are to settle at a price, and the gain that this makes final for the party. */
-  record Line(Contract contract, long lots, long price, long gain) {
+  /**
+   * Lots that are to settle at a price, and the gain that this makes final for the party.
+   *
+   * @param earlier the part of that gain which is on lots that were unwound or have matured
+   * @param cut the gain on the other lots with no cap, less what they do gain
+   */
+  record Line(Contract contract, long lots, long price, long gain, long earlier, long cut) {
     static Line whole(Contract contract, long price, long firstsGain) {
-      long lots = ContractText.position(contract).getLots();
+      ForwardPosition now = ContractText.position(contract);
+      long traded = contract.getTerms().getForward().getPrice();
+      long sign = contract.getEnd() == End.FIRST ? 1 : -1;
+      long earlier = sign * ContractText.firstsGainAt(contract, traded);
+      long matured =
+          now.getMonthsList().stream()
+              .filter(ForwardPosition.Month::hasOutcome)
+              .mapToLong(month -> month.getPosition().getLots())
+              .sum();
+      long open = sign * ContractText.firstsGainAt(contract, price) - earlier;
       return new Line(
-          contract, lots, price, contract.getEnd() == End.FIRST ? firstsGain : -firstsGain);
+          contract,
+          now.getLots(),
+          price,
+          sign * firstsGain,
+          earlier,
+          uncapped(contract, now.getLots() - matured, price) - open);
+    }
+
+    private static long uncapped(Contract contract, long lots, long price) {
+      long buyers = (price - contract.getTerms().getForward().getPrice()) * lots;
+      return ContractText.isBuyer(contract) ? buyers : -buyers;
+    }
+
+    private String note() {
+      List<String> parts = new ArrayList<>();
+      if (earlier != 0) {
+        parts.add(
+            "%s on these lots, and %s already realised"
+                .formatted(Dollars.change(gain - earlier), Dollars.change(earlier)));
+      }
+      if (cut != 0) {
+        parts.add(
+            "the cap cuts your %s by %s"
+                .formatted(cut > 0 ? "gain" : "loss", Dollars.of(Math.abs(cut))));
+      }
+      return String.join("; ", parts);
     }
 
     static Line unwind(Contract contract, OperationOrBuilder operation) {
@@ -35,7 +75,8 @@ final class Settling {
               lots,
               now.getBuyerCollateral() * lots / now.getLots(),
               now.getSellerCollateral() * lots / now.getLots());
-      return new Line(contract, lots, price, ContractText.isBuyer(contract) ? buyers : -buyers);
+      long gain = ContractText.isBuyer(contract) ? buyers : -buyers;
+      return new Line(contract, lots, price, gain, 0, uncapped(contract, lots, price) - gain);
     }
   }
 
@@ -47,7 +88,8 @@ final class Settling {
 
   static Table table(List<Line> lines) {
     Table table =
-        Table.of("contract", ">lots", ">traded at", ">mark", ">index", ">settles at", ">your gain");
+        Table.of(
+            "contract", ">lots", ">traded at", ">mark", ">index", ">settles at", ">your gain", "");
     for (Line line : lines) {
       Contract contract = line.contract;
       Forward terms = contract.getTerms().getForward();
@@ -61,7 +103,8 @@ final class Settling {
               ? Dollars.price(contract.getMarket().getIndex(), unit)
               : "",
           Dollars.price(line.price, unit),
-          Dollars.change(line.gain));
+          Dollars.change(line.gain),
+          line.note());
     }
     return table;
   }

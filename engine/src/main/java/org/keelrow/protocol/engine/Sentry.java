@@ -1,10 +1,13 @@
 package org.keelrow.protocol.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
@@ -21,20 +24,30 @@ import org.keelrow.protocol.watch.Watchtower;
 public final class Sentry {
   private static final int REPEAT_BLOCKS = 3;
 
-  private final Store store;
+  private final Supplier<Store> store;
   private final Consumer<? super Answer> submit;
 
-  /** The statuses that have been answered, until the ledger shows another. */
+  /** The statuses that have been answered, until the ledger shows another or their windows end. */
   private final Map<Blob, Status> answered = new LinkedHashMap<>();
 
+  private long repeatedAt = -1;
+
   public Sentry(Store store, Consumer<? super Answer> submit) {
+    this(() -> store, submit);
+  }
+
+  public Sentry(Supplier<Store> store, Consumer<? super Answer> submit) {
     this.store = store;
     this.submit = submit;
   }
 
   public void onBlock(Block block, IntPredicate hosted) {
     Map<Blob, Status> due = new LinkedHashMap<>();
-    if (block.height() % REPEAT_BLOCKS == 0) {
+    if (block.height() % REPEAT_BLOCKS == 0 && block.height() != repeatedAt) {
+      repeatedAt = block.height();
+      answered
+          .values()
+          .removeIf(status -> requireNonNull(status.answerWindow()).end() <= block.height());
       due.putAll(answered);
     }
     for (Status status : block.statuses()) {
@@ -52,7 +65,7 @@ public final class Sentry {
         Watchtower.against(
             status,
             key -> {
-              byte[] value = hosted.test(Records.account(key)) ? store.get(key) : null;
+              byte[] value = hosted.test(Records.account(key)) ? store.get().get(key) : null;
               return value == null ? List.of() : List.of(value);
             });
     answers.forEach(submit);

@@ -130,7 +130,8 @@ final class LeaseBook {
     if (status != null && status.unjudged() != null && stands.deadline() < pot.height()) {
       return null;
     }
-    return new Ending(0, pot.hop(), earned(lease, stands, pot.height()), pot.height());
+    long end = status == null ? pot.height() : status.earnsUntil(pot.height());
+    return new Ending(0, pot.hop(), earned(lease, stands, end), end);
   }
 
   /** A close after a torn renewal also pays for the blocks since the held term's deadline. */

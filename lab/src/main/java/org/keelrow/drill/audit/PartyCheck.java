@@ -89,8 +89,9 @@ final class PartyCheck {
           Finding.of(
               Finding.Kind.WRONG,
               place.lease(),
-              "party %d has a proxy that the first end does not know of",
-              party));
+              "party %d %s a proxy that the first end does not know of",
+              party,
+              line.removed ? "has removed" : "still has"));
       return;
     }
     Ending ending = book.ending(lease);

@@ -53,6 +53,9 @@ public final class Following implements AutoCloseable {
 
   private static final int PROBES_PER_THIRD = 8;
 
+  /** On a very short clock, a busy moment is no reason to begin again. */
+  private static final long SHORTEST_BACKLOG_MS = 3000;
+
   /** A stream may have to wait for others' snapshots before it starts. */
   private static final Duration TURN_FOR_A_SNAPSHOT = Duration.ofSeconds(90);
 
@@ -78,6 +81,7 @@ public final class Following implements AutoCloseable {
   // Used by the thread only.
   private long height;
   private int failures;
+  private boolean skipsBacklog;
   private @Nullable Bookmark bookmark;
 
   /** It is on the heap only while a snapshot is wanted. */
@@ -135,6 +139,10 @@ public final class Following implements AutoCloseable {
   public void close() {
     closed = true;
     thread.interrupt();
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** A replica would refuse too long a list, and the follower would see nothing. */
@@ -213,6 +221,10 @@ public final class Following implements AutoCloseable {
     private boolean streaming;
     private long lastPartNanos = ViewClock.now();
     private volatile boolean followerFound;
+    private final boolean onlyWindows;
+
+    /** When the stream began, or was last known to be current. */
+    private long behindSinceNanos;
 
     Session(Caller replica, Link link, Inbox inbox) {
       this.replica = replica;
@@ -225,6 +237,7 @@ public final class Following implements AutoCloseable {
         this.covering = covered;
         wanted = followsAll() ? null : List.copyOf(accounts);
       }
+      onlyWindows = wanted != null && wanted.contains(Request.Follow.ONLY_WINDOWS);
       if (!covering.isDone()) {
         openDirectory();
       }
@@ -233,7 +246,7 @@ public final class Following implements AutoCloseable {
               ? new Request.Follow(wanted, null, bookmark, directory.begin())
               : new Request.Follow(
                   wanted,
-                  covering.isDone() ? height : null,
+                  covering.isDone() && !skipsBacklog ? height : null,
                   bookmark,
                   directoryFile == null ? null : Blob.EMPTY);
       // First, since a replica that has been removed answers this and refuses the rest.
@@ -263,12 +276,27 @@ public final class Following implements AutoCloseable {
           OptionalLong asOf = freshness.delivered(height);
           asOf.ifPresent(follower::onCurrent);
           asOf.ifPresent(races::onCurrent);
+          asOf.ifPresent(nanos -> behindSinceNanos += Math.max(0, nanos - behindSinceNanos));
+        }
+        if (hasBacklogOfWindows()) {
+          skipsBacklog = true;
+          return;
         }
       }
     }
 
+    /**
+     * What is already on its way cannot be overtaken, and a new window may wait behind it. A
+     * snapshot on a new connection brings the most urgent first.
+     */
+    private boolean hasBacklogOfWindows() {
+      long halfAWindowMs = (long) network.params().window() * network.params().blockMs() / 2;
+      Duration limit = Duration.ofMillis(Math.max(halfAWindowMs, SHORTEST_BACKLOG_MS));
+      return onlyWindows && streaming && lastPartNanos - behindSinceNanos > limit.toNanos();
+    }
+
     private Request.Follow whatIsLeft() {
-      return covering.isDone() && directory == null
+      return covering.isDone() && directory == null && !skipsBacklog
           ? new Request.Follow(request.accounts(), height, bookmark, null)
           : request;
     }
@@ -350,8 +378,9 @@ public final class Following implements AutoCloseable {
         }
         throw new IOException(e.getMessage(), e);
       }
-      streaming = true;
       lastPartNanos = ViewClock.now();
+      behindSinceNanos = streaming ? behindSinceNanos : lastPartNanos;
+      streaming = true;
       midBlock = !part.last();
       if (directory != null) {
         directory.add(arrived, part.statuses().length);
@@ -363,6 +392,7 @@ public final class Following implements AutoCloseable {
         var block = new Block(part.height(), part.snapshot(), part.byLane(), statuses);
         statuses = new ArrayList<>();
         height = block.height();
+        skipsBacklog = false;
         Hash all = In.decode(shown.digest(), Hash::read);
         if (header != null) {
           follower.onSighting(new Sighting(header, request.accounts(), all));

@@ -106,9 +106,16 @@ public final class LedgerClient implements AutoCloseable {
     return start(accounts, OptionalLong.of(height), follower);
   }
 
-  /** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
-  public Following followWithoutDirectory(Follower follower) {
-    return start(List.of(Request.Follow.WITHOUT_DIRECTORY), follower);
+  /**
+   * Follows only the windows of these accounts, and of those that are {@linkplain Following#add
+   * added}. A snapshot has the open ones, first those on channels and then the soonest to end. Its
+   * statuses may be of later blocks. A block has those that open or change a window, or end it
+   * early. Nothing is sent when a window runs to its end.
+   */
+  public Following followWindows(Collection<Integer> accounts, Follower follower) {
+    return start(
+        Stream.concat(accounts.stream(), Stream.of(Request.Follow.ONLY_WINDOWS)).toList(),
+        follower);
   }
 
   /** Follows every status. */
@@ -131,12 +138,12 @@ public final class LedgerClient implements AutoCloseable {
             after,
             follower,
             this::hear,
-            known == null
-                    || (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY))
+            known == null || (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS))
                 ? null
                 : known.beside("directory"),
             () -> keepers,
             threads);
+    followings.removeIf(Following::isClosed);
     followings.add(following);
     return following;
   }

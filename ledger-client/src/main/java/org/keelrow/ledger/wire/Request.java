@@ -93,10 +93,10 @@ public sealed interface Request extends Writable {
     public static final int MAX_ACCOUNTS = 200_000;
 
     /**
-     * Among the accounts, it leaves out the public statuses that concern none of the others. No
-     * account has this number.
+     * Among the accounts, it asks for nothing but the windows of the others. No account has this
+     * number.
      */
-    public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
+    public static final int ONLY_WINDOWS = Integer.MAX_VALUE;
 
     public Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) {
       this(accounts, after, seen, null);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
@@ -37,9 +38,8 @@ final class Answers {
   /** Refuses an answer that would change nothing, even if its signatures are good. */
   void requireUseful(Dispute dispute, Checked.Defence defence) {
     Refusal.ALREADY_DONE.unless(
-        improves(dispute, defence.answer())
-            || costsBond(dispute, defence)
-            || (defence.answer() instanceof Answer.OnLease on && state.leases.isNewest(on)),
+        Given.of(defence.answer()).addsTo(given(dispute, defence.answer()))
+            || costsBond(dispute, defence),
         "the ledger has as high a version");
   }
 
@@ -81,6 +81,15 @@ final class Answers {
 
   private static Dispute.Line lineFor(Dispute dispute, Answer answer) {
     return answer.rank() == LeaseVersion.CLOSED_RANK ? Dispute.Line.FIRST : dispute.line();
+  }
+
+  /** What the ledger has of an answer's object, with the answer that waits for a block. */
+  private Given given(Dispute dispute, Answer answer) {
+    Given held =
+        answer instanceof Answer.OnLease on
+            ? state.leases.given(on.lease())
+            : Given.shownBy(statusOf(answer));
+    return dispute.best() == null ? held : held.and(new Given(dispute.best().rank(), 0));
   }
 
   private boolean improves(Dispute dispute, Answer answer) {

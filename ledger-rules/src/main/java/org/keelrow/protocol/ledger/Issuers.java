@@ -272,7 +272,7 @@ final class Issuers {
     return new IssuerBook(
         all,
         all.stream().map(issuer -> turnoverOf(issuer.account())).toList(),
-        shownTo(account, open),
+        shownTo(account, bankReference, open),
         open.size(),
         all.stream()
             .filter(issuer -> own.contains(issuer.account()))
@@ -286,12 +286,18 @@ final class Issuers {
             .toList());
   }
 
-  /** All of the account's own, and the oldest of the others that fit. */
-  private List<IssuerBook.Redemption> shownTo(int account, List<IssuerBook.Redemption> open) {
-    int room = IssuerBook.MOST_REDEMPTIONS - redemptions.of(account).size();
+  /** All of the account's own, the one that is sought, and the oldest of the others that fit. */
+  private static List<IssuerBook.Redemption> shownTo(
+      int account, String sought, List<IssuerBook.Redemption> open) {
+    Predicate<IssuerBook.Redemption> needed =
+        one ->
+            one.asked().from() == account
+                || (!sought.isEmpty()
+                    && sought.equals(IssuerOrder.endOf(one.asked().from(), one.asked().number())));
+    long room = IssuerBook.MOST_REDEMPTIONS - open.stream().filter(needed).count();
     List<IssuerBook.Redemption> shown = new ArrayList<>();
     for (IssuerBook.Redemption one : open) {
-      if (one.asked().from() == account || room-- > 0) {
+      if (needed.test(one) || room-- > 0) {
         shown.add(one);
       }
     }

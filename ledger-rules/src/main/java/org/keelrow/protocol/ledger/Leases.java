@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Prices;
@@ -33,7 +35,8 @@ final class Leases {
    *     none was
    * @param newer the term with the highest number that the ledger was given, if that is higher than
    *     the shown one's
-   * @param noticedAt for each end, the height of its last notice. Empty if there was none
+   * @param noticedAt for each end, the height of its last notice under edition 4. Empty if there
+   *     was none
    */
   record Held(
       LeaseTerms terms,
@@ -189,8 +192,7 @@ final class Leases {
   }
 
   Plan handOffFast(int sender, Item.FastHandOff item, long height) {
-    Refusal.INVALID.unless(
-        !accounts.directory().edition().isFirst(), "the ledger's edition has no fast hand-offs");
+    Refusal.INVALID.unless(!edition().isFirst(), "the ledger's edition has no fast hand-offs");
     LeaseTerms terms = item.terms();
     Status.Channel channel = channelFor(sender, terms, item.hop()).status();
     Held held = withNoPot(terms);
@@ -245,21 +247,24 @@ final class Leases {
     Refusal.INVALID.unless(end >= 0, "the sender is not an end of the lease");
     Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
     Held held = withNoPot(terms);
+    int hop = end * terms.hubs();
     List<Long> noticedAt =
-        new ArrayList<>(held.noticedAt.isEmpty() ? List.of(0L, 0L) : held.noticedAt);
+        edition().stopsInterest() ? held.noticedAt : spending(held, end, item, height);
+    // Otherwise its keepers would pay a fee for it in every window.
     Refusal.ALREADY_DONE.unless(
-        noticedAt.set(end, height) < item.due().height(), "the notice has been given");
+        held.status.stoppedAt() == 0 || canDraw(held, hop, height + params.window()),
+        "the interest has stopped, and a notice could hand nothing off");
     Dispute open = disputes.find(held.status.address());
     Refusal.ALREADY_DONE.unless(
         open == null || open.kind() != Dispute.Kind.LEASE_NOTICE, "a notice is open");
     return disputes
         .opening(
-            claimOn(held, Dispute.Kind.LEASE_NOTICE, end * terms.hubs()),
+            claimOn(held, Dispute.Kind.LEASE_NOTICE, hop),
             sender,
             height,
             window -> {
               Edit edit = new Edit(held);
-              edit.noticedAt = List.copyOf(noticedAt);
+              edit.noticedAt = noticedAt;
               edit.window = window;
               edit.save();
             })
@@ -267,26 +272,48 @@ final class Leases {
         .rationedIf(true);
   }
 
-  /** No version can have come to count in the notice's window, so the pot needs no other. */
+  /** Edition 4 takes a notice once, whatever comes of it. */
+  private static List<Long> spending(Held held, int end, Item.LeaseNotice item, long height) {
+    List<Long> noticedAt =
+        new ArrayList<>(held.noticedAt.isEmpty() ? List.of(0L, 0L) : held.noticedAt);
+    Refusal.ALREADY_DONE.unless(
+        noticedAt.set(end, height) < item.due().height(), "the notice has been given");
+    return List.copyOf(noticedAt);
+  }
+
+  /**
+   * No version can have come to count in the notice's window, so the pot needs no other. A hub can
+   * see to it that there is no pot to draw, so the interest stops either way.
+   */
   void endNotice(Hash address, int hop, long height) {
     Held held = get(address);
-    Channels.Held channel = channels.find(held.terms.channels().get(hop));
-    if (held.status.pot() == null
-        && held.status.shown() instanceof LeaseVersion.Active term
-        && height <= term.deadline()
-        && channel != null
-        && carries(channel.status(), held.terms, hop)
-        && channel.status().holds() >= held.terms.total()) {
+    if (canDraw(held, hop, height)) {
       channels.drawPot(
-          channel.status().id(),
+          held.terms.channels().get(hop),
           held.terms.total(),
           requireNonNull(held.status.window()).sender(),
           0);
       Edit edit = new Edit(held);
       edit.pot = new Status.Pot(hop, height);
       edit.save();
+    } else if (edition().stopsInterest()
+        && held.status.pot() == null
+        && held.status.shown() != null) {
+      Edit edit = new Edit(held);
+      edit.stopInterest(height);
+      edit.save();
     }
     decide(address);
+  }
+
+  private boolean canDraw(Held held, int hop, long height) {
+    Channels.Held channel = channels.find(held.terms.channels().get(hop));
+    return held.status.pot() == null
+        && held.status.shown() instanceof LeaseVersion.Active term
+        && height <= term.deadline()
+        && channel != null
+        && carries(channel.status(), held.terms, hop)
+        && channel.status().holds() >= held.terms.total();
   }
 
   /**
@@ -321,25 +348,26 @@ final class Leases {
     edit.save();
   }
 
-  /** Whether an answer has a term with a higher number than any that the ledger was given. */
-  boolean isNewest(Answer.OnLease answer) {
-    Held held = get(answer.lease());
-    return isNewer(
-        answer.version().version(), held.newer == null ? held.status.shown() : held.newer);
+  /** What the ledger has of a lease. Where the edition would keep no term, none is newer. */
+  Given given(Hash lease) {
+    Held held = get(lease);
+    Given shown = Given.shownBy(held.status);
+    if (held.status.shown() == null
+        ? !edition().notesEveryTerm()
+        : !edition().paysByTheNewestTerm()) {
+      return new Given(shown.rank(), Integer.MAX_VALUE);
+    }
+    return held.newer == null ? shown : new Given(shown.rank(), held.newer.number());
   }
 
-  /** Keeps such a term for its price. That takes no room in a block, so no answer displaces it. */
+  /**
+   * Keeps the newest term for its price. That takes no room in a block, so nothing displaces it.
+   */
   void noteIfNewest(Answer.OnLease answer) {
-    if (isNewest(answer)) {
+    if (answer.version().version() instanceof LeaseVersion.Active term
+        && term.number() > given(answer.lease()).term()) {
       Held held = get(answer.lease());
-      restore(
-          new Held(
-              held.terms,
-              held.status,
-              held.proof,
-              held.provedIn,
-              (LeaseVersion.Active) answer.version().version(),
-              held.noticedAt));
+      restore(new Held(held.terms, held.status, held.proof, held.provedIn, term, held.noticedAt));
     }
   }
 
@@ -347,7 +375,7 @@ final class Leases {
     return one instanceof LeaseVersion.Active later
         && other instanceof LeaseVersion.Active earlier
         && later.number() > earlier.number()
-        && accounts.directory().edition().paysByTheNewestTerm();
+        && edition().paysByTheNewestTerm();
   }
 
   /** Ends a lease's window. */
@@ -367,13 +395,17 @@ final class Leases {
       if (late) {
         edit.returnPot();
         edit.potReturned = true;
+        // It has kept out every notice meanwhile.
+        edit.stopInterest(pot.height());
       } else {
         long total = held.terms.total();
         LeaseVersion.Active paid =
             held.newer != null && held.newer.reprices(active, total, params.blockMs())
                 ? held.newer.endingAt(Math.max(active.deadline(), held.newer.deadline()))
                 : active;
-        edit.verdict = paid.handedOff(pot.hop(), pot.height(), total, params.blockMs());
+        edit.verdict =
+            paid.handedOff(
+                pot.hop(), held.status.earnsUntil(pot.height()), total, params.blockMs());
       }
     }
     edit.endWindow();
@@ -428,14 +460,14 @@ final class Leases {
       return;
     }
     Refusal.WRONG_STATE.unless(
-        item.isBrief() || !channel.status().closed() || !accounts.directory().edition().isFirst(),
+        item.isBrief() || !channel.status().closed() || !edition().isFirst(),
         "the channel is closed: show the proxy");
     Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
   }
 
   /** Whether a channel of its path has been claimed, after which nobody joins it. */
   private boolean isCut(LeaseTerms terms) {
-    return accounts.directory().edition().hasTail()
+    return edition().hasTail()
         && terms.channels().stream()
             .map(channels::find)
             .anyMatch(channel -> channel != null && !channel.status().isUsable());
@@ -520,9 +552,13 @@ final class Leases {
     return held;
   }
 
+  private Edition edition() {
+    return accounts.directory().edition();
+  }
+
   private long priceOf(Held held) {
     boolean isNew = !table.has(held.status.address());
-    return isNew ? Prices.ofRecord(accounts.directory().edition(), params) : 0;
+    return isNew ? Prices.ofRecord(edition(), params) : 0;
   }
 
   private static Disputes.Claim claimOn(Held held, Dispute.Kind kind, int claimed) {
@@ -546,6 +582,7 @@ final class Leases {
     private int paidHops;
     private Status.@Nullable Unjudged unjudged;
     private boolean potReturned;
+    private long stoppedAt;
 
     Edit(Held held) {
       terms = held.terms;
@@ -562,6 +599,13 @@ final class Leases {
       paidHops = held.status.paidHops();
       unjudged = held.status.unjudged();
       potReturned = held.status.potReturned();
+      stoppedAt = held.status.stoppedAt();
+    }
+
+    void stopInterest(long height) {
+      if (edition().stopsInterest() && stoppedAt == 0) {
+        stoppedAt = height;
+      }
     }
 
     void raiseTo(@Nullable SignedLease signed, boolean complete) {
@@ -613,7 +657,8 @@ final class Leases {
               potPaid,
               paidHops,
               unjudged,
-              potReturned);
+              potReturned,
+              stoppedAt);
       restore(new Held(terms, status, proof, provedIn, newer, noticedAt));
       changes.note(address, status);
     }

@@ -32,7 +32,9 @@ final class Repeats {
                       && claim.floor() <= held.status().shown().number()
                   : claim.floor() == 0);
       // Each ends in a freeze, or else a height is kept that is no earlier than its own.
-      case Item.ContractNotice _, Item.LeaseNotice _ -> true;
+      case Item.ContractNotice _ -> true;
+      // It hands off once. One that could not is taken again only when it can.
+      case Item.LeaseNotice _ -> true;
       case Item.ProveProxy proof ->
           proof.version() == state.channels.get(proof.channel()).status().shown();
       // Either could act before a fast hand-off's pot can be claimed, and then claim that too.

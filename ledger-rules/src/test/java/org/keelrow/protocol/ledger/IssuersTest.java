@@ -119,6 +119,12 @@ class IssuersTest {
         .startsWith(BANK + 1)
         .filteredOn(member -> member == B)
         .hasSize(8);
+
+    int newest = accounts - 1;
+    assertThat(book.redemptions()).noneMatch(open -> open.asked().from() == newest);
+    assertThat(busy.ledger.issuerBook(B, IssuerOrder.endOf(newest, 8)).redemptions())
+        .hasSize(IssuerBook.MOST_REDEMPTIONS)
+        .anyMatch(open -> open.asked().from() == newest && open.asked().number() == 8);
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.ledger.wire.Request.Follow;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Out;
@@ -93,9 +92,7 @@ public final class EncodedBlock {
     if (accounts == null) {
       picked.set(0, starts.length - 1);
     } else {
-      if (!accounts.contains(Follow.WITHOUT_DIRECTORY)) {
-        picked.or(forEveryone);
-      }
+      picked.or(forEveryone);
       IntSet fewer = accounts.size() < lastLinks.size() ? accounts : lastLinks.keySet();
       fewer.forEach(
           account -> {

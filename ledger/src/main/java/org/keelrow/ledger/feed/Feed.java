@@ -1,6 +1,8 @@
 package org.keelrow.ledger.feed;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.BlockHeader;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 
 /** The latest blocks. Subscriptions pull from here, so a slow follower costs no memory. */
@@ -18,9 +22,13 @@ public final class Feed {
   private static final int MAX_BLOCKS = 2048;
   private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
+  /** A follower answers nothing in a part until it has all of it. */
+  private static final int WINDOWS_PART_BYTES = 16 << 10;
+
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
   private final NavigableMap<Long, BlockHeader> chained = new TreeMap<>();
+  private OpenWindows windows = new OpenWindows(0, List.of());
   private long bytes;
   private volatile long height;
   private volatile long releasedNanos = System.nanoTime();
@@ -42,7 +50,7 @@ public final class Feed {
   /** Keeps a block back until it is released, and returns the hash of its content. */
   public Hash add(Block block) {
     var encoded = new EncodedBlock(block);
-    keep(encoded);
+    keep(encoded, block.statuses());
     return encoded.digest();
   }
 
@@ -63,6 +71,7 @@ public final class Feed {
       if (agreed <= height) {
         return;
       }
+      windows.release(agreed);
       height = agreed;
       releasedNanos = System.nanoTime();
     }
@@ -70,7 +79,8 @@ public final class Feed {
   }
 
   /** The ledger has jumped to this height, over blocks that this replica will never see. */
-  public synchronized void skipTo(long restored) {
+  public synchronized void skipTo(long restored, List<Status> withOpenWindows) {
+    windows = new OpenWindows(restored, withOpenWindows);
     recent.clear();
     chained.clear();
     bytes = 0;
@@ -86,16 +96,28 @@ public final class Feed {
         .reversed();
   }
 
-  private synchronized void keep(EncodedBlock block) {
+  private synchronized void keep(EncodedBlock block, List<Status> statuses) {
     while (recent.size() >= MAX_BLOCKS || bytes > MAX_BYTES) {
       bytes -= Objects.requireNonNull(recent.pollFirstEntry()).getValue().heapBytes();
     }
     recent.put(block.header().height(), block);
     bytes += block.heapBytes();
+    windows.add(block.header().height(), statuses);
   }
 
   synchronized @Nullable EncodedBlock at(long wanted) {
     return recent.get(wanted);
+  }
+
+  /** What a follower of windows is sent after that block, which is not the last. */
+  synchronized Parts windowsAfter(long sent, IntSet accounts) {
+    EncodedBlock next = recent.get(sent + 1);
+    return next != null
+        ? new Parts(next.header(), windows.changedAt(sent + 1, accounts), WINDOWS_PART_BYTES)
+        : new Parts(
+            new Block(height, true, Collections.nCopies(Lane.values().length, 0), List.of()),
+            windows.openedBy(height, accounts),
+            WINDOWS_PART_BYTES);
   }
 
   void add(Subscription subscription) {

@@ -19,11 +19,19 @@ import org.keelrow.protocol.crypto.Hash;
  * @param held the pages that the follower has, which are only named
  */
 record Parts(
-    Block header, Queue<DirectoryPage> directory, LongSet held, Iterator<byte[]> statuses) {
-  private static final int PART_BYTES = 128 << 10;
+    Block header,
+    Queue<DirectoryPage> directory,
+    LongSet held,
+    Iterator<byte[]> statuses,
+    int partBytes) {
+  static final int PART_BYTES = 128 << 10;
 
   Parts(Block header, Iterator<byte[]> statuses) {
-    this(header, new ArrayDeque<>(0), LongSet.of(), statuses);
+    this(header, statuses, PART_BYTES);
+  }
+
+  Parts(Block header, Iterator<byte[]> statuses, int partBytes) {
+    this(header, new ArrayDeque<>(0), LongSet.of(), statuses, partBytes);
   }
 
   BlockPart next() {
@@ -32,7 +40,7 @@ record Parts(
       named.add(directory.remove().hash());
     }
     Out out = new Out();
-    while (hasMore() && !isHeldNext() && out.size() < PART_BYTES) {
+    while (hasMore() && !isHeldNext() && out.size() < partBytes) {
       out.raw(directory.isEmpty() ? statuses.next() : directory.remove().statuses().bytes());
     }
     return new BlockPart(

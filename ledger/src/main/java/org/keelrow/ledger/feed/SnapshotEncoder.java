@@ -1,15 +1,12 @@
 package org.keelrow.ledger.feed;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.DirectoryPage;
-import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -30,8 +27,8 @@ final class SnapshotEncoder {
     return height;
   }
 
-  /** For a follower of these accounts, or of all, which has those pages of the directory. */
-  Parts encode(StatusSnapshot whole, @Nullable IntSet accounts, Blob held) {
+  /** For a follower that has those pages of the directory. */
+  Parts encode(StatusSnapshot whole, Blob held) {
     Block snapshot = whole.head();
     if (snapshot.height() != height) {
       height = snapshot.height();
@@ -41,19 +38,17 @@ final class SnapshotEncoder {
     Block header = new Block(height, true, snapshot.byLane(), List.of());
     List<Status> own = snapshot.statuses().stream().filter(status -> !status.isPublic()).toList();
     Stream<byte[]> rest = Stream.concat(own.stream(), whole.records().get()).map(Status::encode);
-    if (accounts != null && accounts.contains(Request.Follow.WITHOUT_DIRECTORY)) {
-      List<Status> theirs =
-          directory.stream()
-              .filter(status -> !Collections.disjoint(accounts, status.accounts()))
-              .toList();
-      return new Parts(header, Stream.concat(theirs.stream().map(Status::encode), rest).iterator());
-    }
     if (pages == null) {
       pages = DirectoryPage.cut(directory);
     }
     long[] names = new long[held.size() / Long.BYTES];
     In in = new In(held.bytes());
     Arrays.setAll(names, _ -> in.i64());
-    return new Parts(header, new ArrayDeque<>(pages), new LongOpenHashSet(names), rest.iterator());
+    return new Parts(
+        header,
+        new ArrayDeque<>(pages),
+        new LongOpenHashSet(names),
+        rest.iterator(),
+        Parts.PART_BYTES);
   }
 }

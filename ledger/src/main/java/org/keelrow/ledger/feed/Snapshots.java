@@ -70,8 +70,7 @@ public final class Snapshots implements AutoCloseable {
       limitTo(SENDING_LIMIT.toNanos());
       done.whenComplete((_, _) -> release(client));
       if (!done.isDone()) {
-        taken.complete(
-            encoder.encode(source.snapshot(accounts, encoder.height()), accounts, pages));
+        taken.complete(encoder.encode(source.snapshot(accounts, encoder.height()), pages));
       }
     }
 

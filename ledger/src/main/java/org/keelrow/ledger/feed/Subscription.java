@@ -66,7 +66,7 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void pump() {
-    if (sending != null && feed.at(sent + 1) == null) {
+    if (sending != null && !sending.header().snapshot() && feed.at(sent + 1) == null) {
       // Each follower that stopped reading would otherwise keep a block of its own alive.
       connection.close();
       return;
@@ -89,7 +89,9 @@ public final class Subscription implements AutoCloseable {
   private @Nullable BlockPart nextOfBlock() {
     if (sending == null && sent < feed.height()) {
       EncodedBlock next = feed.at(sent + 1);
-      if (next == null) {
+      if (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS)) {
+        sending = feed.windowsAfter(sent, accounts);
+      } else if (next == null) {
         snapshot = snapshots.take(Client.on(connection), accounts, pages);
         pages = Blob.EMPTY;
         snapshot.done.exceptionally(this::giveUp);

@@ -24,7 +24,7 @@ class SnapshotEncoderTest {
   private Parts encode(long height, int account) {
     List<Integer> byLane = Collections.nCopies(Lane.values().length, 0);
     var head = new Block(height, true, byLane, statuses(height, account));
-    return encoder.encode(new StatusSnapshot(head, Stream::empty), null, Blob.EMPTY);
+    return encoder.encode(new StatusSnapshot(head, Stream::empty), Blob.EMPTY);
   }
 
   private static List<Status> read(Parts parts) {

@@ -1,8 +1,11 @@
 package org.keelrow.node.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.linecorp.armeria.common.Flags;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.TlsProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +19,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
@@ -110,10 +114,19 @@ public final class ApiCertificate implements TlsProvider {
     try (InputStream certificate = Files.newInputStream(files.certificate())) {
       TlsKeyPair read = TlsKeyPair.of(new ByteArrayInputStream(key), certificate);
       requireMatch(read);
+      requireServable(read);
       return read;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(files.certificate(), "is not a PEM certificate with its key: " + e);
     }
+  }
+
+  /** The TLS library knows fewer kinds of key than the JDK, and Armeria asks it only at a hello. */
+  private static void requireServable(TlsKeyPair pair) throws SSLException {
+    ReferenceCountUtil.release(
+        SslContextBuilder.forServer(pair.privateKey(), pair.certificateChain())
+            .sslProvider(Flags.tlsEngineType().sslProvider())
+            .build());
   }
 
   private static void requireMatch(TlsKeyPair pair) throws GeneralSecurityException {

@@ -9,8 +9,7 @@ import org.keelrow.net.Descriptors;
  * @param strangers connections that have shown no valid token
  * @param connections those that have
  * @param unpaidCalls answers on their way that no token's share covers
- * @param pingGap how often a connection is pinged, and how long its answer may take; at most 32 s,
- *     since Armeria also gives its milliseconds to Linux as a keep-alive time in seconds
+ * @param pingGap how often a connection is pinged, and how long its answer may take
  * @param requestLimit how long a call may take, or a blotter's upload may pause
  */
 record ApiLimits(

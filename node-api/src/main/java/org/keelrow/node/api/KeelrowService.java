@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AskQuery;
 import org.keelrow.api.v1.AuditPage;
 import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterPage;
@@ -76,6 +77,7 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TokenCalls;
 import org.keelrow.node.api.blotter.Blotters;
 import org.keelrow.node.api.books.DeadlineCalendar;
+import org.keelrow.node.api.books.EndedToday;
 import org.keelrow.node.api.books.InterestBook;
 import org.keelrow.node.api.books.LedgerReport;
 import org.keelrow.node.api.books.Listings;
@@ -84,6 +86,7 @@ import org.keelrow.node.api.books.PositionBook;
 import org.keelrow.node.api.books.ProfitBook;
 import org.keelrow.node.api.books.RequestDoubts;
 import org.keelrow.node.api.books.Statement;
+import org.keelrow.node.api.books.StepResults;
 import org.keelrow.node.api.books.ViewMapping;
 import org.keelrow.node.api.commands.Commands;
 import org.keelrow.node.api.commands.KeptChoices;
@@ -111,6 +114,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final EventFeed events;
   private final LedgerReport ledger;
   private final NodeReport node;
+  private final Map<Integer, EndedToday> closed = new ConcurrentHashMap<>();
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
 
   KeelrowService(Access access, Commands commands, Blotters blotters, TokenCalls tokens) {
@@ -224,6 +228,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   }
 
   @Override
+  public void getAskOutcome(AskQuery query, StreamObserver<Result> out) {
+    read(out, query.getParty(), false, id -> StepResults.ofAsk(host.views(id), query));
+  }
+
+  @Override
   public void listChannels(ChannelQuery query, StreamObserver<ChannelPage> out) {
     read(out, query.getParty(), query.getWithDocuments(), id -> listings.channels(id, query));
   }
@@ -271,7 +280,15 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getPositions(PartyQuery query, StreamObserver<Positions> out) {
-    read(out, query.getParty(), false, id -> PositionBook.of(host.views(id), names));
+    read(
+        out,
+        query.getParty(),
+        false,
+        id ->
+            PositionBook.of(
+                host.views(id),
+                names,
+                closed.computeIfAbsent(id, _ -> new EndedToday(host, id, names))));
   }
 
   @Override

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.Clients;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.Server;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -24,17 +28,20 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.CommandStream;
+import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.Result;
 import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problem;
@@ -224,6 +231,63 @@ class ConnectionsTest extends ScriptedApiTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"EC -groupname secp521r1", "Ed25519"})
   void theClientTakesEachKindOfCertificateThatTheNodeDoes(String kind) throws Exception {
+    var files = certificateOf(kind);
+    try (ApiServer secure = ApiServer.start(new ScriptedHost(folder, Address.loopback(0), files))) {
+      assertServes(secure, files.certificate().toFile());
+    }
+  }
+
+  @Test
+  void aCertificateThatCannotBeServedIsRefusedAsItIsRead() throws Exception {
+    var files = certificateOf("Ed448");
+    assertThatThrownBy(() -> ApiCertificate.check(files)).isInstanceOf(ConfigException.class);
+  }
+
+  @Test
+  void theClientNeverFallsBackToHttp1() throws Exception {
+    List<String> openings = new CopyOnWriteArrayList<>();
+    try (ServerSocket forwarder = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(
+          () -> {
+            while (true) {
+              try (Socket unanswered = forwarder.accept()) {
+                openings.add(new String(unanswered.getInputStream().readNBytes(3), US_ASCII));
+                unanswered.shutdownOutput();
+                var _ = unanswered.getInputStream().readAllBytes();
+              } catch (IOException closed) {
+                return;
+              }
+            }
+          });
+      var client =
+          new KeelrowClient(URI.create("http://127.0.0.1:" + forwarder.getLocalPort()), "token");
+      assertThatThrownBy(() -> client.calls().getNode(NodeQuery.getDefaultInstance()))
+          .extracting(Errors::codeOf)
+          .isEqualTo(ErrorCode.UNREACHABLE);
+    }
+    assertThat(openings).contains("PRI").doesNotContain("POS");
+  }
+
+  @Test
+  void theClientTakesNoProxysEmpty200ForAnAnswer() throws Exception {
+    try (Server proxy =
+        Server.builder()
+            .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .serviceUnder("/", (_, _) -> HttpResponse.of(200))
+            .build()) {
+      proxy.start().join();
+      var client =
+          new KeelrowClient(URI.create("http://127.0.0.1:" + proxy.activeLocalPort()), "token");
+      assertThatThrownBy(() -> client.calls().getNode(NodeQuery.getDefaultInstance()))
+          .extracting(Errors::codeOf)
+          .isEqualTo(ErrorCode.UNREACHABLE);
+      Collector stream = new Collector();
+      client.stream(stream).send(List.of(mark("").build()));
+      assertThat(stream.end.get()).isEqualTo(ErrorCode.UNREACHABLE);
+    }
+  }
+
+  private ProcessConfig.ApiTls certificateOf(String kind) throws Exception {
     String options =
         "-genkeypair -alias api -dname CN=localhost -keystore store -storepass secret -keyalg ";
     List<String> command = new ArrayList<>(List.of((options + kind).split(" ")));
@@ -235,9 +299,7 @@ class ConnectionsTest extends ScriptedApiTestBase {
     PrivateFiles.write(files.key(), pem("PRIVATE KEY", store.getKey("api", password).getEncoded()));
     Files.writeString(
         files.certificate(), pem("CERTIFICATE", store.getCertificate("api").getEncoded()));
-    try (ApiServer secure = ApiServer.start(new ScriptedHost(folder, Address.loopback(0), files))) {
-      assertServes(secure, files.certificate().toFile());
-    }
+    return files;
   }
 
   /**

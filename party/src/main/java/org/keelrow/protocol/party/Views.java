@@ -19,6 +19,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.party.channel.ChannelRecord;
+import org.keelrow.protocol.party.contract.AskOutcomes;
 import org.keelrow.protocol.party.contract.ContractRecord;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.Margins;
@@ -123,6 +124,18 @@ public final class Views {
       return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
     }
     return done != null ? done : request.failed();
+  }
+
+  /** How an ask of the other end's stands. Null if the party does not know it. */
+  public @Nullable Reply askOutcome(Hash contract, long ask) {
+    Reply saved = AskOutcomes.saved(store, account, contract, ask);
+    if (saved instanceof Reply.Done done
+        && contract(contract) instanceof ContractView view
+        && (done.number() > view.version().number()
+            || ContractRecord.wasUndone(store, account, contract, done.number()))) {
+      return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
+    }
+    return saved;
   }
 
   /** How much of its daily limit a token has used at this height. */

@@ -9,7 +9,6 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
-import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 
 /** A complete version, shown in an open window. */
@@ -17,12 +16,9 @@ public sealed interface Answer extends Submission {
   /** Whether the status is of this answer's object, has an open window, and shows less. */
   boolean beats(Status status);
 
-  /** Whether it beats the status, or would at least set the price. */
+  /** Whether its object, which has this status, has an open window and a use for it. */
   default boolean addsTo(Status status) {
-    return beats(status)
-        || (status instanceof Status.Lease seen
-            && seen.window() != null
-            && LeaseVersion.adds(rank(), seen.shownRank()));
+    return status.answerWindow() != null && Given.of(this).addsTo(Given.shownBy(status));
   }
 
   /** Of two answers about one object, the higher stands. */

@@ -143,6 +143,19 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 4;
   }
 
+  /** Whether it also keeps the newest term of the answers that come while nothing is shown. */
+  public boolean notesEveryTerm() {
+    return number >= 5;
+  }
+
+  /**
+   * Whether a notice or a fast hand-off that leaves no pot still stops the interest, and such a
+   * notice may be given again.
+   */
+  public boolean stopsInterest() {
+    return number >= 5;
+  }
+
   /** Whether a channel's status says which of its parties has shown a revoked version. */
   public boolean namesCheats() {
     return number >= 4;

@@ -52,7 +52,7 @@ public sealed interface Status extends Writable
       case Balance.BANKED -> Balance.read(in, true);
       case Payment.TAG -> Payment.readBody(in);
       case 3 -> Channel.read(in, 3);
-      case 4 -> Lease.read(in, false);
+      case 4 -> Lease.read(in, 4);
       case 5 -> Contract.read(in, false);
       case Contract.THAWABLE -> Contract.read(in, true);
       case Contract.NOTICED ->
@@ -63,7 +63,8 @@ public sealed interface Status extends Writable
       case Fixing.TAG -> Fixing.read(in);
       case 9 -> Channel.read(in, 9);
       case Channel.WITHDRAWN_ALONE -> Channel.read(in, Channel.WITHDRAWN_ALONE);
-      case 10 -> Lease.read(in, true);
+      case 10 -> Lease.read(in, 10);
+      case Lease.STOPPED -> Lease.read(in, Lease.STOPPED);
       default -> throw new Malformed("unknown status");
     };
   }
@@ -388,6 +389,7 @@ public sealed interface Status extends Writable
    * @param paidHops bit j is set once hop j's proxy has been paid from its closed channel
    * @param unjudged present while the pot is a fast hand-off's and has not been judged
    * @param potReturned whether such a pot came too late and went back; only full hand-offs follow
+   * @param stoppedAt the height of its first notice's end or fast hand-off that left no pot, or 0
    */
   record Lease(
       Hash address,
@@ -399,8 +401,37 @@ public sealed interface Status extends Writable
       @Nullable Amounts potPaid,
       int paidHops,
       @Nullable Unjudged unjudged,
-      boolean potReturned)
+      boolean potReturned,
+      long stoppedAt)
       implements Status {
+    static final int STOPPED = 29;
+
+    /** One whose interest has not been stopped. */
+    public Lease(
+        Hash address,
+        List<Integer> accounts,
+        @Nullable LeaseVersion shown,
+        @Nullable Window window,
+        @Nullable Pot pot,
+        @Nullable Verdict verdict,
+        @Nullable Amounts potPaid,
+        int paidHops,
+        @Nullable Unjudged unjudged,
+        boolean potReturned) {
+      this(
+          address,
+          accounts,
+          shown,
+          window,
+          pot,
+          verdict,
+          potPaid,
+          paidHops,
+          unjudged,
+          potReturned,
+          0);
+    }
+
     /** One that has had no fast hand-off. */
     public Lease(
         Hash address,
@@ -414,7 +445,8 @@ public sealed interface Status extends Writable
       this(address, accounts, shown, window, pot, verdict, potPaid, paidHops, null, false);
     }
 
-    static Lease read(In in, boolean extended) {
+    static Lease read(In in, int tag) {
+      boolean extended = tag != 4;
       Lease lease =
           new Lease(
               Hash.read(in),
@@ -426,13 +458,19 @@ public sealed interface Status extends Writable
               in.maybe(Amounts::read),
               in.id(),
               extended ? in.maybe(Unjudged::read) : null,
-              extended && in.flag());
-      Malformed.unless(lease.isExtended() == extended, "a lease's status in the wrong layout");
+              extended && in.flag(),
+              tag == STOPPED ? in.count() : 0);
+      Malformed.unless(lease.tag() == tag, "a lease's status in the wrong layout");
       return lease;
     }
 
-    private boolean isExtended() {
-      return unjudged != null || potReturned;
+    private int tag() {
+      return stoppedAt > 0 ? STOPPED : unjudged != null || potReturned ? 10 : 4;
+    }
+
+    /** The height up to which it earns, if it ends at this one. */
+    public long earnsUntil(long end) {
+      return stoppedAt > 0 ? Math.min(stoppedAt, end) : end;
     }
 
     /** Whether the open window will judge the pot. One from before the hand-off will not. */
@@ -450,15 +488,13 @@ public sealed interface Status extends Writable
 
     @Override
     public void write(Out out) {
-      out.u8(isExtended() ? 10 : 4)
-          .put(address)
-          .counts(accounts)
-          .maybe(shown)
-          .maybe(window)
-          .maybe(pot);
+      out.u8(tag()).put(address).counts(accounts).maybe(shown).maybe(window).maybe(pot);
       out.maybe(verdict).maybe(potPaid).count(paidHops);
-      if (isExtended()) {
+      if (tag() != 4) {
         out.maybe(unjudged).flag(potReturned);
+      }
+      if (tag() == STOPPED) {
+        out.count(stoppedAt);
       }
     }
   }

@@ -129,7 +129,9 @@ public record Event(
     /** Published values use over three quarters of a collateral. The amount is this end's gain. */
     COLLATERAL_LOW,
     /** A neighbour has opened a channel with this party. The amount is its deposit. */
-    CHANNEL_OPENED;
+    CHANNEL_OPENED,
+    /** An ask on an open contract ended otherwise undone. The amount is its id. */
+    ASK_FAILED;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {

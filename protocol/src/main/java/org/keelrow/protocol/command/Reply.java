@@ -1,7 +1,12 @@
 package org.keelrow.protocol.command;
 
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -14,10 +19,35 @@ public sealed interface Reply permits Reply.Done, Reply.Failed, Reply.Pending, S
    * @param subject the contract or lease, or zero
    * @param number the contract version, the channel, the account or the height, by command
    * @param version the contract version that it is in, unless a later one has replaced that
+   * @param applied only for an agreed operation that needed no new lease, such as an unwind
    */
-  record Done(Hash subject, long number, @Nullable ContractVersion version) implements Reply {
+  record Done(
+      Hash subject, long number, @Nullable ContractVersion version, @Nullable Applied applied)
+      implements Reply {
+    public Done(Hash subject, long number, @Nullable ContractVersion version) {
+      this(subject, number, version, null);
+    }
+
     public static Done with(long number) {
       return new Done(Hash.ZERO, number, null);
+    }
+  }
+
+  /**
+   * What an operation met, from which its result tells what it paid and what it left locked.
+   *
+   * @param before the contract's state
+   * @param stakes those of the lease that went on backing the contract
+   */
+  record Applied(Blob before, Blob operation, Amounts stakes) implements Writable {
+    public static Applied read(In in) {
+      return new Applied(
+          Blob.read(in, Integer.MAX_VALUE), Blob.read(in, Integer.MAX_VALUE), Amounts.read(in));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(before).put(operation).put(stakes);
     }
   }
 

@@ -20,14 +20,6 @@ public sealed interface LeaseVersion extends Writable {
   /** Of two versions the higher stands. */
   long rank();
 
-  /**
-   * Whether a version of this rank is worth showing against one of that. A term with a higher
-   * number sets the price, even if an extension of an earlier one outranks it.
-   */
-  static boolean adds(long rank, long shown) {
-    return rank > shown || (shown != CLOSED_RANK && Active.numberOf(rank) > Active.numberOf(shown));
-  }
-
   /** Whether the ends sign it by their {@link Mandate}s. */
   default boolean mandated() {
     return false;

@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.codec.Blob;
 
 /**
@@ -30,8 +31,8 @@ final class LogWatch {
 
   private final Map<Blob, Watched> open;
 
-  /** By height, the disputes to look at again, each with the highest rank that was answered. */
-  private final TreeMap<Long, Map<Blob, Long>> calendar = new TreeMap<>();
+  /** By height, the disputes to look at again, each with what was answered. */
+  private final TreeMap<Long, Map<Blob, Given>> calendar = new TreeMap<>();
 
   /** By the window's end and the subject, the rank of its first answer. */
   private final TreeMap<Long, Map<Blob, Long>> firstAnswers = new TreeMap<>();
@@ -51,13 +52,13 @@ final class LogWatch {
     return first == null ? dispute : dispute.firstAnsweredWith(first);
   }
 
-  void onAnswered(Watched dispute, long rank, long repeatAt) {
-    if (own(dispute).isFirst(rank)) {
+  void onAnswered(Watched dispute, Given answered, long repeatAt) {
+    if (own(dispute).isFirst(answered.rank())) {
       firstAnswers
           .computeIfAbsent(dispute.end(), _ -> new HashMap<>())
-          .put(dispute.subject(), rank);
+          .put(dispute.subject(), answered.rank());
     }
-    repeatAt(repeatAt, dispute.subject(), rank);
+    repeatAt(repeatAt, dispute.subject(), answered);
   }
 
   void onBlock(long height) {
@@ -66,7 +67,7 @@ final class LogWatch {
       calendar
           .pollFirstEntry()
           .getValue()
-          .forEach((subject, rank) -> repeatUnlessShown(height, subject, rank));
+          .forEach((subject, answered) -> repeatUnlessShown(height, subject, answered));
     }
   }
 
@@ -90,9 +91,9 @@ final class LogWatch {
     return due.isEmpty() ? sweep.next() : due.takeSoonest();
   }
 
-  private void repeatUnlessShown(long height, Blob subject, long answered) {
+  private void repeatUnlessShown(long height, Blob subject, Given answered) {
     Watched dispute = open.get(subject);
-    if (dispute == null || dispute.shown() >= answered) {
+    if (dispute == null || !answered.addsTo(dispute.shown())) {
       return;
     }
     if (onTheirWay.containsKey(subject)) {
@@ -104,7 +105,9 @@ final class LogWatch {
     }
   }
 
-  private void repeatAt(long block, Blob subject, long answered) {
-    calendar.computeIfAbsent(block, _ -> new LinkedHashMap<>()).merge(subject, answered, Math::max);
+  private void repeatAt(long block, Blob subject, Given answered) {
+    calendar
+        .computeIfAbsent(block, _ -> new LinkedHashMap<>())
+        .merge(subject, answered, Given::and);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
@@ -19,34 +20,26 @@ import org.keelrow.protocol.store.Records;
  * their whole statuses would fill a keeper's heap.
  *
  * @param subject the part of the record key that all parties to the dispute share
- * @param shown the rank of the version that the ledger shows
+ * @param shown what the ledger shows
  * @param end the window's last block
  * @param seenAt the height of the block that it was last seen in
  * @param defenders the accounts whose records may answer it
  * @param firstAnswer the rank of the first answer that was given in this window
  */
-record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders, long firstAnswer) {
+record Watched(
+    Blob subject, Given shown, long end, long seenAt, int[] defenders, long firstAnswer) {
   private static final long NO_ANSWER = Long.MIN_VALUE;
 
   /** Null if the status has no open window. */
   static @Nullable Watched of(Status status, long height) {
-    return switch (status) {
-      case Status.Channel channel -> of(status, channel.answerWindow(), channel.shown(), height);
-      case Status.Lease lease -> of(status, lease.window(), lease.shownRank(), height);
-      case Status.Contract contract ->
-          of(status, contract.window(), contract.shown().number(), height);
-      default -> null;
-    };
-  }
-
-  private static @Nullable Watched of(
-      Status status, Status.@Nullable Window window, long shown, long height) {
+    Status.Window window = status.answerWindow();
     byte[] key = window == null ? null : Records.keyOf(0, status);
     if (window == null || key == null) {
       return null;
     }
     int[] defenders = status.accounts().stream().mapToInt(Integer::intValue).toArray();
-    return new Watched(subjectOf(key), shown, window.end(), height, defenders, NO_ANSWER);
+    return new Watched(
+        subjectOf(key), Given.shownBy(status), window.end(), height, defenders, NO_ANSWER);
   }
 
   static Blob subjectOf(byte[] key) {
@@ -81,7 +74,7 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   }
 
   boolean showsFirstAnswer() {
-    return firstAnswer != NO_ANSWER && shown >= firstAnswer;
+    return firstAnswer != NO_ANSWER && shown.rank() >= firstAnswer;
   }
 
   boolean isDefendedBy(int account) {
@@ -112,22 +105,16 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
     return List.copyOf(answers.values());
   }
 
-  /** The record's answer, if it beats what is shown. */
+  /** The record's answer, if it adds to what is shown. */
   @Nullable Answer answerIn(byte[] record) {
     try {
       Answer answer = Records.answer(keyOf(0), record);
-      return answer != null && isAnsweredBy(answer) && subjectOf(answer).equals(subject)
+      return answer != null && Given.of(answer).addsTo(shown) && subjectOf(answer).equals(subject)
           ? answer
           : null;
     } catch (Malformed notARecord) {
       return null; // One node's bad record must not stop the defence of the others.
     }
-  }
-
-  private boolean isAnsweredBy(Answer answer) {
-    return answer instanceof Answer.OnLease
-        ? LeaseVersion.adds(answer.rank(), shown)
-        : answer.rank() > shown;
   }
 
   private byte[] keyOf(int account) {

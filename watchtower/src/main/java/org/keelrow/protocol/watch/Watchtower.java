@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -138,9 +139,10 @@ public final class Watchtower {
   public void onBlock(Block block) {
     height = block.height();
     onStatuses(height, block.statuses());
-    if (block.snapshot()) {
-      open.values().removeIf(dispute -> dispute.seenAt() != height);
-    }
+    // The ledger sends nothing when a window runs to its end.
+    open.values()
+        .removeIf(
+            dispute -> dispute.end() <= height || (block.snapshot() && dispute.seenAt() != height));
     logs.values().forEach(watch -> watch.onBlock(height));
   }
 
@@ -291,9 +293,12 @@ public final class Watchtower {
     Watched before = open.get(seen.subject());
     Watched dispute = before == null ? seen : seen.after(before);
     open.put(dispute.subject(), dispute);
-    // What is shown in a window only rises, so a record that did not beat it still does not. It can
-    // seem to fall when the statuses of a snapshot were taken and its replica was then lost.
-    if (before == null || before.end() != dispute.end() || before.shown() > dispute.shown()) {
+    // The ledger keeps the newest term that it has shown, so what added nothing still does not. A
+    // rank can seem to fall when the statuses of a snapshot were taken and its replica was then
+    // lost.
+    if (before == null
+        || before.end() != dispute.end()
+        || before.shown().rank() > dispute.shown().rank()) {
       due.add(dispute);
     }
   }
@@ -340,8 +345,8 @@ public final class Watchtower {
   private List<Found> answer(Look look, List<Answer> answers) {
     LogWatch watch = watchOf(look.log);
     boolean endIsNear = look.dispute.end() - height <= 2L * repeatBlocks;
-    long highest = answers.stream().mapToLong(Answer::rank).max().orElseThrow();
-    watch.onAnswered(look.dispute, highest, height + (endIsNear ? 1 : repeatBlocks));
+    Given answered = answers.stream().map(Given::of).reduce(Given.NOTHING, Given::and);
+    watch.onAnswered(look.dispute, answered, height + (endIsNear ? 1 : repeatBlocks));
     List<Found> sent = new ArrayList<>();
     for (Answer answer : answers) {
       if (hasRoom(watch, 0)) {

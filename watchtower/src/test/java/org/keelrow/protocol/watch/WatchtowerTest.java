@@ -74,6 +74,16 @@ class WatchtowerTest {
   }
 
   @Test
+  void aNewerTermIsRepeatedThoughAnExtensionOutranksIt() {
+    LeaseVersion extension = new LeaseVersion.Active(1, 0, 9000, List.of(), true);
+    hold(VICTIM, handOff(null), onLease(active(2)));
+    assertThat(block(100, handOff(null))).hasSize(1);
+    assertThat(block(101, handOff(extension))).isEmpty();
+    assertThat(block(103)).isEmpty();
+    assertThat(further(9)).containsExactly(encoded(onLease(active(2))));
+  }
+
+  @Test
   void aSaveDuringADisputeIsShownAndRepeated() {
     assertThat(block(100, channel(4, WINDOW))).isEmpty();
     assertThat(tower.onSave(log, hold(VICTIM, channel(4, WINDOW), onChannel(4)))).isEmpty();

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.LocalDate;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -86,6 +87,12 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
         agreedPrice(state, buyers, fixings.height()).ifPresent(ask::setPrice);
       }
     }
+    shown.setCutByCap(
+        cut(
+            view,
+            state,
+            month ->
+                strip.isStrip() ? finalPrice(month, state).orElse(month.mark()) : month.mark()));
     if (strip.isStrip()) {
       long gain = state.gainAt(strip, month -> finalPrice(month, state).orElse(month.mark()));
       shown.setValue(view.side().pick(gain, -gain));
@@ -99,6 +106,16 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
       }
     }
+  }
+
+  /** What the caps take from this end's gain on the lots that are left, at each month's price. */
+  private long cut(ContractView view, StripState state, ToLongFunction<StripState.Holding> price) {
+    long buyers =
+        state.holdings(strip).stream()
+            .filter(month -> month.lots() > 0)
+            .mapToLong(month -> month.cutAt(price.applyAsLong(month)))
+            .sum();
+    return view.side() == strip.first().buyer() ? buyers : -buyers;
   }
 
   private void addMarket(Contract.Builder shown, StripState state) {
@@ -134,6 +151,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             .allMatch(month -> month.lots() == 0 || hasMatured(month.terms()))
         && state.gainAt(strip, month -> byIndex(month.terms(), state).getPrice())
             == view.side().pick(shown.getValue(), -shown.getValue())) {
+      shown.setCutByCap(cut(view, state, month -> byIndex(month.terms(), state).getPrice()));
       shown.setOutcome(
           strip.isStrip()
               ? ForwardOutcome.newBuilder().setByIndex(true).build()

@@ -2,11 +2,14 @@ package org.keelrow.node.api.books;
 
 import java.math.BigInteger;
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
@@ -20,13 +23,15 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Leg;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.MissingEvents;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PublishedPrice;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
-/** A desk's open forwards and strips, summed by index and month. */
+/** A desk's open forwards and strips, and those closed today, summed by index and month. */
 public final class PositionBook {
   private static final long WHOLE_PPM = 1_000_000;
   private static final long NEAR_CAP_PPM = 800_000;
@@ -38,15 +43,22 @@ public final class PositionBook {
   private final Map<Key, Sum> sums = new HashMap<>();
 
   private final Map<PublishedPrice, OptionalLong> published = new HashMap<>();
+  private final List<ContractView> settled = new ArrayList<>();
   private final Names names;
 
   PositionBook(Names names) {
     this.names = names;
   }
 
-  public static Positions of(Views views, Names names) {
+  public static Positions of(Views views, Names names, EndedToday ended) {
     PositionBook book = new PositionBook(names);
     views.contracts(Hash.ZERO, book::add);
+    try {
+      ended.addTo(book, book.settled);
+    } catch (MissingEvents | Refused _) {
+      // A desk needs its open positions even while its history is away.
+      return book.show().toBuilder().setClosedUnknown(true).build();
+    }
     return book.show();
   }
 
@@ -72,23 +84,66 @@ public final class PositionBook {
       state.holdings(terms).stream()
           .filter(month -> month.lots() > 0 || month.realised() != 0)
           .forEach(month -> add(view, month, report.finalPrice(month, state)));
+    } else if (version.settled() && view.phase() != ContractView.Phase.ENDED) {
+      settled.add(view);
     }
     return true;
   }
 
-  private void add(ContractView view, StripState.Holding month, OptionalLong finalPrice) {
-    ForwardTerms terms = month.terms();
+  /**
+   * Shares a closed contract's whole gain among its months. Each keeps what was final for it, and
+   * the rest goes by the lots that were still open.
+   */
+  void addClosed(ContractView view) {
+    StripTerms terms = TermsMapping.forwardOf(view.terms());
+    if (terms == null || !view.isOpened()) {
+      return;
+    }
+    StripState state = StripState.of(view.version().state());
+    ForwardReport report = new ForwardReport(terms, names.directory().fixings());
+    List<StripState.Holding> months = state.holdings(terms);
+    long[] gains = new long[months.size()];
+    long[] open = new long[months.size()];
+    for (int n = 0; n < gains.length; n++) {
+      StripState.Holding month = months.get(n);
+      OptionalLong price = report.finalPrice(month, state);
+      long buyers = month.realised() + month.openGainAt(price.orElse(month.terms().price()));
+      gains[n] = view.side() == terms.first().buyer() ? buyers : -buyers;
+      open[n] = price.isPresent() ? 0 : month.lots();
+    }
+    long rest = ViewMapping.valueOf(view, null) - LongStream.of(gains).sum();
+    long lots = LongStream.of(open).sum();
+    for (int n = 0; n < gains.length; n++) {
+      long share = open[n] == lots ? rest : rest / lots * open[n];
+      rest -= share;
+      lots -= open[n];
+      sumFor(months.get(n).terms()).addClosed(1, gains[n] + share);
+    }
+  }
+
+  void addClosed(PositionBook other) {
+    for (Sum sum : other.sums.values()) {
+      sumFor(sum.first)
+          .addClosed(sum.position.getContractsClosedToday(), sum.position.getClosedToday());
+    }
+  }
+
+  private Sum sumFor(ForwardTerms terms) {
     Key key =
         new Key(
             IndexNames.key(terms.index()),
             terms.dates().month(),
             terms.publisher(),
             terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
+    return sums.computeIfAbsent(key, _ -> new Sum(terms));
+  }
+
+  private void add(ContractView view, StripState.Holding month, OptionalLong finalPrice) {
+    ForwardTerms terms = month.terms();
     OptionalLong price =
         published.computeIfAbsent(
             new PublishedPrice(terms), source -> source.price(names.directory().fixings()));
-    sums.computeIfAbsent(key, _ -> new Sum(terms))
-        .add(view, terms, month, finalPrice, price.orElse(terms.price()));
+    sumFor(terms).add(view, terms, month, finalPrice, price.orElse(terms.price()));
   }
 
   private static final class Sum {
@@ -146,6 +201,12 @@ public final class PositionBook {
       if (usedPpm > position.getNearestCapPpm()) {
         position.setNearestCapPpm(usedPpm).setNearestCap(view.address().toString());
       }
+    }
+
+    void addClosed(int contracts, long gain) {
+      position
+          .setContractsClosedToday(position.getContractsClosedToday() + contracts)
+          .setClosedToday(position.getClosedToday() + gain);
     }
 
     private void addPublished(ContractView view, StripState.Holding state, Side desk, long price) {

@@ -159,6 +159,11 @@ public record ViewMapping(Host host, Names names) {
     if (forward != null) {
       new ForwardReport(forward, fixings).addTo(shown, view);
     }
+    if (rules != null && !version.settled() && view.leases().contains(version.lease())) {
+      long needed = rules.stakes(terms.params(), version.state()).of(view.side());
+      shown.setStillLocked(Math.max(0, view.stakes().of(view.side()) - needed));
+    }
+    shown.addAllRemarks(StepResults.remarks(shown.getStillLocked(), shown.getCutByCap()));
     dispute(view.status()).ifPresent(shown::setDispute);
     if (withDocuments) {
       shown.getDocumentsBuilder().setTerms(encode(terms)).setSigned(encode(view.signed()));
@@ -167,7 +172,7 @@ public record ViewMapping(Host host, Names names) {
   }
 
   /** A contract that has ended gained what it paid, whatever its last mark or settlement said. */
-  private static long valueOf(ContractView view, @Nullable ContractRules rules) {
+  static long valueOf(ContractView view, @Nullable ContractRules rules) {
     ContractVersion version = view.version();
     if (view.phase() == ContractView.Phase.ENDED) {
       return view.payout() - view.stakes().of(view.side());
@@ -306,8 +311,9 @@ public record ViewMapping(Host host, Names names) {
     if (view.verdict() != null) {
       shown.addAllInterest(view.verdict().interest());
     } else if (term != null) {
+      long end = view.status() instanceof Status.Lease status ? status.earnsUntil(height) : height;
       int blockMs = host.network().params().blockMs();
-      shown.addAllInterest(term.earnedBy(height, view.terms().total(), blockMs));
+      shown.addAllInterest(term.earnedBy(end, view.terms().total(), blockMs));
     }
   }
 
@@ -321,6 +327,11 @@ public record ViewMapping(Host host, Names names) {
   }
 
   private static long endOfInterest(LeaseView view, long height) {
+    long end = endOf(view, height);
+    return view.status() instanceof Status.Lease status ? status.earnsUntil(end) : end;
+  }
+
+  private static long endOf(LeaseView view, long height) {
     Status.Lease status = view.status();
     if (view.verdict() instanceof Verdict.HandedOff && status != null && status.pot() != null) {
       return status.pot().height();

@@ -31,6 +31,7 @@ import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
 import org.keelrow.node.api.access.TradingLimits;
+import org.keelrow.node.api.books.StepResults;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.ContractNames;
 import org.keelrow.node.api.common.Inputs;
@@ -47,7 +48,9 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -465,6 +468,11 @@ public final class Commands {
     if (version != null) {
       ContractState.Builder state = TermsMapping.show(rulesOf(accepted, version), version);
       result.setState(update ? state : state.setLease(TermsMapping.hex(version.lease())));
+    }
+    if (done.applied() != null
+        && host.views(accepted.account()).terms(done.subject()) instanceof ContractTerms terms) {
+      Side side = terms.first() == accepted.account() ? Side.FIRST : Side.SECOND;
+      StepResults.addRemarks(result, terms, side, done);
     }
     return result.build();
   }

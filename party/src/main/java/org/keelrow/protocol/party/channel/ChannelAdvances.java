@@ -81,7 +81,13 @@ final class ChannelAdvances {
     Advances.Request request = advances.request();
     if (request != null) {
       follow(c, channel, debtor, request);
-    } else if (isAway(c, channel) && debtor.pressing && c.height() >= debtor.nextTry) {
+    }
+    // In the block that frees the channel's one place, or the owner's next withdrawal would take
+    // it.
+    if (advances.request() == null
+        && isAway(c, channel)
+        && debtor.pressing
+        && c.height() >= debtor.nextTry) {
       begin(c, channel, debtor);
     }
     if (!advances.awaitsRemovals()) {

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.channel;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
@@ -348,14 +349,23 @@ final class ChannelState extends Defended implements ChannelFacts {
 
   @Override
   public boolean mayChange(Hash lease) {
+    return couldStand(change -> change.lease().equals(lease));
+  }
+
+  @Override
+  public boolean mayLockFor(Hash lease) {
+    return couldStand(change -> change.locks() && change.lease().equals(lease));
+  }
+
+  private boolean couldStand(Predicate<Change> such) {
     for (Change change : counted.unapplied()) {
-      if (change.lease().equals(lease)) {
+      if (such.test(change)) {
         return true;
       }
     }
     return proposalsThatCouldStand().stream()
         .flatMap(proposal -> proposal.changes().stream())
-        .anyMatch(change -> change.lease().equals(lease));
+        .anyMatch(such);
   }
 
   @Override

@@ -113,7 +113,7 @@ final class AskBases {
         : version >= contract.changedIn();
   }
 
-  private static long recordOf(ContractState contract, long ask) {
+  static long recordOf(ContractState contract, long ask) {
     return Requests.idOf("ask", out -> out.put(contract.address).i64(ask));
   }
 }

@@ -1,7 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
 import java.util.List;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -9,7 +8,6 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -364,23 +362,10 @@ final class ContractAsks {
     if (!contract.isOpened() && !(contract.phase() instanceof Phase.Failed)) {
       contract.fail(failed);
       StepEvents.openFailed(c, contract, failed);
-    } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
-      String text = failed.detail() + "; the ask was to " + describe(c, contract, step);
-      c.book(Event.Kind.ASK_REJECTED, contract, step.id(), Out.fitted(text, Event.MAX_TEXT));
+    } else if (contract.isOpened()) {
+      AskOutcomes.failed(c, contract, ask, failed);
     }
     c.outbox.send(contract.peer(), denial(c, contract, step, failed.code()));
-  }
-
-  private static String describe(ContractContext c, ContractState contract, Step step) {
-    if (step.kind() == Step.Kind.SETTLE) {
-      long gain = contract.side.pick(step.gain(), -step.gain());
-      return "settle, with this end "
-          + (gain < 0 ? "losing " : "gaining ")
-          + Amounts.dollars(Math.abs(gain));
-    }
-    return step.isPathOnly()
-        ? "move to other hubs"
-        : c.rulesOf(contract).describe(contract.terms.params(), step.operation());
   }
 
   /**
@@ -408,10 +393,11 @@ final class ContractAsks {
             && !contract.reason().equals(ContractView.BY_AGREEMENT)) {
           ContractOutcomes.noteSettled(c, contract, ContractView.BY_AGREEMENT, ask.step().gain());
         }
+        var done = new Reply.Done(contract.address, contract.standing().number(), null);
         if (ask.step().by() == contract.side) {
-          c.requests.succeed(
-              ask.step().id(),
-              new Reply.Done(contract.address, contract.standing().number(), null));
+          c.requests.succeed(ask.step().id(), done);
+        } else if (ask.stage() != Ask.Stage.REJECTED) {
+          AskOutcomes.signed(c, contract, ask, ask.step(), done);
         }
       }
     }

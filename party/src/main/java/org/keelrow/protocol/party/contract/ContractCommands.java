@@ -59,7 +59,7 @@ final class ContractCommands {
     } else if (known.phase() instanceof Phase.Failed failed) {
       return new Reply.Failed(failed.code(), known.reason());
     } else if (known.isOpened()) {
-      ContractRepeats.repeatDone(known, id, false, 1, null);
+      ContractRepeats.repeatDone(known, id, false, Reply.Done.with(1));
     }
     return null;
   }

@@ -45,6 +45,9 @@ final class ContractInFlight {
   /** When to ask for that acceptance. */
   long remindAt;
 
+  /** When this end accepted a step that is worth something, until its keepers are shown that. */
+  OptionalLong acceptedAt = OptionalLong.empty();
+
   /** The last batch in which a sign of life was read from the other end. */
   long heardIn;
 

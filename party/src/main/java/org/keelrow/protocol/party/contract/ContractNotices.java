@@ -10,6 +10,8 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.store.Unshown;
 
 /**
  * What keepers do in place of {@link Unanswered} if this end goes away. It is saved with the
@@ -23,11 +25,56 @@ final class ContractNotices {
       return;
     }
     List<Item.Notice> notices = new ArrayList<>();
+    if (Unshown.rankOf(contract.shownAnswer()) >= contract.heldRank() || contract.isDisputed()) {
+      contract.inFlight.acceptedAt = OptionalLong.empty();
+    }
     claimedAt(c, contract)
-        .ifPresent(ownTurn -> addForWhatIsSigned(c, contract, c.outbox.dueAfter(ownTurn), notices));
+        .ifPresentOrElse(
+            ownTurn -> addForWhatIsSigned(c, contract, c.outbox.dueAfter(ownTurn), notices),
+            () -> addForWhatIsUnshown(c, contract, notices));
     addForAnUnsignedMove(c, contract, notices);
     if (!notices.isEmpty() || !isBeingDecided(contract)) {
       contract.leaveNotices(c, contract.address, notices);
+    }
+  }
+
+  /**
+   * Until keepers are shown an accepted version, its proposer can choose between it and the one
+   * before. A payer gains nothing by that, since its payee has not been told of the payment.
+   */
+  static void onAccepted(
+      ContractContext c, ContractState contract, ContractVersion before, List<Step> steps) {
+    boolean givesAChoice =
+        steps.stream()
+                .anyMatch(
+                    step ->
+                        (before.lease().isZero() || Unanswered.isAnOption(c, contract, step))
+                            && !isPayment(c, contract, step))
+            || contract.overtaken().stream()
+                .flatMap(signed -> signed.changes().stream())
+                .anyMatch(step -> Unanswered.isAnOption(c, contract, step));
+    if (givesAChoice && contract.inFlight.acceptedAt.isEmpty()) {
+      contract.inFlight.acceptedAt = OptionalLong.of(c.height());
+    }
+  }
+
+  private static boolean isPayment(ContractContext c, ContractState contract, Step step) {
+    return step.kind() == Step.Kind.APPLY
+        && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.PAYMENT;
+  }
+
+  /** Only the end that pays the interest needs its leases handed off. */
+  private static void addForWhatIsUnshown(
+      ContractContext c, ContractState contract, List<Item.Notice> notices) {
+    if (contract.inFlight.acceptedAt.isEmpty()) {
+      return;
+    }
+    var due = c.outbox.dueAfter(contract.inFlight.acceptedAt.getAsLong() + c.margins.optionWait());
+    notices.add(onContract(contract, contract.heldRank(), due));
+    if (contract.terms.first() == c.account && hasASpareLease(contract)) {
+      for (Hash lease : contract.funding.leases()) {
+        notices.add(new Item.LeaseNotice(c.lease(lease).terms(), contract.heldRank(), due));
+      }
     }
   }
 

@@ -105,6 +105,8 @@ final class ContractOutcomes {
         contract.inFlight.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
         ContractRepeats.done(c, contract, step, done, false);
         ContractRepeats.resolve(c, contract, step, done);
+      } else {
+        c.requests.remember(AskBases.recordOf(contract, step.id()), done);
       }
     }
     if (!version.lease().isZero()) {
@@ -183,14 +185,21 @@ final class ContractOutcomes {
     }
     boolean mark = ContractRepeats.isMark(c, contract, step);
     boolean mayRestart = Consents.coverARestart(contract, step);
+    Ask ask = contract.asks.get(id);
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);
     if (asked || step.by() == contract.side) {
-      Reply.Done done = new Reply.Done(contract.address, version.number(), version);
+      Reply.Applied applied =
+          asked && !mark && step.kind() == Step.Kind.APPLY
+              ? new Reply.Applied(before.state(), step.operation(), contract.funding.stakes())
+              : null;
+      Reply.Done done = new Reply.Done(contract.address, version.number(), version, applied);
       ContractRepeats.done(c, contract, step, done, open);
       if (step.by() == contract.side) {
         confirmLater(contract, step.id(), mark, version.number(), done);
+      } else if (ask != null) {
+        AskOutcomes.signed(c, contract, ask, step, done);
       }
     }
     if (mark) {

@@ -24,6 +24,12 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
   }
 
   @Override
+  public boolean standsOnOneBefore(LeaseTerms terms) {
+    Hash backing = contract.standing().lease();
+    return contract.funding.has(backing) && c.lease(backing).terms().nonce() < terms.nonce();
+  }
+
+  @Override
   public boolean isSettled() {
     return contract.standing().settled();
   }

@@ -148,10 +148,10 @@ final class ContractRepeats {
     }
     if (done != null) {
       JointVersions.onRepeat(c, contract, done.number());
-      repeatDone(contract, id, mark, done.number(), done.version());
+      repeatDone(contract, id, mark, done);
     } else if (recent != null) {
       JointVersions.onRepeat(c, contract, recent.number());
-      repeatDone(contract, id, mark, recent.number(), null);
+      repeatDone(contract, id, mark, Reply.Done.with(recent.number()));
     } else if (request != null && request.failed() != null) {
       if (overtaken == null) {
         throw request.failed().code().because(request.failed().detail());
@@ -168,15 +168,15 @@ final class ContractRepeats {
     return true;
   }
 
-  static void repeatDone(
-      ContractState contract,
-      long id,
-      boolean mark,
-      long number,
-      @Nullable ContractVersion version) {
+  static void repeatDone(ContractState contract, long id, boolean mark, Reply.Done first) {
+    long number = first.number();
     ContractVersion held = contract.versions.held();
     Reply.Done done =
-        new Reply.Done(contract.address, number, number == held.number() ? held : version);
+        new Reply.Done(
+            contract.address,
+            number,
+            number == held.number() ? held : first.version(),
+            first.applied());
     replyLater(contract, id, mark, number, done);
   }
 

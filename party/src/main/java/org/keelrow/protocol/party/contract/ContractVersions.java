@@ -194,6 +194,7 @@ final class ContractVersions {
         && version.equals(version.joint() && paysTheSame ? worked.asJoint() : worked)) {
       ContractVersion before = contract.versions.held();
       contract.complete(version, JointVersions.accept(c, contract, version), proposal.signature());
+      ContractNotices.onAccepted(c, contract, before, proposal.changes());
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {

@@ -51,6 +51,17 @@ final class StepEvents {
     }
   }
 
+  /** The same for an ask on an open contract. */
+  static void askFailed(ContractContext c, ContractState contract, Step step, String text) {
+    Untold event =
+        new Untold(contract.versions.held().number(), Event.Kind.ASK_FAILED, step.id(), text);
+    if (contract.overtaken(StepId.of(step)) == null) {
+      note(c, contract, event);
+    } else {
+      contract.untold.add(List.of(event));
+    }
+  }
+
   /** Notes those that count, and forgets those that a freeze has killed. */
   static void tell(ContractContext c, ContractState contract) {
     Status.Contract status = contract.dispute().status();
@@ -64,14 +75,25 @@ final class StepEvents {
       } else if (next.kind() == Event.Kind.CONTRACT_FAILED
           && contract.standing().lease().isZero()) {
         note(c, contract, next);
+      } else if (next.kind() == Event.Kind.ASK_FAILED && !stood(contract, shown, next.amount())) {
+        note(c, contract, next);
       }
       decided++;
     }
     contract.untold.dropFirst(decided);
   }
 
+  private static boolean stood(ContractState contract, long version, long ask) {
+    return contract.overtaken().stream()
+        .filter(signed -> signed.version().number() == version)
+        .flatMap(signed -> signed.changes().stream())
+        .anyMatch(step -> step.id() == ask);
+  }
+
   static void note(ContractContext c, ContractState contract, Untold event) {
-    if (event.kind() == Event.Kind.CONTRACT_OPENED || event.kind() == Event.Kind.CONTRACT_FAILED) {
+    if (event.kind() == Event.Kind.CONTRACT_OPENED
+        || event.kind() == Event.Kind.CONTRACT_FAILED
+        || event.kind() == Event.Kind.ASK_FAILED) {
       c.book(event.kind(), contract, event.amount(), event.text());
     } else {
       c.journal.note(event.kind(), contract.address, event.amount(), event.text());

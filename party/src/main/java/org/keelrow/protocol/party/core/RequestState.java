@@ -31,6 +31,7 @@ public final class RequestState extends Stored {
   private static final int MARK = 3;
   private static final int IDLE = 4;
   private static final int MEANING = 5;
+  private static final int APPLIED = 6;
 
   final long id;
   public final long command;
@@ -83,6 +84,12 @@ public final class RequestState extends Stored {
           case NOT_DONE, IDLE -> null;
           case WHOLE, MEANING ->
               new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
+          case APPLIED ->
+              new Reply.Done(
+                  Hash.read(in),
+                  in.count(),
+                  in.maybe(ContractVersion::read),
+                  Reply.Applied.read(in));
           case NUMBER_ONLY, MARK -> Reply.Done.with(in.count());
           default -> throw new Malformed("unknown kind of reply");
         };
@@ -200,6 +207,8 @@ public final class RequestState extends Stored {
       out.u8(NOT_DONE);
     } else if (serves != null) {
       out.u8(MEANING).i64(serves).put(done.subject()).count(done.number()).maybe(done.version());
+    } else if (done.applied() instanceof Reply.Applied applied) {
+      out.u8(APPLIED).put(done.subject()).count(done.number()).maybe(done.version()).put(applied);
     } else if (done.subject().isZero() && done.version() == null) {
       out.u8(brief ? MARK : NUMBER_ONLY).count(done.number());
     } else {

@@ -107,13 +107,42 @@ final class Arrears {
         channel.status().sideOf(lease.partyAt(hop)), byPath.first(), byPath.second());
   }
 
-  /** Whether to claim a channel in which a proxy was signed for, but never came to count. */
-  static boolean closeForAHalfSignedProxy(LeaseContext c, LeaseState lease, ChannelFacts channel) {
+  /**
+   * Whether to claim a channel in which a proxy or a top-up was signed for, but never came to
+   * count. If the proxy in place owes this party anything, the wait for that payout decides.
+   */
+  static boolean closeForAHalfSignedProxy(
+      LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    if (c.height() < Math.min(lease.since(), owedSince(lease, grounds)) + c.margins.patience()
+        || isOwed(lease, hop, grounds)
+        || !channel.mayLockFor(lease.address)) {
+      return false;
+    }
+    countUptime(c, lease);
+    long due = caughtUpAt(c, lease, overdueFrom(c, lease, grounds));
+    if (c.height() < due) {
+      lease.wakeBy(due);
+      return false;
+    }
     if (!mayWithdrawAlone(c, lease)) {
-      return c.height() >= caughtUpAt(c, lease, lease.since() + c.margins.patience());
+      return true;
     }
     c.port.send(new LeaseToChannel.PingWanted(channel.id()));
     return isAwakeOrGoneForGood(c, lease, channel);
+  }
+
+  /**
+   * A version that locks this party's money is about to count. If the lease has its verdict
+   * already, the neighbour owes the payout only from now, and gets as long as after a late verdict.
+   */
+  static void beforeLock(LeaseContext c, LeaseState lease, int hop) {
+    if (lease.verdict() instanceof Verdict verdict
+        && (hop == lease.position || lease.proxy(hop) == null)
+        && !isOwed(lease, hop, verdict)
+        && c.channelOf(lease, hop).isUsable()) {
+      lease.owedFrom(c.height());
+    }
   }
 
   /** Whether to claim a hop's channel. */

@@ -61,7 +61,9 @@ final class Extensions {
     if (LeaseChecks.declines(c, lease, draft)) {
       LeaseRounds.decline(c, lease, lease.nextRank(), lease.position, Refusal.DECLINED);
     } else if (draft.deadline() >= c.margins.leastExtension(term.deadline())) {
-      if ((!current || repeat)
+      // While there is time, a slow hub gets a window to answer before its queue is added to.
+      long pause = Math.min(c.margins.window(), (term.deadline() - c.height()) / 32);
+      if ((!current || (repeat && c.height() >= lease.since() + pause))
           && LeaseChecks.continues(c, lease, draft)
           && raiser(c, lease, term) < 0
           && hasCredit(c, lease, term, current)) {

@@ -79,7 +79,11 @@ final class Grounds {
     } else if (pot != null
         && active != null
         && (lease.unjudged() == null || pot.height() <= active.deadline())) {
-      return active.handedOff(pot.hop(), pot.height(), lease.terms.total(), params.blockMs());
+      return active.handedOff(
+          pot.hop(),
+          LeaseInterest.until(lease, pot.height()),
+          lease.terms.total(),
+          params.blockMs());
     }
     return lease.isAbandoned() ? new Verdict.Voided() : null;
   }
@@ -91,7 +95,11 @@ final class Grounds {
             && term != null
             && setsTheInterest(c, lease, term, pot)
             && isUpheld(lease, pot)
-        ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
+        ? term.handedOff(
+            pot.hop(),
+            LeaseInterest.until(lease, pot.height()),
+            lease.terms.total(),
+            c.params.blockMs())
         : null;
   }
 
@@ -102,7 +110,7 @@ final class Grounds {
         || (term.mandated()
             && lease.isHub()
             && !lease.hasSignedClose()
-            && LeaseInterest.isCertain(c, lease, term, pot.height()));
+            && LeaseInterest.isCertain(c, lease, term, LeaseInterest.until(lease, pot.height())));
   }
 
   /** Whether the held term covers the hand-off, and is sure to reach the ledger. */

@@ -78,6 +78,7 @@ final class LeaseChecks {
   static boolean continues(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     LeaseVersion.Active term = lease.active();
     if (term == null
+        || LeaseInterest.hasStopped(lease)
         || draft.rank() < lease.nextRank()
         || !isInTheEdition(c, draft)
         || !isNumberInBounds(c, lease, draft)

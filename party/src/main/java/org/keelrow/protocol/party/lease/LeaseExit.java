@@ -32,6 +32,10 @@ final class LeaseExit {
       }
       return;
     }
+    // Past the deadline a hand-off takes a closed channel, which a close can still spare.
+    if (LeaseInterest.hasStopped(lease) && c.height() < term.deadline()) {
+      now(c, lease, "the ledger has stopped its interest");
+    }
     noticeFailure(c, lease, term);
     Exit exit = lease.ending.exit();
     long due = Math.min(exit.dueAt().orElse(Long.MAX_VALUE), afterClaim(c, lease));
@@ -50,7 +54,7 @@ final class LeaseExit {
                   ? slot
                   : c.margins.fallback(slot, term.deadline(), lease.isHub()));
     }
-    long last = lease.isHub() ? lastCall(c, lease, term) : Long.MAX_VALUE;
+    long last = lease.isHub() ? lastCall(c, lease, term) : endsLastCall(c, lease, term);
     due = Math.min(due, last);
     boolean chooses = choosesItsHop(c, lease);
     // Whatever is planned leaves time to ask the neighbours first.
@@ -90,6 +94,13 @@ final class LeaseExit {
       last = Math.min(last, c.outOfTime(unpaid, 0));
     }
     return last;
+  }
+
+  /** An end waits for a spare lease's close only while it can still leave with its channel open. */
+  private static long endsLastCall(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return c.height() < term.deadline() && SpareLeases.isWaitedOut(c, lease)
+        ? term.deadline() - c.margins.window() / 3
+        : Long.MAX_VALUE;
   }
 
   private static void noticeFailure(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -17,9 +18,19 @@ import org.keelrow.protocol.doc.LeaseVersion;
 final class LeaseInterest {
   private LeaseInterest() {}
 
+  /** Whether the ledger has stopped the interest, though the lease may have no pot. */
+  static boolean hasStopped(LeaseState lease) {
+    return lease.status() instanceof Status.Lease status && status.stoppedAt() > 0;
+  }
+
+  /** The height up to which a lease earns, if it ends at this one. */
+  static long until(LeaseState lease, long end) {
+    return lease.status() instanceof Status.Lease status ? status.earnsUntil(end) : end;
+  }
+
   /** Millionths of a cent that a hub has earned by a height, at most, under any of those terms. */
-  static long owed(
-      LeaseContext c, LeaseState lease, LeaseVersion.Active term, int hub, long height) {
+  static long owed(LeaseContext c, LeaseState lease, LeaseVersion.Active term, int hub, long end) {
+    long height = until(lease, end);
     long most = term.fineBy(hub, height, lease.terms.total(), c.params.blockMs());
     for (LeaseVersion.Active renewal : mayBeOwed(lease, term)) {
       most = Math.max(most, renewal.fineBy(hub, height, lease.terms.total(), c.params.blockMs()));
@@ -144,7 +155,9 @@ final class LeaseInterest {
     for (int hub = 0; hub < amounts.size(); hub++) {
       long owed = owed(c, lease, term, hub, height);
       long least =
-          hub == lease.position - 1 ? owed : term.fineBy(hub, height, total, c.params.blockMs());
+          hub == lease.position - 1
+              ? owed
+              : term.fineBy(hub, until(lease, height), total, c.params.blockMs());
       long most =
           lease.isFirst()
               ? owed

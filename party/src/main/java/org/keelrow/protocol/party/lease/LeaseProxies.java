@@ -31,11 +31,7 @@ final class LeaseProxies {
         c.port.send(new LeaseToChannel.CountWanted(channel.id()));
       }
       Proxy proxy = lease.proxy(hop);
-      if (verdict != null
-          && proxy == null
-          && c.height() >= c.outOfPatience(lease.since())
-          && channel.mayChange(lease.address)
-          && Arrears.closeForAHalfSignedProxy(c, lease, channel)) {
+      if (verdict != null && Arrears.closeForAHalfSignedProxy(c, lease, hop, verdict)) {
         c.claim(channel, "the neighbour left a proxy half signed: " + lease.address);
       }
       boolean due = verdict != null ? proxy != null : wanted(c, lease, hop) != null;

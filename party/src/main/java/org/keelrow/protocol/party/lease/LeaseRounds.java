@@ -217,10 +217,9 @@ final class LeaseRounds {
       }
     } else if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
       long renewAt = !lease.isArmed() ? Heights.stored(lease.round.renewAt()) : 0;
-      // A new lease that a crash undoes is offered again, or never arms. A later draft must not
-      // overtake its base.
-
-      boolean early = !lease.isArmed();
+      // A new lease that a hub's crash undoes is offered to it again, so the first end must not
+      // forget one. A later draft must not overtake its base.
+      boolean early = lease.isHub() && !lease.isArmed();
       c.outbox.send(
           lease.partyAt(lease.position + 1),
           new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt),

@@ -352,6 +352,12 @@ final class LeaseState extends Defended {
     saveWithTheNextChange();
   }
 
+  /** A proxy that came to count after the verdict is progress too. */
+  void owedFrom(long height) {
+    since = height;
+    changed();
+  }
+
   void explain(String words) {
     reason = words;
     save();

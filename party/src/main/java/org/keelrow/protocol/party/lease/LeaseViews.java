@@ -69,12 +69,15 @@ public final class LeaseViews implements SavedProxies {
   }
 
   /**
-   * A hub closes no channel on a neighbour that is merely away, for as long as it keeps records.
+   * A hub closes no channel on a neighbour that is merely away, for as long as it keeps records. An
+   * end's hub may sign just before the wait is over, and then has time to pay.
    */
   public long halfSignedBackBy(Hash address) {
     byte[] record = store.get(Records.key(account, Records.Kind.LEASE, address));
     LeaseState lease = record == null ? null : read(address, record);
-    return lease == null ? 0 : backBy(lease) + (lease.isHub() ? margins.retention() : 0);
+    return lease == null
+        ? 0
+        : backBy(lease) + (lease.isHub() ? margins.retention() : margins.leastPatience());
   }
 
   /**

@@ -56,6 +56,9 @@ final class ProxyMoney {
     int hop = lease.hopIn(counts.channel().id());
     Repayments.noteHandOff(c, lease);
     book(c, lease, counts.channel(), change);
+    if (change.locks()) {
+      Arrears.beforeLock(c, lease, hop);
+    }
     if (change.pays() == null) {
       lease.proxies.place(hop, change, counts.version());
     } else if (!Repayments.removeUnwritten(c, lease, hop, counts)) {

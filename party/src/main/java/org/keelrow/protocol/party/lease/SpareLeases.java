@@ -51,21 +51,36 @@ final class SpareLeases {
     boolean matured = hasMatured(lease, contract);
     if (lease.pot() == null) {
       long since = waitsSince(c, lease);
-      if (matured
-          ? c.waitForATurn(lease, lease.address, since)
-          : c.waitUntil(lease, since + c.margins.optionWait())) {
+      long due =
+          endOfWait(c, lease, contract, since + c.margins.window(), since + c.margins.optionWait());
+      if (matured ? c.waitForATurn(lease, lease.address, since) : c.waitUntil(lease, due)) {
         LeaseExit.now(c, lease, "it backs no contract, and was not closed");
       }
     } else if (lease.verdict() instanceof Verdict.HandedOff && !contract.isDisputed()) {
+      long least = closingSince + c.margins.optionWait();
       long due =
           Math.max(
-              closingSince + (backs ? c.margins.optionWait() : c.margins.stakeWait()),
+              backs
+                  ? least
+                  : endOfWait(c, lease, contract, least, closingSince + c.margins.stakeWait()),
               lease.since() + c.margins.optionWait());
       long since = Math.max(closingSince, lease.since());
       if (matured ? c.waitForATurn(lease, lease.address, since) : c.waitUntil(lease, due)) {
         c.port.send(new LeaseToContract.ReleaseOverdue(lease.terms.contract(), lease.address));
       }
     }
+  }
+
+  /**
+   * The other end has held the stake of a failed move since its lease began. That time counts, or
+   * it could have one wait for the move and another for the lease.
+   */
+  private static long endOfWait(
+      LeaseContext c, LeaseState lease, ContractFacts contract, long earliest, long usual) {
+    long inAll = lease.terms.armBy() + c.margins.stakeWait();
+    return inAll < usual && lease.isFirst() && contract.standsOnOneBefore(lease.terms)
+        ? Math.max(earliest, inAll)
+        : usual;
   }
 
   private static boolean mayNeedANotice(LeaseState lease) {

@@ -78,6 +78,9 @@ public interface ChannelFacts {
   /** Whether a version that could still stand changes this lease's proxy. */
   boolean mayChange(Hash lease);
 
+  /** Whether such a version adds that proxy, or tops it up. */
+  boolean mayLockFor(Hash lease);
+
   /** The proxy, with the proof that it is in this slot of the version that counts. */
   Item.Proven prove(int slot, Proxy proxy);
 

@@ -12,6 +12,9 @@ public interface ContractFacts {
   /** Whether the version that stood, or until a freeze the held one, names the lease. */
   boolean standsOn(Hash lease);
 
+  /** Whether that version names a lease which was drafted before the one with these terms. */
+  boolean standsOnOneBefore(LeaseTerms terms);
+
   /** Whether that version is settled. */
   boolean isSettled();
 

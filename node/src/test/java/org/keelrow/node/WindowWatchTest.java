@@ -21,7 +21,7 @@ import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 
-class StartingWatchTest {
+class WindowWatchTest {
   /** An exception that ends its thread ends a node. */
   @Test
   void itOutlastsRecordsThatAreBeingReplaced() throws Exception {
@@ -42,7 +42,8 @@ class StartingWatchTest {
           new Endpoint(new Address("127.0.0.1", silent.getLocalPort()), identity.fingerprint());
       var network = new Network(Hash.ZERO, Params.DEFAULT);
       try (var ledger = new LedgerClient(transport, List.of(replica), network);
-          var _ = new StartingWatch(replaced, ledger, _ -> {})) {
+          var watch = new WindowWatch(replaced, () -> replaced, ledger, _ -> {}, () -> true)) {
+        watch.start();
         assertThat(reads.await(20, SECONDS)).isTrue();
       }
     }

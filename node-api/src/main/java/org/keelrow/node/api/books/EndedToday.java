@@ -1,0 +1,63 @@
+package org.keelrow.node.api.books;
+
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.keelrow.node.Host;
+import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+
+/**
+ * The forwards of one party that have ended today, in UTC. They are found by their events, since an
+ * ended contract leaves the live records, and each event is read once.
+ */
+public final class EndedToday {
+  private final Host host;
+  private final int account;
+  private final Names names;
+  private final Set<Hash> ended = new HashSet<>();
+  private PositionBook sums;
+  private LocalDate day = LocalDate.MIN;
+  private long read;
+
+  public EndedToday(Host host, int account, Names names) {
+    this.host = host;
+    this.account = account;
+    this.names = names;
+    sums = new PositionBook(names);
+  }
+
+  /** Adds them to a book, with those that are settled and whose money is still being collected. */
+  synchronized void addTo(PositionBook book, List<ContractView> settled) {
+    Views views = host.views(account);
+    long last = host.lastEvent(account);
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    if (!today.equals(day)) {
+      read =
+          new EventRange(0, last).within(today.toString(), "", views, BlockClock.of(host)).after();
+      day = today;
+      ended.clear();
+      sums = new PositionBook(names);
+    }
+    new EventRange(read, last)
+        .readOn(
+            views,
+            event -> {
+              if (event.kind() == Event.Kind.CONTRACT_ENDED
+                  && views.contract(event.subject()) instanceof ContractView view
+                  && ended.add(view.address())) {
+                sums.addClosed(view);
+              }
+              read = event.number();
+              return true;
+            });
+    book.addClosed(sums);
+    settled.stream().filter(view -> !ended.contains(view.address())).forEach(book::addClosed);
+  }
+}
