@@ -40,6 +40,7 @@ class LostAnswersTest {
             byte[] body = call.getRequestBody().readAllBytes();
             if (call.getRequestURI().getPath().endsWith("/GetNode")) {
               call.getResponseHeaders().set("Connection", "close");
+              call.getResponseHeaders().set("Content-Type", "application/protobuf");
               call.sendResponseHeaders(200, -1);
             } else if (!notReady.isEmpty()) {
               call.getResponseHeaders().set("Content-Type", "application/json");

@@ -38,6 +38,7 @@ final class Backlog extends ChannelDuplexHandler {
   private final Deque<Lot> lots = new ArrayDeque<>();
   private long bytes;
   private int streams;
+  private int unrouted;
   private boolean seesRequests;
 
   private Backlog(Channel channel, Crowd<Channel, Lot> budget, Consumer<Channel> close) {
@@ -62,7 +63,14 @@ final class Backlog extends ChannelDuplexHandler {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     add(WRITE_BYTES);
-    var _ = context.write(message, promise.unvoid().addListener(_ -> add(-WRITE_BYTES)));
+    var _ = context.write(message, promise.unvoid().addListener(_ -> onWritten()));
+  }
+
+  /** Nothing tells when an {@code OPTIONS *} has been answered, but each answer takes a write. */
+  private void onWritten() {
+    int answered = Math.min(unrouted, 1);
+    unrouted -= answered;
+    add(-WRITE_BYTES - (long) answered * REQUEST_BYTES);
   }
 
   @Override
@@ -103,8 +111,8 @@ final class Backlog extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       if (message instanceof HttpRequest request && request.path().equals("*")) {
+        unrouted++;
         add(REQUEST_BYTES);
-        var _ = request.whenComplete().whenComplete((_, _) -> add(-REQUEST_BYTES));
       }
       context.fireChannelRead(message);
     }

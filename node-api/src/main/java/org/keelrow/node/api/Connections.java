@@ -60,7 +60,7 @@ final class Connections {
   private static void close(Channel channel) {
     if (channel.eventLoop().inEventLoop()) {
       var first = channel.pipeline().firstContext();
-      var _ = first == null ? channel.close() : first.close();
+      var _ = first == null ? channel.close() : first.flush().close();
     } else {
       channel.eventLoop().execute(() -> close(channel));
     }
