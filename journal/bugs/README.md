@@ -21,6 +21,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
+- [a-refusal-in-a-gap](a-refusal-in-a-gap.md): A signature that a missed block had refused was `DONE`.
 - [roam-2](roam-2.md): Dates that were written as instants landed a day early.
 - [roam-3](roam-3.md): No option let a clean export in.
 - [roam-4](roam-4.md): April's price settled a quarter, and March.

@@ -8,6 +8,7 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,49 @@ class IssuersTest {
     scene.done(scene.clients.ask(ALICE, new Command.Transfer(bank, 5)));
     assertThat(payments(ALICE)).map(Event::change).containsExactly(100L, -6L);
     scene.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSignatureThatWasRefusedInAGapIsNotDone(boolean isPaidLater) {
+    IssuerOrder first = IssuerOrder.issue(bank, ALICE, 100, "IN-1");
+    banking.cheat(first);
+    sign(BOB, first);
+    Clients.Request late = signAndSleep(IssuerOrder.issue(bank, ALICE, 101, "IN-1"));
+    world.chain.postings.restore(Collections.emptyIterator());
+    if (isPaidLater) {
+      world.chain.submitNow(BOB, new Item.Transfer(1, ALICE, 7, "later"));
+    }
+    wakeFor(late);
+
+    assertThat(late.outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.TOO_OLD));
+    sign(ALICE, IssuerOrder.issue(bank, ALICE, 5, "IN-2"));
+  }
+
+  @Test
+  void aSignatureThatLandedWhileItsNodeWasOffIsDoneByThePostings() {
+    Clients.Request signed = signAndSleep(IssuerOrder.issue(bank, ALICE, 100, "IN-1"));
+    wakeFor(signed);
+
+    assertThat(signed.outcome).isInstanceOf(Reply.Done.class);
+    scene.audit();
+  }
+
+  private Clients.Request signAndSleep(IssuerOrder order) {
+    Clients.Request request = scene.clients.ask(ALICE, Command.ToIssuer.endorse(order));
+    world.clock.after(Clock.BLOCK / 2, world.host(ALICE)::kill);
+    world.run(3);
+    assertThat(world.chain.balance(ALICE).transfers()).isOne();
+    assertThat(request.hasEnded()).isFalse();
+    return request;
+  }
+
+  private void wakeFor(Clients.Request request) {
+    world.run(2);
+    world.host(ALICE).start();
+    world.runUntil(3 * WINDOW, request::hasEnded);
   }
 
   private void sign(int signer, IssuerOrder order) {

@@ -52,14 +52,16 @@ final class ReplyAudit {
         done(
             command ->
                 command instanceof Command.Transfer || command instanceof Command.ToIssuer ? 1 : 0);
-    // A signature that a block has refused uses up a number too.
+    // A signature that a block has refused uses up a number too, as does one in a missed block.
     long refused =
         requests.stream()
             .filter(
                 request ->
                     request.command instanceof Command.ToIssuer(Item.Endorse _, _)
                         && request.outcome instanceof Reply.Failed(Refusal code, _)
-                        && (code == Refusal.WRONG_STATE || code == Refusal.NOT_FOUND))
+                        && (code == Refusal.WRONG_STATE
+                            || code == Refusal.NOT_FOUND
+                            || code == Refusal.TOO_OLD))
             .count();
     long made = world.chain.balance(account).transfers() - refused;
     Check.REPLIES_TRUE.that(

@@ -52,6 +52,9 @@ final class MissedBlocks {
       }
       potsOfEach.add(own);
     }
+    if (gap) {
+      machines.account.onGap();
+    }
     boolean balanceIsKnown = !gap;
     for (int i = 0; i < missed.size(); i++) {
       Posting posting = missed.get(i);
@@ -72,6 +75,8 @@ final class MissedBlocks {
     journal.doubtDates(false);
     journal.dating(now - 1, machines.channels::squareClosed);
     machines.leases.awaitPostings(Set.of(), Map.of());
+    // No posting tells of what the snapshot has beyond them.
+    machines.account.onGap();
   }
 
   private static void book(Router machines, Posting posting, List<Status.Lease> pots) {

@@ -20,13 +20,25 @@ public final class Account {
   private final BalanceRows rows;
   private final List<Payment> refusals = new ArrayList<>();
 
+  /** Whether the next balance may sum up blocks whose payments the party is not shown. */
+  private boolean afterGap;
+
+  private boolean hasBalance;
+
   public Account(MachineContext shared, AccountPort port) {
     c = new AccountContext(shared, port);
     rows = new BalanceRows(c);
   }
 
+  /** Blocks may be missing between the last balance and the next. */
+  public void onGap() {
+    afterGap = true;
+    hasBalance = false;
+  }
+
   /** Keeps a balance until {@link #takeStatus}. */
   public void onStatus(Status.Balance balance, List<Status> block) {
+    hasBalance = true;
     rows.onStatus(balance, block);
   }
 
@@ -41,10 +53,15 @@ public final class Account {
 
   /** Books the balance. The channels must have taken all of their statuses. */
   public void takeStatus() {
+    long nextSequence = c.self.balance().transfers();
     rows.book();
     // Only now, or the next request could take a sequence number that the ledger has used.
     refusals.forEach(refusal -> LedgerRequests.onRefused(c, refusal));
     refusals.clear();
+    if (afterGap && hasBalance) {
+      afterGap = false;
+      LedgerRequests.onTakenUnseen(c, nextSequence);
+    }
   }
 
   public void onOpenChannel(long id, Command.OpenChannel open) {

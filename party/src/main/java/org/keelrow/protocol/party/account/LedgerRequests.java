@@ -210,6 +210,27 @@ final class LedgerRequests {
     }
   }
 
+  /**
+   * Ends a signature under this number if a block that the party has missed took it. A refused one
+   * uses up its number too, and only that block told which it was.
+   */
+  static void onTakenUnseen(AccountContext c, long sequence) {
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      if (request.items().getFirst() instanceof Item.Endorse signed
+          && signed.sequence() == sequence
+          && hasLanded(c, signed)
+          && c.directory.edition().showsOrdersEnds()) {
+        c.requests.resolve(
+            request.id(),
+            new Reply.Failed(
+                Refusal.TOO_OLD,
+                "this node missed the block that took or refused the signature; look at the"
+                    + " issuer's orders, or sign again under a new id, since an order acts once"));
+        c.self.remove(request);
+      }
+    }
+  }
+
   static void atBlock(AccountContext c) {
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
       List<Item> left = left(c, request.items());
