@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ import org.keelrow.ledger.client.Operator;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Records;
 
-/** A folder of 0.7.0, with the stored formats that were new in that release. */
+/** Folders of 0.7.0 and later, with the stored formats that were new in those releases. */
 class KeptMachineOf07Test extends KeptMachineTestBase {
   @TempDir Path elsewhere;
 
@@ -49,6 +50,36 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     awaitOutput("token audit --since 36500d --as trader-0", 0, "SETTLED");
     await("its history", () -> !keelrow("status").out().contains("[history]"));
     theHistoryIsAsItWas();
+  }
+
+  /** It was stopped with a blotter's row waiting, and with notices left for a spare lease. */
+  @Test
+  void allThatRelease08StoredGoesOnUnderTheNewRules() throws Exception {
+    start("0.8.0");
+
+    theHistoryIsAsItWas();
+    policiesAndTokensHold();
+    theIssuersOrdersGoOn();
+    theBackupBringsTheSleeperBack();
+    assertThat(keelrow("replica upgrade").done()).contains("edition 5");
+    awaitOutput("contract list --phase ended --as trader-0", 0, "NOTICED");
+    assertThat(keelrow("contract show NOTICED --as trader-0").done()).contains("+$3,000.00");
+    theWaitingRowOpens();
+    theStandbyTakesOver();
+    contractsAndPotsPay();
+    theLedgerVerifiesFromItsGenesis();
+  }
+
+  private void theWaitingRowOpens() throws Exception {
+    Path row =
+        Files.writeString(
+            elsewhere.resolve("row.csv"),
+            """
+            trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral
+            ROW-1,trader-0,sell,C5,2035-03,5,tonne,24.55,30000,30000
+            """);
+    keelrow("blotter import " + row + " --publisher publisher --wait 1s --as trader-2");
+    awaitOutput("blotter list --as trader-0", 0, " opened");
   }
 
   /** The ledger waits for the sleeper alone, and goes on under its old rules once that is named. */
