@@ -1,5 +1,8 @@
 package org.keelrow.cli;
 
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING;
+
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ import org.keelrow.drill.TrainCommand;
 import org.keelrow.net.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -55,39 +59,50 @@ public final class Keelrow implements Effects.Owner {
   /** What picocli's annotation holds when it is given no name. */
   private static final String UNNAMED = "<main class>";
 
-  /** In the order of the help. A class with no name of its own gives a command for each method. */
-  private static final List<Class<?>> COMMANDS =
+  /** A class with no name of its own gives a command for each method. */
+  private record Group(String heading, List<Class<?>> types) {
+    Group(String heading, Class<?>... types) {
+      this(heading, List.of(types));
+    }
+  }
+
+  /** In the order of the help. */
+  private static final List<Group> GROUPS =
       List.of(
-          DemoCommand.class,
-          LocalCommands.class,
-          DeskCommands.class,
-          ContractCommands.class,
-          BulkCommands.class,
-          BlotterCommands.class,
-          ChannelCommands.class,
-          LeaseCommands.class,
-          HubCommands.class,
-          VitalsCommand.class,
-          PolicyCommand.class,
-          MoneyCommands.class,
-          IssuerCommands.class,
-          FixingCommands.class,
-          LedgerCommands.class,
-          TokenCommands.class,
-          PlanCommand.class,
-          ReplanCommand.class,
-          RunCommands.class,
-          StandbyCommand.class,
-          SwitchoverCommand.class,
-          JoinCommands.class,
-          BackupCommands.class,
-          KeyCommands.class,
-          KeeperCommands.class,
-          RecoverCommand.class,
-          ReplicaCommands.class,
-          TrainCommand.class,
-          DrillCommand.class,
-          CheckCommand.class);
+          new Group("To begin with", DemoCommand.class, LocalCommands.class),
+          new Group(
+              "For desks and hubs",
+              DeskCommands.class,
+              ContractCommands.class,
+              BulkCommands.class,
+              BlotterCommands.class,
+              ChannelCommands.class,
+              LeaseCommands.class,
+              HubCommands.class,
+              VitalsCommand.class,
+              PolicyCommand.class,
+              MoneyCommands.class),
+          new Group(
+              "For issuers, publishers, sponsors and auditors",
+              IssuerCommands.class,
+              FixingCommands.class,
+              LedgerCommands.class),
+          new Group(
+              "For operators",
+              TokenCommands.class,
+              PlanCommand.class,
+              ReplanCommand.class,
+              RunCommands.class,
+              StandbyCommand.class,
+              SwitchoverCommand.class,
+              JoinCommands.class,
+              BackupCommands.class,
+              KeyCommands.class,
+              KeeperCommands.class,
+              RecoverCommand.class,
+              ReplicaCommands.class,
+              TrainCommand.class),
+          new Group("For testers", DrillCommand.class, CheckCommand.class));
 
   @Option(
       names = {"-h", "--help"},
@@ -139,9 +154,8 @@ public final class Keelrow implements Effects.Owner {
   /** Reading every command's options takes most of a second, so only the one named is read. */
   private static void addCommands(CommandLine root, String[] args) {
     Map<String, Object> commands = new LinkedHashMap<>();
-    for (Class<?> type : COMMANDS) {
-      Command named = type.getAnnotation(Command.class);
-      commands.putAll(named == null ? methodsOf(type) : Map.of(named.name(), type));
+    for (Class<?> type : GROUPS.stream().flatMap(group -> group.types().stream()).toList()) {
+      commands.putAll(commandsOf(type));
       Object found = args.length == 0 ? null : commands.get(args[0]);
       if (found != null) {
         root.addSubcommand(args[0], args.length > 1 ? narrowed(found, args[1]) : found);
@@ -149,6 +163,26 @@ public final class Keelrow implements Effects.Owner {
       }
     }
     commands.forEach(root::addSubcommand);
+    root.getHelpSectionMap().remove(SECTION_KEY_COMMAND_LIST_HEADING);
+    root.getHelpSectionMap().put(SECTION_KEY_COMMAND_LIST, Keelrow::listByGroup);
+  }
+
+  private static Map<String, ?> commandsOf(Class<?> type) {
+    Command named = type.getAnnotation(Command.class);
+    return named == null ? methodsOf(type) : Map.of(named.name(), type);
+  }
+
+  private static String listByGroup(Help help) {
+    var text = new StringBuilder();
+    for (Group group : GROUPS) {
+      Map<String, Help> members = new LinkedHashMap<>(help.subcommands());
+      members
+          .keySet()
+          .removeIf(
+              name -> group.types().stream().noneMatch(type -> commandsOf(type).containsKey(name)));
+      text.append(help.createHeading("%n%s:%n", group.heading())).append(help.commandList(members));
+    }
+    return text.toString();
   }
 
   /** A group of commands with only the named one in it. Anything else stays as it is. */

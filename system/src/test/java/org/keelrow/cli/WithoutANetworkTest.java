@@ -30,9 +30,11 @@ class WithoutANetworkTest {
   @TempDir Path folder;
 
   @Test
-  void helpListsEveryCommand() {
+  void helpListsEveryCommandByWhoUsesIt() {
     assertThat(Outcome.of("--help").done())
-        .contains("demo", "contract", "plan", "drill", "Exit codes");
+        .containsSubsequence(
+            "demo", "For desks", "  contract ", "For operators", "  plan ", "drill", "Exit codes")
+        .contains(Keelrow.commandLine().getSubcommands().keySet());
   }
 
   @Test
