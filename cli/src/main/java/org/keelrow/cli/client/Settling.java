@@ -33,14 +33,11 @@ final class Settling {
               .filter(ForwardPosition.Month::hasOutcome)
               .mapToLong(month -> month.getPosition().getLots())
               .sum();
-      long open = sign * ContractText.firstsGainAt(contract, price) - earlier;
-      return new Line(
-          contract,
-          now.getLots(),
-          price,
-          sign * firstsGain,
-          earlier,
-          uncapped(contract, now.getLots() - matured, price) - open);
+      long uncapped = earlier + uncapped(contract, now.getLots() - matured, price);
+      boolean isCapped = uncapped != sign * ContractText.firstsGainAt(contract, price);
+      // A repeat keeps the gain that it first had, whatever the cap is now.
+      long gain = sign * firstsGain;
+      return new Line(contract, now.getLots(), price, gain, earlier, isCapped ? uncapped - gain : 0);
     }
 
     private static long uncapped(Contract contract, long lots, long price) {
