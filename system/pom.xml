@@ -14,6 +14,8 @@
   <properties>
     <test.flags>${test.light}</test.flags>
     <system.forks>0.375C</system.forks>
+    <!-- Tests that run side by side in one fork, for each core. -->
+    <system.threads>0.125</system.threads>
   </properties>
 
   <dependencies>
@@ -71,6 +73,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <archive>${project.basedir}/../cli/target/${archive.name}.tar.gz</archive>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>${system.threads}</junit.jupiter.execution.parallel.config.dynamic.factor>
           </systemPropertyVariables>
         </configuration>
       </plugin>
@@ -91,6 +94,8 @@
       <id>machines</id>
       <properties>
         <maven.test.skip>false</maven.test.skip>
+        <!-- A machine's start takes 100 s of one core, so many more would outlast `up`. -->
+        <system.threads>0.0625</system.threads>
         <surefire.includesFile>${project.basedir}/machine-tests</surefire.includesFile>
       </properties>
     </profile>

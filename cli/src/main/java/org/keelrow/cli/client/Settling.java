@@ -37,7 +37,8 @@ final class Settling {
       boolean isCapped = uncapped != sign * ContractText.firstsGainAt(contract, price);
       // A repeat keeps the gain that it first had, whatever the cap is now.
       long gain = sign * firstsGain;
-      return new Line(contract, now.getLots(), price, gain, earlier, isCapped ? uncapped - gain : 0);
+      return new Line(
+          contract, now.getLots(), price, gain, earlier, isCapped ? uncapped - gain : 0);
     }
 
     private static long uncapped(Contract contract, long lots, long price) {
