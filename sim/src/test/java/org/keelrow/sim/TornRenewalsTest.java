@@ -57,6 +57,46 @@ class TornRenewalsTest {
   }
 
   @Test
+  void theEventsAddUpToWhatHasAccruedThoughAnExtensionOvertakesARenewal() {
+    lost = letter -> letter.from() == ALICE && letter.message() instanceof LeaseMessage.Complete;
+    assertThat(world.runUntil(LEASE, () -> term(ALICE).number() == 2)).isTrue();
+    lost = letter -> letter.from() == ALICE && letter.message() instanceof LeaseMessage;
+    world.host(HUB).kill();
+    world.run(Scene.WINDOW);
+    world.host(HUB).start();
+    assertThat(world.runUntil(LEASE, () -> !term(HUB).equals(first))).isTrue();
+    assertThat(term(HUB).isSameRound(first)).isTrue();
+    deliver(HUB, ALICE, new LeaseMessage.Complete(terms, requireNonNull(lease(HUB).term())));
+    world.run(1);
+    assertThat(term(ALICE)).isEqualTo(term(HUB));
+    lost = _ -> false;
+    assertThat(world.runUntil(LEASE, () -> term(ALICE).number() > 1)).isTrue();
+    List<LeaseVersion.Active> held = new ArrayList<>();
+    for (Event event : world.host(ALICE).events()) {
+      if (event.kind() == Event.Kind.LEASE_RENEWED) {
+        held.add(requireNonNull(requireNonNull(event.booking()).endedTerm()));
+      }
+    }
+    assertThat(held).map(LeaseVersion.Active::number).containsExactly(1, 2, 1);
+
+    // The manual's recipe.
+    List<LeaseVersion.Active> counted = new ArrayList<>();
+    held.add(term(ALICE));
+    for (LeaseVersion.Active next : held) {
+      counted.removeIf(earlier -> earlier.number() >= next.number());
+      counted.add(next);
+    }
+    long accrued = 0;
+    for (int i = 1; i < counted.size(); i++) {
+      LeaseVersion.Active term = counted.get(i - 1);
+      long blocks = counted.get(i).from() - term.from();
+      long ratePpm = term.loans().getFirst().ratePpm();
+      accrued += terms.total() * ratePpm * blocks * Plan.BLOCK_MS / 31_536_000_000L;
+    }
+    assertThat(accrued).isPositive().isEqualTo(term(ALICE).loans().getFirst().accrued());
+  }
+
+  @Test
   void theFirstEndsEventsKeepARenewalThatWasPaidForAndNeverCompleted() {
     LeaseVersion.Active torn = tear();
     lost = letter -> isSignatures(letter, ALICE, LeaseVersion.Active.class);
