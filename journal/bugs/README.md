@@ -22,6 +22,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
+- [terms-that-go-back](terms-that-go-back.md): Renewal events went back a term, and the recipe for interest counted twice.
+- [a-passing-read-error](a-passing-read-error.md): A passing read error was reported as lost history.
 - [a-refusal-in-a-gap](a-refusal-in-a-gap.md): A signature that a missed block had refused was `DONE`.
 - [roam-2](roam-2.md): Dates that were written as instants landed a day early.
 - [roam-3](roam-3.md): No option let a clean export in.

@@ -1,5 +1,7 @@
 package org.keelrow.ledger.wire;
 
+import java.nio.file.NoSuchFileException;
+import java.nio.file.FileSystemException;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -59,13 +61,32 @@ public final class RecordFrames {
    * The records that start from one offset and before another, up to the first that is not whole.
    */
   public static List<Blob> readWhole(Source source, long from, long before) {
+    try {
+      return readOrDoubt(source, from, before);
+    } catch (FileSystemException unopened) {
+      return List.of();
+    }
+  }
+
+  /**
+   * The same, for a caller that takes none for proof that the first is missing or damaged.
+   *
+   * @throws FileSystemException if its file may be there but cannot be opened, as when the process
+   *     has too many open
+   */
+  public static List<Blob> readOrDoubt(Source source, long from, long before)
+      throws FileSystemException {
     List<Blob> found = new ArrayList<>();
     try (var in = new BufferedInputStream(source.open(), Math.clamp(before - from, 512, 1 << 16))) {
       for (long at = from; at < before; at += size(found.getLast().bytes())) {
         found.add(new Blob(read(in, at)));
       }
-    } catch (IOException missingOrDamaged) {
-      return found;
+    } catch (IOException e) {
+      if (found.isEmpty()
+          && e instanceof FileSystemException unopened
+          && !(e instanceof NoSuchFileException)) {
+        throw unopened;
+      }
     }
     return found;
   }

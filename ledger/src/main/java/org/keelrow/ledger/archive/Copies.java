@@ -1,5 +1,6 @@
 package org.keelrow.ledger.archive;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,18 +76,22 @@ final class Copies {
 
   /** At least one record of the stream, from this disk or else from another's. */
   List<Blob> read(long offset, int bytes) throws Missing {
-    List<Blob> own = readOwn(offset, bytes);
-    return own.isEmpty() ? fetch(offset, bytes) : own;
+    try {
+      List<Blob> own = readOwn(offset, bytes);
+      return own.isEmpty() ? fetch(offset, bytes, true) : own;
+    } catch (FileSystemException unopened) {
+      return fetch(offset, bytes, false);
+    }
   }
 
-  List<Blob> readOwn(long offset, int bytes) {
+  List<Blob> readOwn(long offset, int bytes) throws FileSystemException {
     return stream.read(offset, Math.min(offset + bytes, agreed.getAsLong()));
   }
 
-  private List<Blob> fetch(long offset, int bytes) throws Missing {
+  private List<Blob> fetch(long offset, int bytes, boolean isLackedHere) throws Missing {
     // Another replica may be ahead, and those bytes are not yet this one's to show.
     int most = Math.clamp(agreed.getAsLong() - offset, 0, bytes);
-    boolean allAnswered = true;
+    boolean allAnswered = isLackedHere;
     for (int peer : others()) {
       try {
         List<Blob> records = ask(peer, Kind.STREAM, 0, offset, most);

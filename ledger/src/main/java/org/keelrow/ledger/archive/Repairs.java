@@ -96,7 +96,7 @@ final class Repairs {
    */
   synchronized void onSnapshot(Recording.Tip tip) {
     if (LongStream.of(wholeTo.read(0), tip.block().offset())
-        .anyMatch(at -> at < tip.length() && stream.read(at, at + 1).isEmpty())) {
+        .anyMatch(at -> at < tip.length() && !stream.hasRecordAt(at))) {
       filling = true;
       gapEnd = tip.length();
     }

@@ -1,5 +1,6 @@
 package org.keelrow.ledger.archive;
 
+import java.nio.file.FileSystemException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,8 +35,13 @@ final class StreamFiles {
   }
 
   /** The whole records from one offset that start before another. */
-  List<Blob> read(long from, long before) {
-    return RecordFrames.readWhole(() -> open(from, Reads.CACHED), from, before);
+  List<Blob> read(long from, long before) throws FileSystemException {
+    return RecordFrames.readOrDoubt(() -> open(from, Reads.CACHED), from, before);
+  }
+
+  /** Whether a record can be read there now. */
+  boolean hasRecordAt(long offset) {
+    return !RecordFrames.readWhole(() -> open(offset, Reads.CACHED), offset, offset + 1).isEmpty();
   }
 
   /** It runs on through the files, so after a short one it gives bytes that match no checksum. */

@@ -63,6 +63,23 @@ class ArchiveFilesOfAReplicaTest {
     }
   }
 
+  @Test
+  void aFileThatCannotBeOpenedForAWhileIsNoGap() throws Exception {
+    try (Archive archive = open()) {
+      Recording history = paying(777, archive);
+      archive.save(history.tip());
+      Path file = data.resolve("archive/0000000000.blocks");
+      Path away = Files.move(file, data.resolve("away"));
+      Files.createSymbolicLink(file, file); // Not even root can open that.
+      assertThatThrownBy(() -> balances(archive, history)).hasMessageContaining("within reach");
+
+      Files.delete(file);
+      assertThat(balances(archive, history)).containsExactly("gap");
+      Files.move(away, file);
+      assertThat(balances(archive, history)).containsExactly("777");
+    }
+  }
+
   private Archive open() throws IOException {
     var attestor = new Attestor(Hash.ZERO, Identity.generate());
     return new Archive(

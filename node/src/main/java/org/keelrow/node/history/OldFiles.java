@@ -1,5 +1,7 @@
 package org.keelrow.node.history;
 
+import org.keelrow.net.Warnings;
+import java.io.ByteArrayInputStream;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OldFiles {
   private static final Logger LOG = LoggerFactory.getLogger(OldFiles.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final Pattern PARTY = Pattern.compile("\\d{1,9}");
   private static final Pattern EVENTS = Pattern.compile(PARTY + "/\\d{1,18}\\.events\\.gz");
   private static final Pattern AUDIT = Pattern.compile("\\d{1,13}\\.log");
@@ -37,10 +40,19 @@ final class OldFiles {
   /** An audit file is named for its first millisecond, and has room for this many batches. */
   private static final long BATCHES_A_FILE = 90_000;
 
+  private enum Read {
+    ADDED,
+    DAMAGED,
+    FAILED
+  }
+
   private final History history;
   private final Path archive;
   private final Path audit;
   private volatile @Nullable Path unreadable;
+
+  /** A file of events that may be sound. Until it is read, no gap counts as a loss. */
+  private volatile @Nullable Path awaited;
 
   OldFiles(ProcessConfig config, History history) {
     this(
@@ -80,11 +92,13 @@ final class OldFiles {
             .toList();
     var draft = new SegmentDraft(kind);
     List<Path> drafted = new ArrayList<>();
+    Path toRetry = null;
     for (Path file : files) {
-      if (kind == Segment.Kind.AUDIT ? addEntries(draft, file) : addEvents(draft, file)) {
-        drafted.add(file);
-      } else {
-        unreadable = file;
+      Read read = kind == Segment.Kind.AUDIT ? addEntries(draft, file) : addEvents(draft, file);
+      switch (read) {
+        case ADDED -> drafted.add(file);
+        case DAMAGED -> unreadable = file;
+        case FAILED -> toRetry = file;
       }
       if (draft.isFull() || file.equals(files.getLast())) {
         history.add(draft);
@@ -96,6 +110,10 @@ final class OldFiles {
         }
         drafted.clear();
       }
+    }
+    awaited = toRetry;
+    if (toRetry != null) {
+      return;
     }
     history.segments.unconverted.remove(kind);
     if (!files.isEmpty()) {
@@ -115,6 +133,11 @@ final class OldFiles {
   }
 
   @Nullable Problem problem() {
+    if (awaited instanceof Path unread) {
+      return Problem.warning(
+          Packer.INCOMPLETE,
+          "has yet to read " + unread + ": make it readable, or move it away to give up its events");
+    }
     Path file = unreadable;
     return file == null
         ? null
@@ -122,31 +145,37 @@ final class OldFiles {
             Packer.INCOMPLETE, "cannot read " + file + ": put it back from a backup, and restart");
   }
 
-  /** A file that cannot be read loses only its own events. */
-  private static boolean addEvents(SegmentDraft draft, Path file) {
-    try (InputStream stored = Files.newInputStream(file);
-        InputStream zipped = new GZIPInputStream(stored)) {
+  /** A damaged file loses only its own events. */
+  private static Read addEvents(SegmentDraft draft, Path file) {
+    byte[] stored;
+    try {
+      stored = Files.readAllBytes(file);
+    } catch (IOException e) {
+      WARNINGS.warn("Cannot read {}, and will try again: {}", file, e.toString());
+      return Read.FAILED;
+    }
+    try (InputStream zipped = new GZIPInputStream(new ByteArrayInputStream(stored))) {
       draft.addEvents(
           Integer.parseInt(file.getName(file.getNameCount() - 2).toString()),
           In.decode(
               zipped.readAllBytes(), in -> in.format(1).list(Integer.MAX_VALUE, Event::read)));
-      return true;
+      return Read.ADDED;
     } catch (IOException | Malformed e) {
       LOG.warn("Cannot read {}: {}", file, e.toString());
-      return false;
+      return Read.DAMAGED;
     }
   }
 
   /**
    * Adds nothing of a damaged file. A day's file can be larger than the heap, so it reads twice.
    */
-  private boolean addEntries(SegmentDraft draft, Path file)
+  private Read addEntries(SegmentDraft draft, Path file)
       throws IOException, InterruptedException {
     try {
       OldAuditFile.check(file);
     } catch (IOException e) {
       LOG.warn("Cannot read {}: {}", file, e.toString());
-      return false;
+      return Read.DAMAGED;
     }
     long number =
         BATCHES_A_FILE * Long.parseLong(file.getFileName().toString().replace(".log", ""));
@@ -162,7 +191,7 @@ final class OldFiles {
         }
         SavedTrail.addRun(draft, List.of(new AuditTrail.Batch(number, entries)));
       }
-      return true;
+      return Read.ADDED;
     }
   }
 }

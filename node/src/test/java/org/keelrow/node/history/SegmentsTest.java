@@ -426,6 +426,22 @@ class SegmentsTest {
   }
 
   @Test
+  void theEventsOfAnOldFileThatFailsToBeReadAreAwaitedAndNotLost() throws Exception {
+    write("archive/0/000000000000008.events.gz", archiveFile(5, 8));
+    Path failing = Files.createDirectory(folder.resolve("archive/0/000000000000004.events.gz"));
+    OldFiles old = convert();
+    assertThat(String.valueOf(old.problem())).contains("000000000000004.events.gz");
+    assertThat(eventsAfter(4)).isEqualTo(events(5, 8));
+    assertThatThrownBy(() -> eventsAfter(0)).hasMessageContaining("has yet to get");
+
+    Files.delete(failing);
+    write("archive/0/000000000000004.events.gz", archiveFile(1, 4));
+    old.convert();
+    assertThat(old.problem()).isNull();
+    assertThat(eventsAfter(0)).isEqualTo(events(1, 8));
+  }
+
+  @Test
   void anAuditFileThatIsDamagedAnywhereBeforeItsEndWaitsUntilItIsPutBack() throws Exception {
     AuditEntry[] all = timedEntries();
     byte[] whole = auditFile(all);
