@@ -138,8 +138,8 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | mend-2 | Pruning deletes the last copy of a save that was set aside. | not tried | It is open by reading ([mend-2](bugs/mend-2.md)). |
 | vault-2 | A replaced keeper counts on its old log. | did not show | In one run on 0.7.0, the node waited for the true holders ([vault-2](bugs/vault-2.md)). |
 | k2-15 | Replicas that are emptied in turn lose the archive. | shown and fixed | [limit-5](bugs/limit-5.md) |
-| audit-8-stale, sum-1 | A stale version of 0.5.0 has a stake counted twice. | shown and open | The records cannot tell, so the summary now gives that sum as `in_doubt`. The contract's payout has no such mark ([audit-8-stale](bugs/audit-8-stale.md)). |
-| file-4 | A mark under an id of 0.5.0 is `DONE` and not made. | shown and open | A fix broke true repeats, and was taken out ([file-4](bugs/file-4.md)). |
+| audit-8-stale, sum-1 | A stale version of 0.5.0 has a stake counted twice. | shown and fixed | The records cannot tell, so the node gives the sum and the payout as in doubt ([audit-8-stale](bugs/audit-8-stale.md)). |
+| file-4 | A mark under an id of 0.5.0 is `DONE` and not made. | shown and fixed | It is `TOO_OLD` ([file-4](bugs/file-4.md)). |
 | notices | An end misses an ask's withdrawal. | shown and fixed | Tests showed it ([notices](bugs/notices.md)). |
 | restarted-waits (withdrawal) | A withdrawal expires while its node is down. | shown and fixed | A test showed it ([restarted-waits](bugs/restarted-waits.md)). |
 | k2-16 | A cheat occupies the window for lone withdrawals. | not tried | |
@@ -216,7 +216,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | library lead 3 | A short read condemns sound files. | shown and fixed | It was shown in single classes ([library-leads](bugs/library-leads.md)). |
 | library lead 4 | A lone replica ignores its good cached copy. | shown and fixed | It was shown in single classes ([library-leads](bugs/library-leads.md)). |
 | library lead 5 | A failed write of the seats is not repeated. | shown and fixed | It was shown in one class ([unsaved-seats](bugs/unsaved-seats.md)). |
-| library lead 6 | A passing read error is reported as lost history. | shown and open | It was seen in one class of 0.7.0, and no fix is reported. |
+| library lead 6 | A passing read error is reported as lost history. | shown and fixed | [a-passing-read-error](bugs/a-passing-read-error.md) |
 | library lead 7 | A slow newcomer fails an admission of two. | not tried | By reading, the fix of [chain-4](bugs/chain-4.md) covers it. |
 | library lead 8 | `recover` reads an old position from a running node. | shown and open | It was seen in one class of 0.7.0, and no fix is reported. |
 | library lead 9 | Any error rebuilds the index of finished records. | not tried | |
@@ -284,7 +284,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | caller lead 8 | A starting node denies a newer token. | not tried | It showed at a standby, and by reading that fix covers it ([twin-8](bugs/twin-8.md)). |
 | caller lead 9 | An invalid request by reference uses up its id. | shown and fixed | [broker-9](bugs/broker-8.md) |
 | caller lead 10 | It is caveat lead 5 again. | shown and fixed | [empty-request-id](bugs/empty-request-id.md) |
-| tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and open | It was seen 18 times on 0.7.0, with the money right. The manual's recipe now covers it, and the events are unchanged. |
+| tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and fixed | The events are true, and the recipe was at fault ([terms-that-go-back](bugs/terms-that-go-back.md)). |
 | tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and open | It was seen once on 0.7.0. [endless-rebalancing](bugs/endless-rebalancing.md) fixes only the policy's withdrawals. |
 | tape lead 3 | A passing error is saved as an unknown reference. | did not show | Payments by reference held in one run with no quorum of keepers. |
 | tape lead 4 | A party pays itself. | did not show | Two testers got `INVALID`. |

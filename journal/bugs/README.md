@@ -418,7 +418,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [file-1](file-1.md): A title that listed the columns was taken for a file's header.
 - [file-2](file-2.md): A sale said that it was waiting after its offer had been rejected by hand.
 - [file-3](file-3.md): A token's re-route counted for nothing, though it cost interest.
-- [file-4](file-4.md): A mark was done, and not made, under an id that 0.5.0 had filed (partly open).
+- [file-4](file-4.md): A mark was done, and not made, under an id that 0.5.0 had filed.
 - [file-5](file-5.md): A new mark that named no party stayed pending.
 - [file-6](file-6.md): The audit trail gave the whole of an import that was cut short.
 - [file-7](file-7.md): A blotter overrode a withdrawal or rejection that came before its next pass.

@@ -27,12 +27,11 @@ crossed proposal writes its new leases and its channel once more, and adds a few
 within its one window does not arm, and is refunded like any other.
 
 **Where the node cannot know.** Releases up to 0.5.0 noted only the number of a channel's last overtaken proposal. If one of the party's own versions up
-to that number stands, no record says whether it had a later proxy. That is counted as locked until the channel is empty, and then booked as returned.
-Since 0.8.0 the node says that both are guesses. The summary gives the sum as `in_doubt`, and the booking's text says that the stake may have been lost.
-The contract's own `payout` has no such mark. `StaleCloseSummaryTest.aStakeIsGivenAsInDoubtIfAnEarlierReleaseSignedTheStaleVersion` and
-`EmptyChannelTest.aRecordOfTheLastReleaseWaitsUntilTheChannelIsEmpty` check the two.
+to that number stands, no record says whether it had a later proxy. So the node gives no such stake as
+fact. Until the channel is empty it is in the summary's `in_doubt`, and in no other figure. It is then booked as returned, with a text that says that it may
+have been lost, and the contract has `payout_in_doubt`. 0.8.0 counted it as locked too, and left the payout unmarked.
+`StaleCloseSummaryTest.aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion` and
+`EmptyChannelTest.aPayoutThatSuchARecordCannotTellIsGivenAsInDoubt` check the two.
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
 To go on offering past the bound, and doubt the rest, would let the same cheat who closes the channel bring the wrong sum back.
-
-**Expected to fail.** `EmptyChannelTest.aStakeThatWasLostIsNoPayoutByARecordOfTheLastRelease` shows what is left.

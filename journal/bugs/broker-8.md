@@ -12,6 +12,10 @@
 
 **Cost.** A first try by reference is read twice.
 
+**An id that outlives its 90 days.** A contract knows its last eight steps however old they are. A repeat of one is still `DONE`, and another request
+under its id is `REQUEST_REUSED`. Both are true, as `LateOutcomesTest` checks. An expected failure once asked that the id be free again. It was dropped,
+since forgetting on purpose would only let a late repeat act twice. The manual now says that an id may be remembered for longer.
+
 ## broker-8: an unchanged value put off maturity
 
 **How it showed.** Just before a cut-off, a value of `RS` was posted again as `rs`, with `confirm`. The forward matured one correction time later. The test

@@ -18,7 +18,7 @@ acceptance came. To answer `DONE` from the version that it holds would confirm a
 **Cost.** A joint version takes a fifth write, of about 60 bytes. Its reply takes four round trips in place of three, as an ordinary one does. That was counted and
 not timed. So [joint versions](../joint-versions.md) no longer make a reply any sooner, and nodes could stop proposing them.
 
-**What is left.** 0.7.0 saved no acceptance. So the repeat of a contract's last joint mark from before the upgrade is `PENDING` until the other end answers.
-
-**Expected to fail.** `JointVersionsTest.aDoneMarkOfTheLastReleaseStaysDoneWhileTheOtherEndIsOff` shows what is left. It deletes the record that 0.7.0 did not
-write.
+**Records of 0.7.0.** That release saved no acceptance, so the node cannot know whether a contract's last joint mark from before the upgrade is done. Its
+repeat is `PENDING`, which says just that, and becomes `DONE` when the other end answers.
+`JointVersionsTest.aMarkWhoseAcceptanceNoRecordShowsIsPendingUntilTheOtherEndRepeatsThat` checks both. It replaces an expected failure that asked for
+`DONE` at once, which would be unsound for the reason above.

@@ -52,7 +52,7 @@ async function totals(party) {
     ['Free in channels', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
     ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing) + BigInt(summary.half_signed)), `and ${dollars(summary.reserved)} for interest`],
-    ...(Number(summary.in_doubt) > 0 ? [['Perhaps counted twice', dollars(summary.in_doubt), 'a stale close may have paid it back']] : []),
+    ...(Number(summary.in_doubt) > 0 ? [['Perhaps locked as well', dollars(summary.in_doubt), 'a stale close may have paid it back']] : []),
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
     ['Leaving channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
     ['In handed-off contracts', dollars(summary.in_pots), 'at their stakes'],

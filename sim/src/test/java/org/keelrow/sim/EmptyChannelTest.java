@@ -2,12 +2,10 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -26,7 +24,6 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
-import org.opentest4j.MultipleFailuresError;
 
 /** A stale version stands that has the proxy, and hand-offs of other leases empty the channel. */
 class EmptyChannelTest {
@@ -99,10 +96,7 @@ class EmptyChannelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "audit-8-stale: no record of 0.5.0 says that the stale version had the proxy",
-      withExceptions = MultipleFailuresError.class)
-  void aStakeThatWasLostIsNoPayoutByARecordOfTheLastRelease() {
+  void aPayoutThatSuchARecordCannotTellIsGivenAsInDoubt() {
     byte[] key = Records.key(PARTY, Records.Kind.LEASE, lease.address());
     byte[] now = requireNonNull(member.disk().get(key));
     byte[] before = RecordCodecs.withUndatedProxies(key, now, Params.DEFAULT);
@@ -112,7 +106,7 @@ class EmptyChannelTest {
     run(2 * LONGEST_WINDOW, closed(0, 0));
 
     assertThat(contract().phase()).isEqualTo(ContractView.Phase.ENDED);
-    assertAll(() -> assertThat(contract().payout()).isZero());
+    assertThat(contract().isPayoutInDoubt()).isTrue();
   }
 
   private void assertPaid(long cents) {

@@ -1,7 +1,6 @@
 package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
@@ -11,7 +10,6 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -24,7 +22,6 @@ import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardOperation;
-import org.opentest4j.MultipleFailuresError;
 
 /** Alice's keepers are far, and an end dies in the middle of her mark. */
 class JointVersionsTest {
@@ -190,10 +187,7 @@ class JointVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "caveat-7: 0.7.0 saved no acceptance",
-      withExceptions = MultipleFailuresError.class)
-  void aDoneMarkOfTheLastReleaseStaysDoneWhileTheOtherEndIsOff() {
+  void aMarkWhoseAcceptanceNoRecordShowsIsPendingUntilTheOtherEndRepeatsThat() {
     Clients.Request mark = scene.done(mark(ALICE, PRICE + 1));
     world.run(1);
     world.host(BOB).kill();
@@ -206,8 +200,16 @@ class JointVersionsTest {
     world.host(ALICE).start();
 
     List<Reply> replies = repeat(mark);
-    assertThat(replies).noneMatch(Reply.Failed.class::isInstance);
-    assertAll(() -> assertThat(replies).singleElement().isInstanceOf(Reply.Done.class));
+    assertThat(replies).allMatch(Reply.Pending.class::isInstance);
+    long number = held(ALICE).number();
+    world.host(BOB).start();
+    world.run(2 * Scene.WINDOW);
+
+    assertThat(repeat(mark))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Reply.Done.class, done -> assertThat(done.number()).isEqualTo(number));
+    assertThat(held(BOB).number()).isEqualTo(number);
   }
 
   private Clients.Request markThatOnlyAliceHolds() {

@@ -2,7 +2,6 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -27,7 +25,6 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.ForwardOperation;
-import org.opentest4j.MultipleFailuresError;
 
 /** Outcomes that come from the ledger, or that are asked for long after. */
 class LateOutcomesTest {
@@ -114,20 +111,6 @@ class LateOutcomesTest {
     outliveTheRecord();
 
     assertThat(((Reply.Done) run("old", open)).number()).isGreaterThan(first);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "clerk-3: a contract knows its last eight steps however old they are",
-      withExceptions = MultipleFailuresError.class)
-  void aForgottenIdMakesANewStep() {
-    run("old", unwind(5));
-    outliveTheRecord();
-    Reply reply = run("old", unwind(4));
-    if (reply instanceof Reply.Failed failed) {
-      assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED);
-    }
-    assertAll(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -275,7 +274,7 @@ class ReusedIdsTest {
   void aMarkThatAnEarlierReleaseFiledDoesNotStandForOneOnAContractWithFewSteps() {
     Hash first = contract;
     Hash second = scene.openForward(3 * LEASE);
-    long number = filedByAnEarlierRelease("old");
+    filedByAnEarlierRelease("old");
     contract = second;
     run("one", mark(PRICE + 1));
     long next = scene.view(ALICE, contract).version().number();
@@ -284,24 +283,22 @@ class ReusedIdsTest {
     scene.restart(ALICE);
     assertDone(run("old", mark(PRICE + 7)), made);
     contract = first;
-    assertDone(run("old", mark(PRICE + 1)), number);
+    assertRefused(run("old", mark(PRICE + 1)), Refusal.TOO_OLD);
   }
 
   @Test
-  @ExpectedToFail("file-4: the record that 0.5.0 filed does not say which contract it was for")
   void norForOneOnAContractWithMany() {
     Hash second = scene.openForward(3 * LEASE);
     filedByAnEarlierRelease("old");
     contract = second;
     fillTheContractsRecord();
     long before = scene.view(ALICE, contract).version().number();
-    if (run("old", mark(PRICE + 7)) instanceof Reply.Done done) {
-      assertThat(done.number()).isGreaterThan(before);
-    }
+    assertRefused(run("old", mark(PRICE + 7)), Refusal.TOO_OLD);
+    assertThat(scene.view(ALICE, contract).version().number()).isEqualTo(before);
   }
 
-  /** Makes a mark, and leaves of it only a record with no digest. Returns its version's number. */
-  private long filedByAnEarlierRelease(String id) {
+  /** Makes a mark, and leaves of it only a record with no digest. */
+  private void filedByAnEarlierRelease(String id) {
     long number = ((Reply.Done) run(id, mark(PRICE + 1))).number();
     fillTheContractsRecord();
     world.run(1);
@@ -311,7 +308,6 @@ class ReusedIdsTest {
         Records.begin(null).i64(0).count(world.height()).u8(3).count(number).flag(false).toBytes();
     world.host(ALICE).keepers.disk.apply(List.of(new Write(key, filed)));
     world.host(ALICE).start();
-    return number;
   }
 
   @Test

@@ -181,7 +181,7 @@ class StaleCloseSummaryTest {
   }
 
   @Test
-  void aStakeIsGivenAsInDoubtIfAnEarlierReleaseSignedTheStaleVersion() {
+  void aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion() {
     int hub = PATH.getFirst();
     scene.open(2 * LEASE);
     scene.world.run(1);
@@ -200,7 +200,10 @@ class StaleCloseSummaryTest {
     closeUnanswered(ALICE, hub, stale);
 
     Summary after = scene.summary(ALICE);
-    assertThat(Math.abs(wealth(after) - after.inDoubt() - before)).isLessThan(STAKE / 20);
+    assertThat(Math.abs(wealth(after) - before)).isLessThan(STAKE / 20);
+    assertThat(Math.abs(after.inDoubt() - STAKE)).isLessThan(STAKE / 20);
+    assertThat(scene.world.host(ALICE).leases().stream().mapToLong(LeaseView::locked).sum())
+        .isEqualTo(after.lent() + after.recovering() + after.reserved());
   }
 
   @Test

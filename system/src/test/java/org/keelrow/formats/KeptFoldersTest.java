@@ -140,8 +140,15 @@ class KeptFoldersTest {
           alice.repeat("update " + Sample.HANDED_OFF, Sample.CLAIMED.update()),
           Refusal.REQUEST_REUSED);
       for (int number = 1; number <= marks; number++) {
-        for (History.Request update : List.of(History.mark(number), History.payment(number))) {
-          assertDone(alice.repeat(update.id(), update.command()), versionAfter(number));
+        History.Request payment = History.payment(number);
+        assertDone(alice.repeat(payment.id(), payment.command()), versionAfter(number));
+        History.Request mark = History.mark(number);
+        Reply marked = alice.repeat(mark.id(), mark.command());
+        // The open and the first seven marks were filed with no digest, and no contract.
+        if (number > 7) {
+          assertDone(marked, versionAfter(number));
+        } else {
+          assertFailed(marked, Refusal.TOO_OLD);
         }
       }
       if (hasHistory) {

@@ -157,7 +157,9 @@ final class ContractText {
     }
     facts.row("Maturity", times.when(contract.getMaturity()));
     if (contract.getPhase() == Contract.Phase.ENDED) {
-      facts.row("Paid to you", Dollars.of(contract.getPayout()));
+      facts.row(
+          "Paid to you",
+          Dollars.of(contract.getPayout()) + (contract.getPayoutInDoubt() ? ", or nothing" : ""));
     }
     if (contract.hasDispute()) {
       facts.row("Dispute", LeaseText.dispute(contract.getDispute(), times));

@@ -116,9 +116,9 @@ public final class MoneyCommands {
     }
     if (summary.getInDoubt() > 0) {
       screen.say(
-          "Warning: "
+          "Warning: another "
               + Dollars.of(summary.getInDoubt())
-              + " may be counted twice. The node cannot tell whether a stale close paid it back.");
+              + " may be locked. The node cannot tell whether a stale close paid it back.");
     }
     if (summary.getLowOnFees()) {
       screen.say(

@@ -1,12 +1,12 @@
 package org.keelrow.ledger.wire;
 
-import java.nio.file.NoSuchFileException;
-import java.nio.file.FileSystemException;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;

@@ -1,7 +1,7 @@
 package org.keelrow.ledger.archive;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

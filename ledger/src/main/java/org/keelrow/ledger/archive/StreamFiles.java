@@ -1,10 +1,10 @@
 package org.keelrow.ledger.archive;
 
-import java.nio.file.FileSystemException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

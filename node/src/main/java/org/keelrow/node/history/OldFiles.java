@@ -1,8 +1,7 @@
 package org.keelrow.node.history;
 
-import org.keelrow.net.Warnings;
-import java.io.ByteArrayInputStream;
 import com.google.common.io.MoreFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Warnings;
 import org.keelrow.node.AuditTrail;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -136,7 +136,9 @@ final class OldFiles {
     if (awaited instanceof Path unread) {
       return Problem.warning(
           Packer.INCOMPLETE,
-          "has yet to read " + unread + ": make it readable, or move it away to give up its events");
+          "has yet to read "
+              + unread
+              + ": make it readable, or move it away to give up its events");
     }
     Path file = unreadable;
     return file == null
@@ -169,8 +171,7 @@ final class OldFiles {
   /**
    * Adds nothing of a damaged file. A day's file can be larger than the heap, so it reads twice.
    */
-  private Read addEntries(SegmentDraft draft, Path file)
-      throws IOException, InterruptedException {
+  private Read addEntries(SegmentDraft draft, Path file) throws IOException, InterruptedException {
     try {
       OldAuditFile.check(file);
     } catch (IOException e) {

@@ -65,6 +65,15 @@ public record ContractView(
 
   public static final String EXPIRED = "it was not agreed in time";
 
+  /** Records hold these words, so they must not change. */
+  public static final String PAYOUT_IN_DOUBT =
+      "its payout is in doubt: a stale version of its channel stood, and the stake came back in the"
+          + " free balance or was lost";
+
+  public boolean isPayoutInDoubt() {
+    return reason.equals(PAYOUT_IN_DOUBT);
+  }
+
   public boolean wasRejectedHere() {
     return reason.startsWith(REJECTED_HERE);
   }

@@ -28,7 +28,8 @@ import org.keelrow.protocol.chain.Status;
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
  * @param potBonds its bonds on those of them that it handed off
- * @param inDoubt what is counted as locked, though a stale close may have paid it back
+ * @param inDoubt what may be locked, and is in no other figure, since a stale close may have paid
+ *     it back
  * @param withdrawnOffer the last that it withdrew, even if it has since published another
  * @param stalls by hub
  */

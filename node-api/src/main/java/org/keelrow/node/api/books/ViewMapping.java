@@ -142,6 +142,7 @@ public record ViewMapping(Host host, Names names) {
             .setPending(view.pending())
             .setStay(view.stays())
             .setPayout(view.payout())
+            .setPayoutInDoubt(view.isPayoutInDoubt())
             .setReason(rules == null ? TermsMapping.NO_RULES : view.reason());
     if (rules != null) {
       shown.setMaturity(rules.maturity(terms.params()));

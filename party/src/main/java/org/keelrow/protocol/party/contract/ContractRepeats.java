@@ -89,6 +89,9 @@ final class ContractRepeats {
       // An earlier release filed it with no digest, and for another contract than this.
       return null;
     }
+    // Nor does such a record say which of the contracts with many steps it was for.
+    Refusal.TOO_OLD.unless(
+        known.command != RequestState.SOME_MARK || recent != null || known.done() == null, TOO_OLD);
     RequestState own = c.requests.findMark(step.id(), digest);
     if (own == null) {
       own = c.requests.findMark(step.id(), Requests.someMarkOn(contract.address));

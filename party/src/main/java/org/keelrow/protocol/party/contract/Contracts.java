@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -66,7 +67,9 @@ final class Contracts {
   static void onPaid(ContractContext c, ContractState contract, LeaseToContract.Paid paid) {
     contract.funding.remove(paid.lease());
     if (paid.lease().equals(contract.standing().lease())) {
-      if (paid.arrived() != paid.share()) {
+      if (paid.inDoubt()) {
+        contract.explain(ContractView.PAYOUT_IN_DOUBT);
+      } else if (paid.arrived() != paid.share()) {
         contract.explain(
             "its share was %s, but a stale version of its channel stood"
                 .formatted(Amounts.dollars(paid.share())));

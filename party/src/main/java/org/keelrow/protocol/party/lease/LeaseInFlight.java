@@ -22,4 +22,7 @@ final class LeaseInFlight {
 
   /** The principal that a closed channel gave for a proxy. An end collects in the same advance. */
   OptionalLong recovered = OptionalLong.empty();
+
+  /** Whether the channel may also have given nothing. */
+  boolean isRecoveryInDoubt;
 }

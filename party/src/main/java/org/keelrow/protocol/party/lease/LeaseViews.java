@@ -98,7 +98,7 @@ public final class LeaseViews implements SavedProxies {
 
   private long lockedOn(LeaseState lease, int hop) {
     return lease.proxy(hop) instanceof Proxy proxy
-            && !WriteOffs.hasComeBack(channel(lease.terms.channels().get(hop)), lease, hop)
+            && !WriteOffs.mayHaveComeBack(channel(lease.terms.channels().get(hop)), lease, hop)
         ? ProxyMoney.lockedIn(proxy, lease, hop, Grounds.likelyVerdict(lease, params))
         : 0;
   }

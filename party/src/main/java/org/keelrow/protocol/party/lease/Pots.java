@@ -134,6 +134,11 @@ final class Pots {
     lease.collect();
     c.port.send(
         new LeaseToContract.Paid(
-            lease.terms.contract(), lease.address, lease.terms, share, arrived));
+            lease.terms.contract(),
+            lease.address,
+            lease.terms,
+            share,
+            arrived,
+            lease.inFlight.isRecoveryInDoubt));
   }
 }

@@ -10,7 +10,7 @@ import org.keelrow.protocol.party.seam.ChannelFacts;
 
 /**
  * The leases that still have a proxy in a channel which closed stale, and how much of the totals
- * has come back from those. The leases' records do not say so until the proxies end.
+ * may have come back from those. The leases' records do not say so until the proxies end.
  */
 final class StaleProxies {
   private record Back(LeaseView.Stage stage, long principal, long reserve, long inDoubt) {}
@@ -44,13 +44,13 @@ final class StaleProxies {
       }
       stale = true;
       Verdict verdict = Grounds.likelyVerdict(lease, c.params);
-      if (WriteOffs.hasComeBack(channel, lease, hop)) {
+      if (WriteOffs.mayHaveComeBack(channel, lease, hop)) {
         principal +=
             (verdict == null ? lease.terms.stakes() : proxy.principal(lease.terms, hop, verdict))
                 .of(lease.sideOn(hop));
-        locked += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
-      } else if (WriteOffs.mayLack(channel, lease, hop)) {
-        doubted += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+        long own = ProxyMoney.lockedIn(proxy, lease, hop, verdict);
+        locked += own;
+        doubted += WriteOffs.isInDoubt(channel, lease, hop) ? own : 0;
       }
     }
     if (stale) {

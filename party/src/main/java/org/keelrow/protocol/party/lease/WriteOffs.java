@@ -36,6 +36,7 @@ final class WriteOffs {
       if (over || !inDoubt) {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
+        lease.inFlight.isRecoveryInDoubt = inDoubt;
         long stake = placed.proxy().isStub() ? 0 : lease.terms.stakes().of(side);
         ProxyMoney.writeOff(
             c, lease, hop, stake, side.pick(moved, -moved), inDoubt ? Event.IN_DOUBT : Event.STALE);
@@ -69,15 +70,20 @@ final class WriteOffs {
   }
 
   /**
-   * Whether the account has had, or its channel owes, what a proxy that is not ended yet will come
-   * to. If it may have stood, the channel's being empty shows that it holds nothing more.
+   * Whether the account may have had, or its channel owes, what a proxy that is not ended yet will
+   * come to. It is then not counted as locked.
    */
-  static boolean hasComeBack(ChannelFacts channel, LeaseState lease, int hop) {
-    Status.Lease status = lease.status();
-    return channel.closedStale()
-        && ((status != null && status.hasPaid(hop))
-            || (mayLack(channel, lease, hop)
-                && (channel.isEmpty() || !mayHaveStood(channel, lease, hop))));
+  static boolean mayHaveComeBack(ChannelFacts channel, LeaseState lease, int hop) {
+    return channel.closedStale() && (isPaid(lease, hop) || mayLack(channel, lease, hop));
+  }
+
+  /** Whether it may also be locked still. An empty channel holds nothing more. */
+  static boolean isInDoubt(ChannelFacts channel, LeaseState lease, int hop) {
+    return !isPaid(lease, hop) && !channel.isEmpty() && mayHaveStood(channel, lease, hop);
+  }
+
+  private static boolean isPaid(LeaseState lease, int hop) {
+    return lease.status() instanceof Status.Lease status && status.hasPaid(hop);
   }
 
   /** Notes a version in which a neighbour could show the proxy, before any counted. */

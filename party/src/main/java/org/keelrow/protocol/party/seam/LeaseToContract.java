@@ -36,7 +36,9 @@ public sealed interface LeaseToContract {
    * The lease has paid this end, and so has ended for the contract.
    *
    * @param arrived less than the share only if a stale version of the channel stood
+   * @param inDoubt whether that version may also have brought nothing
    */
-  record Paid(Hash contract, Hash lease, LeaseTerms terms, long share, long arrived)
+  record Paid(
+      Hash contract, Hash lease, LeaseTerms terms, long share, long arrived, boolean inDoubt)
       implements LeaseToContract {}
 }
