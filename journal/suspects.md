@@ -218,7 +218,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | library lead 5 | A failed write of the seats is not repeated. | shown and fixed | It was shown in one class ([unsaved-seats](bugs/unsaved-seats.md)). |
 | library lead 6 | A passing read error is reported as lost history. | shown and fixed | [a-passing-read-error](bugs/a-passing-read-error.md) |
 | library lead 7 | A slow newcomer fails an admission of two. | not tried | By reading, the fix of [chain-4](bugs/chain-4.md) covers it. |
-| library lead 8 | `recover` reads an old position from a running node. | shown and open | It was seen in one class of 0.7.0, and no fix is reported. |
+| library lead 8 | `recover` reads an old position from a running node. | shown and fixed | [It reads as a secondary](bugs/a-code-for-one-epoch.md#reading-the-disk-of-a-node-that-runs). |
 | library lead 9 | Any error rebuilds the index of finished records. | not tried | |
 | library lead 10 | An export is reported before its folder is synced. | not tried | It was fixed by reading, and has no test ([library-leads](bugs/library-leads.md)). |
 | sleep lead 1 | An old mandate is used against an end that lacks its history. | not tried | |

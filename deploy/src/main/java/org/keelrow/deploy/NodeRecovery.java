@@ -3,6 +3,8 @@ package org.keelrow.deploy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.quorum.Membership;
@@ -21,13 +23,18 @@ import org.keelrow.node.NodeData;
 public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   /** What each disk holds. It changes nothing, and the node may be running. */
   public Recovery survey() {
+    return survey(NodeData::watermarkFromOutside);
+  }
+
+  private Recovery survey(Function<NodeData, byte @Nullable []> watermark) {
     ProcessConfig config = node.config();
     NodeData data = new NodeData(config.data());
     LastSave note = LastSave.decode(node.logId(), data.lastSave());
     byte[] believed = (config.standby() == null ? note : note.besideAnotherCopy()).encode();
     var named = Membership.union(config.keepers(), data.formerKeepers());
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
-      Recovery found = Recovery.survey(transport, node.logId(), named, believed, data.watermark());
+      Recovery found =
+          Recovery.survey(transport, node.logId(), named, believed, watermark.apply(data));
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }
@@ -37,7 +44,10 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
 
   /** A new survey, which is refused if consent to the one that was shown does not cover it. */
   public Recovery surveyAgain(Recovery shown) {
-    Recovery now = survey();
+    return covered(survey(), shown);
+  }
+
+  private static Recovery covered(Recovery now, Recovery shown) {
     if (!now.risksNoMoreThan(shown)) {
       throw new DeployException(
           "The disks have changed meanwhile. Nothing was given up, so run this again.");
@@ -52,7 +62,8 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public void accept(Recovery shown) {
     ProcessConfig config = node.config();
     try (var _ = DataFolder.claim(config.data())) {
-      new NodeData(config.data()).replaceLastSave(surveyAgain(shown).decision());
+      new NodeData(config.data())
+          .replaceLastSave(covered(survey(NodeData::watermark), shown).decision());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock " + config.data(), e);
     }

@@ -57,9 +57,14 @@ public record NodeData(Path folder) {
     }
   }
 
-  /** Where its records stand in the log, or null if it has none. */
+  /** Where its records stand in the log, or null if it has none. The node must be down. */
   public byte @Nullable [] watermark() {
     return RocksCache.watermarkIn(records());
+  }
+
+  /** The same, for another process, whether or not the node runs. */
+  public byte @Nullable [] watermarkFromOutside() {
+    return DataFolder.isInUse(folder) ? RocksCache.watermarkInUse(records()) : watermark();
   }
 
   /** Whether its last run ended because a newer copy had started. Only its status goes by this. */

@@ -7,8 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -90,7 +88,7 @@ class RecoverTest extends OnOneNodeTestBase {
 
     var _ = Background.detach(folder.resolve("run.log"), "run", folder.toString());
     awaitStatus(4, "recover to be run again");
-    recoverAcross(2); // This node goes on trying to start, each time in a new epoch.
+    recover();
     awaitWholeWith(confirmed);
   }
 
@@ -178,38 +176,13 @@ class RecoverTest extends OnOneNodeTestBase {
 
   /** It must first refuse to give anything up unasked, and a consent to something else. */
   private void recover() throws IOException {
-    recoverAcross(0);
-  }
-
-  /** A code holds only for the epoch that it showed, so a later one needs the newer code. */
-  private void recoverAcross(int laterEpochs) throws IOException {
     Path note = node().data().resolve("last-save");
     byte[] before = Files.readAllBytes(note);
     Outcome shown = keelrow("recover alice");
     keelrow("recover alice " + codeIn(shown) + "9").failed(1);
     assertThat(note).hasBinaryContent(before);
 
-    Outcome tried = keelrow("recover alice " + codeIn(shown));
-    for (int left = laterEpochs; left > 0 && tried.exit() != 0; left--) {
-      assertThat(tried.failed(1)).contains("That code is not for the loss");
-      assertThat(epochIn(tried)).as(tried.out()).isGreaterThan(epochIn(shown));
-      assertThat(riskIn(tried)).isEqualTo(riskIn(shown));
-      assertThat(note).hasBinaryContent(before);
-      shown = tried;
-      tried = keelrow("recover alice " + codeIn(shown));
-    }
-    tried.done();
-  }
-
-  private static long epochIn(Outcome survey) {
-    var epoch = Pattern.compile("can go on from .* of epoch (\\w+)").matcher(survey.out());
-    assertThat(epoch.find()).as(survey.out()).isTrue();
-    return Long.parseLong(epoch.group(1), 16);
-  }
-
-  private static List<String> riskIn(Outcome survey) {
-    var risk = Pattern.compile("(has saved|may have saved|loses no save|Bring these keepers).*");
-    return risk.matcher(survey.out()).results().map(MatchResult::group).toList();
+    keelrow("recover alice " + codeIn(shown)).done();
   }
 
   private Path copyOfTheDisk() throws Exception {

@@ -83,6 +83,20 @@ class NodeStartTest {
   }
 
   @Test
+  void aStartThatCouldNotSaveLeavesItsNoteAndItsKeepersAsTheyWere() throws Exception {
+    keepers.stopAll();
+    byte[] allAreLost = keepers.survey(disk).decision();
+    disk.noteLastSave(allAreLost);
+    keepers.wipeAll();
+    Recovery shown = keepers.survey(disk);
+
+    Keepers.assertWaits(keepers.startInBackground(disk), 5);
+
+    assertThat(disk.lastSave()).isEqualTo(allAreLost);
+    assertThat(keepers.survey(disk).reachable()).isEqualTo(shown.reachable());
+  }
+
+  @Test
   void aDiskThatALaterLogDoesNotContinueIsSetAside() throws Exception {
     List<Path> old = keepers.stopAndBackUp();
     keepers.startAll();

@@ -147,7 +147,25 @@ public final class Adoption {
       return Verdict.AWAIT_QUORUM; // They catch up with each other.
     }
     boolean isFinal = disk.isFinal() && (disk.sawLoss() || !countsOnFilesAside());
-    return intact || isFinal ? Verdict.REINSTATE : Verdict.REFUSE;
+    if (!intact && !isFinal) {
+      return Verdict.REFUSE;
+    }
+    return couldSave() ? Verdict.REINSTATE : Verdict.AWAIT_QUORUM;
+  }
+
+  /**
+   * Whether a quorum could become current, given that a start vouches for no keeper that is lost.
+   * An attempt that cannot be saved would only move the log from under an operator's survey.
+   */
+  private boolean couldSave() {
+    Membership members = firstMembers();
+    Predicate<Fingerprint> filled =
+        followers.that(
+            each ->
+                each.hasPromised()
+                    && (each.hasFiles() || !disk.lost().contains(each.endpoint.fingerprint())));
+    return members.isQuorum(filled)
+        || (members.isHalf(filled) && members.isAll(followers.that(Follower::hasPromised)));
   }
 
   /** Blank keepers copy nothing that is under a replaced key, so they may need the node. */

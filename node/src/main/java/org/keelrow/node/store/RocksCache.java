@@ -30,6 +30,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -52,7 +53,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   // A record's key starts with an account, which is never negative, so these sort after them all.
   private static final byte[] END_OF_RECORDS = {(byte) 0x80};
-  private static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
+  static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
   private static final byte[] EPOCH_KEY = {(byte) 0x80, 'e'};
   private static final byte[] FORMAT_KEY = {(byte) 0x80, 'f'};
   private static final byte[] FORMAT = {1};
@@ -115,13 +116,39 @@ public final class RocksCache implements Cache, AutoCloseable {
     this.scrubber = scrub(opened);
   }
 
-  /** The watermark in a folder, or null if it has none. The node may be running. */
+  /** The watermark that a start would find in a folder which no node has open, or null. */
   public static byte @Nullable [] watermarkIn(Path folder) {
+    try (Options options = stoppingAtAGap()) {
+      return watermarkIn(folder, () -> RocksDB.openReadOnly(options, folder.toString()));
+    }
+  }
+
+  /** The same while a node may be writing there, when a read-only open is undefined. */
+  public static byte @Nullable [] watermarkInUse(Path folder) {
+    try (var silent = new SilentLogger();
+        Options options = new Options().setMaxOpenFiles(-1).setLogger(silent)) {
+      // The second path is only for a log file, which the logger replaces.
+      return watermarkIn(
+          folder, () -> caughtUp(RocksDB.openAsSecondary(options, folder.toString(), "")));
+    }
+  }
+
+  /** The open misses what the node has meanwhile moved from a log file to a table. */
+  private static RocksDB caughtUp(RocksDB secondary) throws RocksDBException {
+    try {
+      secondary.tryCatchUpWithPrimary();
+      return secondary;
+    } catch (RocksDBException e) {
+      secondary.close();
+      throw e;
+    }
+  }
+
+  private static byte @Nullable [] watermarkIn(Path folder, Opening opening) {
     if (!Files.exists(folder.resolve("CURRENT"))) {
       return null;
     }
-    try (Options plain = new Options();
-        RocksDB db = RocksDB.openReadOnly(plain, folder.toString())) {
+    try (RocksDB db = opening.open()) {
       return db.get(WATERMARK_KEY);
     } catch (RocksDBException e) {
       throw new UncheckedIOException(
@@ -440,6 +467,19 @@ public final class RocksCache implements Cache, AutoCloseable {
       }
     }
     return END_OF_RECORDS;
+  }
+
+  private interface Opening {
+    RocksDB open() throws RocksDBException;
+  }
+
+  private static final class SilentLogger extends org.rocksdb.Logger {
+    SilentLogger() {
+      super(InfoLogLevel.HEADER_LEVEL);
+    }
+
+    @Override
+    protected void log(InfoLogLevel level, String line) {}
   }
 
   private interface Call {

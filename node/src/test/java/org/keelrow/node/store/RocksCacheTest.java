@@ -94,6 +94,7 @@ class RocksCacheTest {
       db.pauseBackgroundWork();
       db.flush(switchLog);
       db.put(LATER, LATER);
+      db.put(RocksCache.WATERMARK_KEY, LATER);
       for (Path file : files()) {
         Files.copy(file, afterPowerCut.resolve(file.getFileName()));
       }
@@ -103,10 +104,25 @@ class RocksCacheTest {
       }
     }
 
+    assertThat(RocksCache.watermarkIn(afterPowerCut)).isNull();
     try (RocksCache cache = new RocksCache(afterPowerCut)) {
       assertThat(cache.get(KEPT)).isEqualTo(KEPT);
       assertThat(cache.get(LOST)).isNull();
       assertThat(cache.get(LATER)).isNull();
+    }
+  }
+
+  @Test
+  void theWatermarkOfACacheInUseCanBeReadWithoutChangingItsFiles() throws IOException {
+    try (RocksCache cache = new RocksCache(running)) {
+      cache.apply(List.of(), KEPT);
+      List<Path> before = files();
+
+      assertThat(RocksCache.watermarkInUse(running)).isEqualTo(KEPT);
+
+      assertThat(files()).containsExactlyInAnyOrderElementsOf(before);
+      cache.apply(List.of(), LATER);
+      assertThat(RocksCache.watermarkInUse(running)).isEqualTo(LATER);
     }
   }
 
