@@ -11,6 +11,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-3](herald-3.md): A hub used up a sleeper's notice, and a settled lease earned for 16 more days.
 - [herald-4](herald-4.md): A hub undid a sleeper's lower rate by claiming its pot with no version.
 - [herald-8](herald-8.md): A stream of extensions undid a lower rate, though the first end ran.
+- [a-strangers-noise](a-strangers-noise.md): A stranger could push a node's lines out of its log.
+- [tiny-pieces](tiny-pieces.md): A body that came a byte at a time cost a hundred times what it was charged.
 - [libs-1](libs-1.md): One API connection with no token ran a node out of memory.
 - [libs-3](libs-3.md): A certificate that could not be served shut the API.
 - [libs-4](libs-4.md): The Java client cut its own stream after a fall-back to HTTP/1.1.

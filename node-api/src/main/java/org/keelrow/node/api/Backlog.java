@@ -36,6 +36,7 @@ final class Backlog extends ChannelDuplexHandler {
 
   // Used on the connection's thread only.
   private final Deque<Lot> lots = new ArrayDeque<>();
+  private final Pieces pieces = new Pieces(this::addFromAnyThread);
   private long bytes;
   private int streams;
   private int unrouted;
@@ -82,11 +83,20 @@ final class Backlog extends ChannelDuplexHandler {
       pipeline.addBefore(pipeline.lastContext().name(), null, new Unrouted());
     }
     context.fireChannelRead(message);
+    pieces.attachTo(pipeline);
     Http2ConnectionHandler http2 = pipeline.get(Http2ConnectionHandler.class);
     if (http2 != null) {
       int opened = http2.connection().numActiveStreams() - streams;
       streams += opened;
       add((long) opened * STREAM_BYTES);
+    }
+  }
+
+  private void addFromAnyThread(int more) {
+    if (channel.eventLoop().inEventLoop()) {
+      add(more);
+    } else if (channel.isOpen()) {
+      channel.eventLoop().execute(() -> add(more));
     }
   }
 

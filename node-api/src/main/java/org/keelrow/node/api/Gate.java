@@ -207,8 +207,8 @@ final class Gate implements DecoratingHttpServiceFunction {
                 // A large file on a slow link may take as long as it keeps coming.
                 context.setRequestTimeoutMillis(TimeoutMode.SET_FROM_NOW, limitMs);
               }
-              body.addAndGet(data.length());
-              call.hold(data.length());
+              body.addAndGet(data.length() + Pieces.BYTES);
+              call.hold(data.length() + Pieces.BYTES);
             });
     // Armeria would gather a single call's body first and peek afterwards, unless this hides it.
     Publisher<HttpObject> asItComes = reader -> counted.subscribe(reader, context.eventLoop());
