@@ -1,5 +1,8 @@
 package org.keelrow.api;
 
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.keelrow.api.v1.Result;
 import io.grpc.Status;
 import java.util.Objects;
 import org.keelrow.api.v1.ErrorCode;
@@ -8,6 +11,9 @@ import org.keelrow.api.v1.ErrorCode;
 public final class Errors {
   /** Ends the detail of a call that the node gave up after it had begun a change. */
   public static final String UNDECIDED = "; it may have taken effect";
+
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int MOST_DOUBLINGS = 2;
 
   private Errors() {}
 
@@ -48,6 +54,18 @@ public final class Errors {
     return message == null
         ? String.valueOf(Objects.requireNonNullElse(status.getCause(), status.getCode()))
         : message.replaceFirst("^" + codeOf(failure) + ": ", "");
+  }
+
+  /**
+   * How long to wait before repeating a pending request. After a refusal that is the node's own
+   * time, doubled for up to two earlier refusals in a row, and spread so that clients fall out of
+   * step.
+   */
+  public static Duration pauseAfter(Result pending, int earlierRefusals) {
+    long least = (long) pending.getRetryAfterMs() << Math.min(earlierRefusals, MOST_DOUBLINGS);
+    return least <= 0
+        ? PAUSE
+        : Duration.ofMillis(least + ThreadLocalRandom.current().nextLong(least / 2 + 1));
   }
 
   /** Whether the same request may succeed later. */

@@ -26,7 +26,6 @@ import org.keelrow.api.v1.Result;
 /** One node's API under one token. Any thread may use it, and it reconnects by itself. */
 public final class KeelrowClient {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(90);
-  private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration PING_GAP = Duration.ofSeconds(15);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
   private static final int LONGEST_WAIT_MS = 30_000;
@@ -118,6 +117,7 @@ public final class KeelrowClient {
     Request.Builder attempt = first.toBuilder();
     long started = System.nanoTime();
     long giveUp = started + patience.toNanos();
+    int refusals = 0;
     for (boolean repeat = false; ; repeat = true) {
       if (first.hasAgeMs()) {
         attempt.setAgeMs(
@@ -126,12 +126,14 @@ public final class KeelrowClient {
       long leftMs = TimeUnit.NANOSECONDS.toMillis(giveUp - System.nanoTime());
       Result result =
           attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build(), repeat);
+      Duration pause = Errors.pauseAfter(result, refusals);
+      refusals = result.getRetryAfterMs() > 0 ? refusals + 1 : 0;
       if (result.getOutcome() != Result.Outcome.PENDING
           || result.getCode() == ErrorCode.UNAUTHENTICATED
-          || giveUp - System.nanoTime() < PAUSE.toNanos()) {
+          || giveUp - System.nanoTime() < pause.toNanos()) {
         return result;
       }
-      Uninterruptibles.sleepUninterruptibly(PAUSE);
+      Uninterruptibles.sleepUninterruptibly(pause);
     }
   }
 

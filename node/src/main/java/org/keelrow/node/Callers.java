@@ -65,6 +65,9 @@ final class Callers {
   void answer(int account, Effects.Answered answered) {
     byAccount.addTo(account, -1);
     admitted.decrementAndGet();
+    if (answered.reply() instanceof Reply.Failed failed && failed.retryAfterMs() > 0) {
+      tally.commandsOverloaded.increment();
+    }
     byTicket.remove(answered.ticket()).accept(answered.reply());
   }
 

@@ -149,6 +149,10 @@ final class Crew {
     }
   }
 
+  int threads() {
+    return hands.size();
+  }
+
   void start() {
     hands.forEach(hand -> hand.thread.start());
   }

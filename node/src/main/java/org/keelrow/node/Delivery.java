@@ -1,15 +1,18 @@
 package org.keelrow.node;
 
+import org.keelrow.protocol.engine.MailClass;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.ViewClock;
 
 /**
- * Some mail for one shard. The arithmetic of its signatures is done once, by its party or by a
+ * Some mail of one class, from one node, for one shard. The arithmetic of its signatures is done once, by its party or by a
  * spare thread that comes to it first, so one busy party can use several cores.
  */
 final class Delivery {
+  private final Object sender;
+  private final MailClass kind;
   private final List<Mail> mail;
   private final long bytes;
   private final Consumer<Mail> precheck;
@@ -17,10 +20,28 @@ final class Delivery {
   private final AtomicBoolean begun = new AtomicBoolean();
   private volatile boolean checked;
 
-  Delivery(List<Mail> mail, long bytes, Consumer<Mail> precheck) {
+  Delivery(Object sender, List<Mail> mail, long bytes, Consumer<Mail> precheck) {
+    this.sender = sender;
+    this.kind = MailClass.of(mail.getFirst().message());
     this.mail = mail;
     this.bytes = bytes;
     this.precheck = precheck;
+  }
+
+  Object sender() {
+    return sender;
+  }
+
+  MailClass kind() {
+    return kind;
+  }
+
+  int weight() {
+    int weight = 0;
+    for (Mail one : mail) {
+      weight += Math.max(1, one.message().weight());
+    }
+    return weight;
   }
 
   List<Mail> mail() {

@@ -2,6 +2,8 @@ package org.keelrow.node;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.EnumMap;
+import org.keelrow.protocol.engine.MailClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,14 +118,32 @@ final class Inbound implements FrameHandler {
   }
 
   private void deliver(Connection from, Shard shard, List<Mail> mail, long bytesEach) {
-    boolean room = true;
+    Map<MailClass, List<Mail>> byClass = new EnumMap<>(MailClass.class);
+    for (Mail one : mail) {
+      byClass.computeIfAbsent(MailClass.of(one.message()), _ -> new ArrayList<>()).add(one);
+    }
+    byClass.forEach((kind, some) -> deliver(from, shard, kind, some, bytesEach));
+  }
+
+  /**
+   * A sender is paused only for its own mail about channels and leases. Other mail beyond its share
+   * is dropped, so that what comes behind it can be read. Parties repeat it.
+   */
+  private void deliver(
+      Connection from, Shard shard, MailClass kind, List<Mail> mail, long bytesEach) {
+    Object sender = from.peer();
+    Mailbox mailbox = shard.mailbox();
+    if (kind != MailClass.FUNDING && mailbox.isOverItsShare(sender, kind)) {
+      tally.onShed(kind, mail.size());
+      return;
+    }
     for (int start = 0; start < mail.size(); start += MAIL_A_DELIVERY) {
       List<Mail> some = mail.subList(start, Math.min(mail.size(), start + MAIL_A_DELIVERY));
-      room = shard.deliver(new Delivery(some, bytesEach * some.size(), this::precheck));
+      shard.deliver(new Delivery(sender, some, bytesEach * some.size(), this::precheck));
     }
-    if (!room) {
+    if (kind == MailClass.FUNDING && mailbox.isOverItsShare(sender, kind)) {
       from.pauseReading();
-      shard.whenRoom(from::resumeReading);
+      mailbox.whenRoom(sender, kind, from::resumeReading);
     }
   }
 

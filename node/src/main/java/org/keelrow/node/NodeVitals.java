@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.protocol.engine.MailClass;
 import java.time.Duration;
 import org.keelrow.net.RelayServer;
 import org.keelrow.net.Scrape;

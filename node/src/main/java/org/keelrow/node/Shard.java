@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import org.keelrow.protocol.engine.CommandQueues;
+import org.keelrow.protocol.engine.MailClass;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -67,7 +69,7 @@ final class Shard {
     this.tally = tally;
     this.callers = new Callers(tally);
     this.engine = new Engine(params, credits, new NodePorts());
-    this.mailbox = new Mailbox(engine::unread, crew::hasSpareThread);
+    this.mailbox = new Mailbox(engine::unread, crew.threads(), crew::hasSpareThread, next -> crew.addChore(() -> checkAhead(next), next::isBegun));
     this.log = new ShardLog(outlets.saver::append, this::onSavedEarly);
     this.crew = crew;
     this.seat = crew.seat(this::turn, this::isLight);
@@ -95,20 +97,21 @@ final class Shard {
     }
   }
 
-  /** Returns false if the sender should now wait for {@link #whenRoom}. */
-  boolean deliver(Delivery delivery) {
-    boolean room = mailbox.add(delivery);
+  void deliver(Delivery delivery) {
+    mailbox.add(delivery);
     seat.ready();
-    crew.addChore(() -> checkAhead(delivery), delivery::isBegun);
-    return room;
+  }
+
+  Mailbox mailbox() {
+    return mailbox;
   }
 
   long mailBytes() {
     return mailbox.bytes();
   }
 
-  void whenRoom(Runnable resume) {
-    mailbox.whenRoom(resume);
+  CommandQueues commandQueues() {
+    return engine.commandQueues();
   }
 
   /** Loads the new parties, for whom this must be a snapshot, and gives all of them the block. */
@@ -238,6 +241,9 @@ final class Shard {
         engine.onMessage(mail.from(), mail.to(), mail.message(), delivery.arrivedNanos());
       }
     }
+    if (!mailbox.isEmpty()) {
+      crew.onInput(); // More mail has come up for checking.
+    }
     return mailbox.hasMore();
   }
 
@@ -255,6 +261,11 @@ final class Shard {
     @Override
     public boolean isCongested() {
       return outlets.saver.isCongested();
+    }
+
+    @Override
+    public long mailAgeNanos(MailClass kind) {
+      return mailbox.isEmpty() ? 0 : mailbox.ageNanos(kind, nanos());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.keelrow.protocol.engine.MailClass;
 import java.util.concurrent.atomic.LongAdder;
 import org.keelrow.protocol.crypto.Ed25519;
 
@@ -16,6 +18,18 @@ final class Tally {
   final LongAdder submissionsRefused = new LongAdder();
   final LongAdder renewals = new LongAdder();
   final SaveTimes saves = new SaveTimes(System::nanoTime);
+
+  private final AtomicLongArray shed = new AtomicLongArray(MailClass.values().length);
+
+  /** Messages were dropped because their sender was over its share. */
+  void onShed(MailClass kind, int messages) {
+    shed.addAndGet(kind.ordinal(), messages);
+    messagesDropped.add(messages);
+  }
+
+  long shed(MailClass kind) {
+    return shed.get(kind.ordinal());
+  }
 
   Host.Counters read(long commandsWaiting) {
     return new Host.Counters(

@@ -58,7 +58,7 @@ final class ReplyAudit {
             .filter(
                 request ->
                     request.command instanceof Command.ToIssuer(Item.Endorse _, _)
-                        && request.outcome instanceof Reply.Failed(Refusal code, _)
+                        && request.outcome instanceof Reply.Failed(Refusal code, _, _)
                         && (code == Refusal.WRONG_STATE
                             || code == Refusal.NOT_FOUND
                             || code == Refusal.TOO_OLD))

@@ -26,6 +26,7 @@ final class CommitBarrier {
   private record Batch<V>(long ticket, V content, long writtenNanos, long heldBytes) {}
 
   private final Ports ports;
+  private final Admission admission;
   private final BiConsumer<Hosted, Effects> whenSaved;
   private final Queue<Batch<List<Held>>> batches = new ArrayDeque<>();
 
@@ -48,8 +49,9 @@ final class CommitBarrier {
   /**
    * @param whenSaved hears of each flush with writes, once they are saved and its effects have left
    */
-  CommitBarrier(Ports ports, BiConsumer<Hosted, Effects> whenSaved) {
+  CommitBarrier(Ports ports, Admission admission, BiConsumer<Hosted, Effects> whenSaved) {
     this.ports = ports;
+    this.admission = admission;
     this.whenSaved = whenSaved;
     this.heldMail = ports.parcel();
   }
@@ -112,6 +114,10 @@ final class CommitBarrier {
     return any;
   }
 
+  boolean hasUnsaved() {
+    return !batches.isEmpty();
+  }
+
   boolean hasUnsavedFrom(long nanos) {
     return !batches.isEmpty() && nanos - batches.element().writtenNanos > 0;
   }
@@ -142,7 +148,7 @@ final class CommitBarrier {
 
   private void reply(Hosted hosted, List<Effects.Answered> replies) {
     for (Effects.Answered answered : replies) {
-      hosted.bulk.onReply(answered.ticket());
+      admission.onReply(answered.ticket(), answered.reply());
       ports.reply(hosted.account, answered);
     }
   }

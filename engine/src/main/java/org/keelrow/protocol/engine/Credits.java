@@ -48,8 +48,15 @@ public final class Credits {
     /** From a task, as is {@link #wake}. */
     void send(int to, CreditMessage message);
 
-    /** Has the party look at a record again, or the engine at a bulk command's ticket. */
+    /** Has the party look at a record again, or the engine at a command's ticket. */
     void wake(Object subject);
+  }
+
+  /** What a round is for. Each has lines of its own. */
+  private enum Work {
+    RECORD,
+    SINGLE_COMMAND,
+    BULK_COMMAND
   }
 
   /** A round that waits or is under way. */
@@ -57,7 +64,7 @@ public final class Credits {
     private final Account account;
     private final Object subject;
     private final List<Integer> path;
-    private final boolean bulk;
+    private final Work work;
     private final long latest;
     private final long order;
 
@@ -71,13 +78,13 @@ public final class Credits {
         Account account,
         Object subject,
         List<Integer> path,
-        boolean bulk,
+        Work work,
         long latest,
         long order) {
       this.account = account;
       this.subject = subject;
       this.path = path;
-      this.bulk = bulk;
+      this.work = work;
       this.latest = latest;
       this.order = order;
     }
@@ -99,10 +106,11 @@ public final class Credits {
   /** For each account, the node from which its mail last came. */
   private final Map<Integer, Hash> heardFrom = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Owner> own = new ConcurrentHashMap<>();
+
   // Guarded by this.
   private final Map<CreditLine.Key, CreditLine> lines = new LinkedHashMap<>();
   private final SequencedSet<Round> underWay = new LinkedHashSet<>();
-  private final Map<Integer, Owner> own = new HashMap<>();
   private long height;
   private long rounds;
 
@@ -127,12 +135,22 @@ public final class Credits {
 
     @Override
     public boolean mayBegin(Subject subject, List<Integer> path, long latest) {
-      return Credits.this.mayBegin(this, subject, path, false, latest);
+      return Credits.this.mayBegin(this, subject, path, Work.RECORD, latest);
     }
 
     /** The same for a bulk command. */
     boolean mayBegin(long ticket, List<Integer> path, long latest) {
-      return Credits.this.mayBegin(this, ticket, path, true, latest);
+      return Credits.this.mayBegin(this, ticket, path, Work.BULK_COMMAND, latest);
+    }
+
+    /** The same for a single command. Its own engine sees to this node's room. */
+    boolean mayBeginSingle(long ticket, int peer, long latest) {
+      return Credits.this.mayBegin(this, ticket, List.of(peer), Work.SINGLE_COMMAND, latest);
+    }
+
+    /** It is equal for ends that share their credit. */
+    Object nodeOf(int end) {
+      return keyOf(Role.COUNTERPARTY, false, end).peer();
     }
 
     @Override
@@ -240,14 +258,14 @@ public final class Credits {
   }
 
   private synchronized boolean mayBegin(
-      Account account, Object subject, List<Integer> path, boolean bulk, long latest) {
+      Account account, Object subject, List<Integer> path, Work work, long latest) {
     Round round = account.bySubject.get(subject);
     if (round != null && round.lines.isEmpty() && !round.path.equals(path)) {
       end(round);
       round = null;
     }
     if (round == null) {
-      round = new Round(account, subject, path, bulk, latest, rounds++);
+      round = new Round(account, subject, path, work, latest, rounds++);
       account.bySubject.put(subject, round);
       tryBegin(round);
     }
@@ -263,7 +281,7 @@ public final class Credits {
   }
 
   private synchronized boolean mayRepeat(Account account, Object subject, List<Integer> path) {
-    List<CreditLine> crossed = linesOf(account, path, false);
+    List<CreditLine> crossed = linesOf(account, path, Work.RECORD);
     crossed.removeLast();
     for (CreditLine line : crossed) {
       if (!line.allowsRepeat(height)) {
@@ -278,7 +296,7 @@ public final class Credits {
 
   /** Begins a round, or has it wait for the first peer that has no room. */
   private boolean tryBegin(Round round) {
-    List<CreditLine> crossed = linesOf(round.account, round.path, round.bulk);
+    List<CreditLine> crossed = linesOf(round.account, round.path, round.work);
     for (CreditLine line : crossed) {
       if (line.room() <= 0 && height < round.latest) {
         line.waiting.add(round);
@@ -334,20 +352,26 @@ public final class Credits {
   }
 
   /** This node's own line is the last, so a round waits with the peer that holds it up. */
-  private List<CreditLine> linesOf(Account account, List<Integer> path, boolean bulk) {
+  private List<CreditLine> linesOf(Account account, List<Integer> path, Work work) {
+    if (work == Work.SINGLE_COMMAND) {
+      return List.of(use(account, Role.COUNTERPARTY, false, path.getFirst()));
+    }
     List<CreditLine> crossed = new ArrayList<>(path.size());
     for (int i = 1; i <= path.size(); i++) {
       Role role =
           i == path.size() ? Role.FIRST_END : i == path.size() - 1 ? Role.OTHER_END : Role.HUB;
-      int peer = path.get(i % path.size());
-      CreditLine line =
-          lines.computeIfAbsent(keyOf(role, bulk, peer), key -> new CreditLine(key, account));
-      line.user = account;
-      line.peerAccount = peer;
-      line.usedAt = height;
-      crossed.add(line);
+      crossed.add(use(account, role, work == Work.BULK_COMMAND, path.get(i % path.size())));
     }
     return crossed;
+  }
+
+  private CreditLine use(Account account, Role role, boolean bulk, int peer) {
+    CreditLine line =
+        lines.computeIfAbsent(keyOf(role, bulk, peer), key -> new CreditLine(key, account));
+    line.user = account;
+    line.peerAccount = peer;
+    line.usedAt = height;
+    return line;
   }
 
   /**
@@ -355,7 +379,8 @@ public final class Credits {
    * list a node's identity, so an end has its own line until its mail has come from that node.
    */
   private CreditLine.Key keyOf(Role role, boolean bulk, int peer) {
-    Status.Listing listing = role == Role.OTHER_END ? directory.listing(peer) : null;
+    boolean isEnd = role == Role.OTHER_END || role == Role.COUNTERPARTY;
+    Status.Listing listing = isEnd ? directory.listing(peer) : null;
     Hash node = listing == null ? null : listing.profile().node();
     boolean shares = node != null && (own.containsKey(peer) || node.equals(heardFrom.get(peer)));
     Object id = shares ? requireNonNull(node) : role == Role.FIRST_END ? role : peer;

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.engine;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import org.keelrow.protocol.command.Reply;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
@@ -53,10 +56,13 @@ public final class Engine {
   private final Ports ports;
   private final long staleAfterNanos;
   private final long stalledAfterNanos;
+  private final long mailIsLateAfterNanos;
   private final long startedNanos;
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final RunQueue<Hosted> queue;
   private final CommitBarrier barrier;
+  private final Admission admission;
+  private final OwnRoom room = new OwnRoom();
   private final UnsavedWrites unsaved = new UnsavedWrites();
 
   /** What the node's credits want of this engine. They are moved by other engines too. */
@@ -67,7 +73,12 @@ public final class Engine {
   private long unread;
   private long renewals;
   private long mailIsNewFrom;
+
+  /** The age of the oldest mail not yet handed over that a party may be waiting for. */
+  private long answersAgeNanos;
+
   private volatile boolean canSave = true;
+  private volatile CommandQueues commandQueues = CommandQueues.EMPTY;
 
   /** Whether some party may have work that waits for a fresh view. */
   private boolean sawStale;
@@ -82,10 +93,12 @@ public final class Engine {
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.stalledAfterNanos =
         Duration.ofMillis(Math.max(SLOWEST_SAVE_MS, params.blockMs() / 4)).toNanos();
+    this.mailIsLateAfterNanos = Grants.longestWaitNanos(params, false) / 2;
     this.startedNanos = ports.nanos();
     this.currentAsOfNanos = startedNanos - staleAfterNanos;
     this.queue = new RunQueue<>(this::flush, ports::nanos, this::mustBacklogWait);
-    this.barrier = new CommitBarrier(ports, this::afterSave);
+    this.admission = new Admission(params, new Admitter());
+    this.barrier = new CommitBarrier(ports, admission, this::afterSave);
   }
 
   /** Starts a party from its saved records. The next block must be a snapshot for it. */
@@ -110,6 +123,10 @@ public final class Engine {
       long height, Map<Integer, List<Status>> byAccount, Map<Integer, List<Posting>> missed) {
     this.height = height;
     credits.onBlock(height);
+    if (!commandQueues.equals(CommandQueues.EMPTY)) {
+      admission.onTime(ports.nanos()); // No flush may have told it since.
+    }
+    commandQueues = admission.onBlock(height);
 
     for (Hosted hosted : parties.values()) {
       hosted.party.onBlock(
@@ -160,25 +177,48 @@ public final class Engine {
       case ContractMessage.Ping ping when ping.wantsReply() && !canSave -> {}
       default -> {
         hosted.grants.onMail(arrivedNanos);
+        room.onMail(MailClass.of(message));
         hosted.party.onMessage(from, message);
       }
     }
-    countMail(hosted);
+    countUnread(hosted);
     queue.offerInput(hosted);
   }
 
-  /** A command for a loaded party. The reply, with the same ticket, may be long in coming. */
+  /**
+   * A command for a loaded party. The reply, with the same ticket, may be long in coming. New work
+   * waits for {@link Admission}. What defends, finishes or manages goes straight to the party.
+   */
   public void onCommand(int account, long ticket, String requestId, Command command) {
     Hosted hosted = parties.get(account);
-    hosted.party.onCommand(ticket, requestId, command);
+    switch (command.asGiven()) {
+      case Command.Open open ->
+          admission.add(hosted.client, Flow.Kind.OPEN, open.peer(), ticket, requestId, command);
+      case Command.Update _, Command.Settle _, Command.Reroute _ ->
+          admit(hosted, Flow.Kind.CHANGE, ticket, requestId, command);
+      case Command.FirstTry _, Command.FirstMeaning _, Command.Refuse _ ->
+          admission.add(hosted.client, Flow.Kind.LOCAL, account, ticket, requestId, command);
+      default -> hosted.party.onCommand(ticket, requestId, command);
+    }
+    countUnread(hosted);
     queue.offerInput(hosted);
   }
 
   /** The same for an update that gives way to other commands, which may overtake it. */
   public void onBulkUpdate(int account, long ticket, String requestId, Command.Update update) {
     Hosted hosted = parties.get(account);
-    hosted.bulk.add(ticket, requestId, update);
+    hosted.bulk.add(() -> admit(hosted, Flow.Kind.BULK, ticket, requestId, update));
     queueIfWork(hosted);
+  }
+
+  private void admit(
+      Hosted hosted, Flow.Kind kind, long ticket, String requestId, Command command) {
+    int peer = hosted.party.peerOf(((Command.OnContract) command.asGiven()).contract());
+    if (peer < 0) {
+      admission.add(hosted.client, Flow.Kind.LOCAL, hosted.account, ticket, requestId, command);
+    } else {
+      admission.add(hosted.client, kind, peer, ticket, requestId, command);
+    }
   }
 
   /**
@@ -203,10 +243,16 @@ public final class Engine {
   public Next turn(boolean atLeisure) {
     barrier.releaseSaved();
     runCreditTasks();
+    long finishingAge = ports.mailAgeNanos(MailClass.FINISHING);
+    answersAgeNanos = Math.max(finishingAge, ports.mailAgeNanos(MailClass.FUNDING));
+    room.setBehind(
+        Math.max(finishingAge, ports.mailAgeNanos(MailClass.NEW)) > mailIsLateAfterNanos
+            || (barrier.hasUnsaved() && ports.isCongested()));
+    admission.admit();
     queue.turn(atLeisure);
     runCreditTasks();
     barrier.endTurn();
-    if (queue.hasInput() || barrier.hasSaved()) {
+    if (queue.hasInput() || barrier.hasSaved() || admission.canAdmit()) {
       return Next.AT_ONCE;
     }
 
@@ -232,6 +278,11 @@ public final class Engine {
     return unread;
   }
 
+  /** As of the last block. Any thread may ask. */
+  public CommandQueues commandQueues() {
+    return commandQueues;
+  }
+
   /** How many statuses its parties have yet to take in. */
   public int statusesWaiting() {
     return parties.values().stream().mapToInt(hosted -> hosted.party.statusesWaiting()).sum();
@@ -251,15 +302,19 @@ public final class Engine {
     renewals -= party.renewals();
     long began = ports.nanos();
     int due = withBacklog ? hosted.backlogStride.steps() : 0;
-    hosted.bulk.seekCredit(due, height + params.window() / 3);
+    admission.onTime(began);
+    for (int i = 0; i < due && !hosted.bulk.isEmpty(); i++) {
+      hosted.bulk.remove().run();
+    }
     party.onKeepers(ports.areKeepersFar());
+    party.onMailWaiting(NANOSECONDS.toMillis(answersAgeNanos) / params.blockMs());
     Effects effects = party.flush(fresh, hosted.inputStride.steps(), due);
     unsaved.onFlush(effects.writes().size(), withBacklog);
     barrier.add(hosted, effects, canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
     (withBacklog ? hosted.backlogStride : hosted.inputStride)
         .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();
-    countMail(hosted);
+    countUnread(hosted);
     hosted.grants.answer(
         hosted.read, ports.nanos(), (to, grant) -> barrier.send(hosted.account, to, grant));
     if (fresh) {
@@ -284,20 +339,43 @@ public final class Engine {
   }
 
   private void queueIfWork(Hosted hosted) {
-    countMail(hosted);
+    countUnread(hosted);
     queue.offer(hosted);
   }
 
-  private void countMail(Hosted hosted) {
+  private void countUnread(Hosted hosted) {
     int more = hosted.party.mailWaiting() - hosted.unread;
     unread += more;
     hosted.unread += more;
     hosted.read += Math.max(0, -more);
+    room.onUnread(hosted.party.commandsWaiting() - hosted.unreadCommands);
+    hosted.unreadCommands = hosted.party.commandsWaiting();
   }
 
   private void runCreditTasks() {
     for (Runnable task; (task = fromCredits.poll()) != null; ) {
       task.run();
+    }
+  }
+
+  private final class Admitter implements Admission.Owner {
+    @Override
+    public boolean hasRoom() {
+      return room.hasRoom();
+    }
+
+    @Override
+    public void begin(int account, Flow.Order order) {
+      Hosted hosted = parties.get(account);
+      room.onBegun();
+      hosted.party.onCommand(order.ticket(), order.requestId(), order.command());
+      countUnread(hosted);
+      queue.offerInput(hosted);
+    }
+
+    @Override
+    public void refuse(int account, long ticket, Reply reply) {
+      ports.reply(account, new Effects.Answered(ticket, reply));
     }
   }
 
@@ -325,7 +403,7 @@ public final class Engine {
       if (subject instanceof Credit.Subject record) {
         hosted.party.onCredit(record);
       } else {
-        hosted.bulk.onCredit((Long) subject);
+        admission.onCredit((Long) subject);
       }
       queueIfWork(hosted);
     }

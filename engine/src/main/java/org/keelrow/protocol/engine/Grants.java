@@ -19,6 +19,9 @@ final class Grants {
   /** Rounds bring most of their work after the next ask, so doubling them overshoots. */
   private static final double MOST_GROWTH = 1.5;
 
+  /** A single command brings its work at once, and must not wait for a peer that is at ease. */
+  private static final double MOST_GROWTH_OF_COMMANDS = 4;
+
   private static final double MOST_SHRINKING = 0.5;
   private static final int ADDED = 4;
 
@@ -102,7 +105,9 @@ final class Grants {
   private int roundsFor(CreditMessage.Ask ask, long waitedNanos) {
     double waited = Math.max((double) waitedNanos, ask.bulk() ? usualForBulkNanos : usualNanos);
     double ease = longestWaitNanos(params, ask.bulk()) / Math.max(1, waited);
-    int rounds = (int) (ask.underWay() * Math.clamp(ease, MOST_SHRINKING, MOST_GROWTH));
+    double most =
+        ask.role() == CreditMessage.Role.COUNTERPARTY ? MOST_GROWTH_OF_COMMANDS : MOST_GROWTH;
+    int rounds = (int) (ask.underWay() * Math.clamp(ease, MOST_SHRINKING, most));
     int least = ease >= MOST_GROWTH ? CreditLine.UNASKED : CreditLine.FEWEST;
     return Math.clamp(rounds + ADDED, least, CreditMessage.MOST);
   }

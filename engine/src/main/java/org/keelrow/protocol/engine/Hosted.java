@@ -1,5 +1,7 @@
 package org.keelrow.protocol.engine;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
@@ -8,7 +10,11 @@ import org.keelrow.protocol.party.Setup;
 final class Hosted extends RunQueue.Member {
   final int account;
   final Party party;
-  final BulkUpdates bulk;
+  final Admission.Client client;
+
+  /** Each takes a bulk update to admission. That reads its contract, so they are backlog. */
+  final Queue<Runnable> bulk = new ArrayDeque<>(0);
+
   final Grants grants;
   final Stride inputStride = new Stride();
   final Stride backlogStride = new Stride();
@@ -19,6 +25,8 @@ final class Hosted extends RunQueue.Member {
   /** The weight of its unread mail, when the engine last looked. */
   int unread;
 
+  int unreadCommands;
+
   /** The weight of all that it has read. */
   long read;
 
@@ -27,7 +35,7 @@ final class Hosted extends RunQueue.Member {
   Hosted(Setup setup, Credits.Account credit, LongSupplier mailIsNewFrom, long nowNanos) {
     this.account = setup.account();
     this.party = new Party(setup.with(credit, mailIsNewFrom));
-    this.bulk = new BulkUpdates(account, party, credit);
+    this.client = new Admission.Client(account, credit);
     this.grants = new Grants(setup.network().params(), nowNanos);
   }
 
@@ -38,7 +46,7 @@ final class Hosted extends RunQueue.Member {
 
   @Override
   boolean hasBacklog() {
-    return party.hasBackgroundWork() || bulk.hasArrived();
+    return party.hasBackgroundWork() || !bulk.isEmpty();
   }
 
   @Override

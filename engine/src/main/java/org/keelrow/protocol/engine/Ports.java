@@ -22,6 +22,11 @@ public interface Ports {
     return false;
   }
 
+  /** For how long mail of this class has waited to be given to the engine, or 0. */
+  default long mailAgeNanos(MailClass kind) {
+    return 0;
+  }
+
   /** Whether even the quickest saves take so long that one fewer in a row is worth a write more. */
   default boolean areKeepersFar() {
     return false;

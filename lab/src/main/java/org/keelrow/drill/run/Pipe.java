@@ -183,7 +183,8 @@ final class Pipe {
     }
     if (!ticket.isEndedBy(result)) {
       ticket.inDoubt = true;
-      ticket.repeatAt = now + (FIRST_PAUSE << Math.min(ticket.repeats++, MOST_DOUBLINGS));
+      long pause = FIRST_PAUSE << Math.min(ticket.repeats++, MOST_DOUBLINGS);
+      ticket.repeatAt = now + pause + TimeUnit.MILLISECONDS.toNanos(result.getRetryAfterMs());
       pausing.add(ticket);
     } else {
       driver.finish(ticket, result, now);
@@ -192,6 +193,7 @@ final class Pipe {
 
   private void onBroken() {
     stream = null;
+    outstanding.values().forEach(ticket -> ticket.mayAct = true);
     outstanding.values().stream()
         .sorted(Comparator.comparingLong(ticket -> -ticket.call.request().getTag()))
         .forEach(waiting::addFirst);

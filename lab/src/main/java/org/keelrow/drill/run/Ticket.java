@@ -34,12 +34,12 @@ final class Ticket {
   }
 
   /**
-   * A mark that is refused as too much is not offered again, if the refusal shows that it never
-   * acted. Other requests also get that code while their contract is merely busy.
+   * Traffic that is refused as too much is not offered again, if the refusal shows that it never
+   * acted. All but marks also get that code, with no time to retry, while their contract is busy.
    */
   boolean isEndedBy(Result result) {
     return result.getCode() == ErrorCode.OVERLOADED
-        ? perishable && !inDoubt && call.request().getUpdate().getOperation().hasMark()
+        ? perishable && !inDoubt && (result.getRetryAfterMs() > 0 || call.request().getUpdate().getOperation().hasMark())
         : result.getOutcome() != Result.Outcome.PENDING && !Errors.isTransient(result.getCode());
   }
 

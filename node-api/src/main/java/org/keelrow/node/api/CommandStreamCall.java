@@ -4,7 +4,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -30,19 +29,13 @@ import org.keelrow.protocol.command.Reply;
  * waits that have elapsed.
  */
 final class CommandStreamCall implements StreamObserver<RequestBatch> {
-  /** With this many results unsent, the stream is not read until some have gone. */
-  private static final int MAX_OUTSTANDING = 100_000;
-
   /**
-   * Nor is it read while this many recent commands are under way. A backlog then waits with the
-   * client, and not in the parties, where it would fill the heap and be sent twice. Commands that
-   * wait for an absent party stop being recent, so they do not hold up the others. Bulk updates
-   * wait for credit, and do not count.
+   * With this many results outstanding, the stream is not read until some have gone. One more batch
+   * still fits what a party may have under way, so no burst is refused for its size.
    */
-  private static final int MAX_RECENT = 4096;
+  private static final int MAX_OUTSTANDING = 90_000;
 
   private static final long RESULT_BYTES = 200;
-  private static final int RECENT_TICKS = 10;
   private static final long TICK_MS = 100;
 
   private final Commands commands;
@@ -57,8 +50,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
 
   private final Set<Waiting> waiting = new HashSet<>();
   private final Queue<Result> unsent = new ArrayDeque<>();
-  private final int[] underWayByTick = new int[RECENT_TICKS];
-  private long ticks;
   private int lastSent;
   private long resultsHeld;
   private long nextExpiryNanos = System.nanoTime();
@@ -69,7 +60,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private final class Waiting implements Consumer<Reply> {
     final Commands.Accepted accepted;
     final long expiryNanos;
-    final long tick = ticks;
     Reply reply = Commands.waitElapsed();
 
     Waiting(Commands.Accepted accepted, long nowNanos) {
@@ -130,7 +120,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
         continue;
       }
       waiting.add(next);
-      count(next, 1);
       if (next.expiryNanos - nextExpiryNanos < 0) {
         nextExpiryNanos = next.expiryNanos;
       }
@@ -154,7 +143,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     drainDue.set(false);
     for (Waiting next = replied.poll(); next != null; next = replied.poll()) {
       if (waiting.remove(next)) {
-        count(next, -1);
         unsent.add(commands.result(next.accepted, next.reply));
       }
     }
@@ -168,7 +156,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       fail(revoked);
       return;
     }
-    underWayByTick[(int) (++ticks % RECENT_TICKS)] = 0;
     long now = System.nanoTime();
     if (now - nextExpiryNanos < 0) {
       readMore();
@@ -179,7 +166,6 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       Waiting next = all.next();
       if (now - next.expiryNanos >= 0) {
         all.remove();
-        count(next, -1);
         unsent.add(commands.result(next.accepted, Commands.waitElapsed()));
       } else if (next.expiryNanos - nextExpiryNanos < 0) {
         nextExpiryNanos = next.expiryNanos;
@@ -214,19 +200,12 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     }
   }
 
-  private void count(Waiting command, int change) {
-    if (ticks - command.tick < RECENT_TICKS && !command.accepted.isBulk()) {
-      underWayByTick[(int) (command.tick % RECENT_TICKS)] += change;
-    }
-  }
-
   private void readMore() {
     if (!ended
         && !reading
         && waiting.size() + unsent.size() < MAX_OUTSTANDING
         && unsent.size() < CommandStream.MAX_BATCH
-        && !call.share().commands.isHalfUsed()
-        && Arrays.stream(underWayByTick).sum() < MAX_RECENT) {
+        && !call.share().commands.isHalfUsed()) {
       reading = true;
       results.request(1);
     }

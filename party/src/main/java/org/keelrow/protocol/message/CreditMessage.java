@@ -15,7 +15,9 @@ public sealed interface CreditMessage extends Message {
     FIRST_END,
     HUB,
     /** It speaks for its node. */
-    OTHER_END
+    OTHER_END,
+    /** The other end of single commands, which have credit of their own. It speaks for its node. */
+    COUNTERPARTY
   }
 
   static CreditMessage read(int tag, In in) {

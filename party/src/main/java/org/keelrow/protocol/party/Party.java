@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Payment;
@@ -35,6 +33,9 @@ public final class Party {
   /** A sweep reads this many records in the time of one that is due. */
   private static final int READS_A_STEP = 8;
 
+  /** Reading comes before repeating, since the answer may be in the unread mail. */
+  private static final int INPUTS_A_REPEAT = 2;
+
   private sealed interface Input {
     /** Whether it can reach the other machines only through the contract machine. */
     boolean isForAContract();
@@ -61,7 +62,7 @@ public final class Party {
   private final Summaries summaries;
   private final Sweep sweep;
   private final CollateralAlerts alerts;
-  private final Deque<Input> inbox = new ArrayDeque<>(2);
+  private final Inbox<Input> inbox = new Inbox<>();
 
   /** Apart, so that messages for a far block cannot crowd out those that are due. */
   private final EarlyMessages early = new EarlyMessages();
@@ -76,6 +77,9 @@ public final class Party {
 
   /** The height since which its work has waited for a fresh view, or the greatest number. */
   private long staleSince = Long.MAX_VALUE;
+
+  /** For how many blocks mail has waited in its node. */
+  private long mailWaited;
 
   /** The last batch that may have written a channel or a lease. */
   private long fundingWrittenIn;
@@ -146,7 +150,7 @@ public final class Party {
     early.takeDue(
         height,
         (from, message) -> {
-          inbox.addFirst(new Delivery(from, message));
+          inbox.addMailFirst(new Delivery(from, message));
           inboxWeight += message.weight();
         });
     blockIsNew |=
@@ -176,7 +180,7 @@ public final class Party {
   public void onMessage(int from, Message message) {
     if (inboxWeight < MOST_WAITING) {
       inboxWeight += message.weight();
-      inbox.add(new Delivery(from, message));
+      inbox.addMail(new Delivery(from, message));
     }
   }
 
@@ -185,8 +189,8 @@ public final class Party {
     if (command instanceof Command.Summarise(boolean saved)) {
       machines.fundingIsIdle = false;
       summaries.ask(ticket, saved);
-    } else if (inbox.size() < MOST_WAITING) {
-      inbox.add(new Order(ticket, requestId, command));
+    } else if (inbox.commands() < MOST_WAITING) {
+      inbox.addCommand(new Order(ticket, requestId, command));
     } else {
       // An earlier try of it may have been taken, so this is no refusal.
       c.outbox.reply(ticket, new Reply.Pending("room in the party's queue"), true);
@@ -209,6 +213,11 @@ public final class Party {
   /** See {@link Batches#areKeepersFar}. */
   public void onKeepers(boolean far) {
     c.batches.onKeepers(far);
+  }
+
+  /** Its node has held some mail for so many blocks. An answer that seems late may be in that. */
+  public void onMailWaiting(long blocks) {
+    mailWaited = blocks;
   }
 
   /** A record that was refused {@link Credit} may ask again. */
@@ -239,6 +248,11 @@ public final class Party {
   /** The weight of the messages that the next flushes will read. */
   public int mailWaiting() {
     return inboxWeight;
+  }
+
+  /** How many commands the next flushes will read. */
+  public int commandsWaiting() {
+    return inbox.commands();
   }
 
   /** Whether a flush with a fresh view would do something. */
@@ -347,6 +361,7 @@ public final class Party {
 
   private boolean hasWorkFrom(long height) {
     return staleSince <= height
+        || c.height() - mailWaited <= height
         || (!machines.fundingIsIdle && machines.leases.hasDue(height))
         || machines.contracts.hasDue(height);
   }
@@ -379,7 +394,7 @@ public final class Party {
       blockIsNew = false;
       atBlock();
     }
-    machines.contracts.readyOverdue();
+    machines.contracts.readyOverdue(Math.max(mostInputs / INPUTS_A_REPEAT, mostDue));
     for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       Input input = inbox.remove();
       machines.fundingIsIdle &= input.isForAContract();

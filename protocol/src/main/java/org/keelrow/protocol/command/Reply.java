@@ -51,8 +51,21 @@ public sealed interface Reply permits Reply.Done, Reply.Failed, Reply.Pending, S
     }
   }
 
-  /** It has not happened, and will not unless it is asked for again under a new id. */
-  record Failed(Refusal code, String detail) implements Reply {
+  /**
+   * It has not happened, and will not unless it is asked for again under a new id. A transient code
+   * speaks only for this try.
+   *
+   * @param retryAfterMs if above 0, this try never reached the party, and the next should wait
+   */
+  record Failed(Refusal code, String detail, long retryAfterMs) implements Reply {
+    public Failed(Refusal code, String detail) {
+      this(code, detail, 0);
+    }
+
+    public static Failed untaken(String detail, long retryAfterMs) {
+      return new Failed(Refusal.OVERLOADED, detail, retryAfterMs);
+    }
+
     public static Failed of(Refused refused) {
       return new Failed(refused.code(), refused.detail());
     }

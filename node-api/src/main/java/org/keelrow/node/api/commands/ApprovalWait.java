@@ -21,18 +21,23 @@ record ApprovalWait(Consumer<Consumer<Reply>> submit, long endNanos, Consumer<Re
 
   static void start(Consumer<Consumer<Reply>> submit, long waitMs, Consumer<Reply> callback) {
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs - MARGIN_MS);
-    new ApprovalWait(submit, endNanos, callback).ask(FIRST_PAUSE_MS);
+    new ApprovalWait(submit, endNanos, callback).ask(FIRST_PAUSE_MS, false);
   }
 
-  private void ask(long pauseMs) {
+  private void ask(long pauseMs, boolean taken) {
     submit.accept(
-        reply -> {
+        answer -> {
+          // The first try goes on, so the client must not hear that nothing was taken.
+          Reply reply =
+              taken && answer instanceof Reply.Failed failed && failed.retryAfterMs() > 0
+                  ? Reply.Pending.APPROVAL
+                  : answer;
           long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
           if (leftMs <= 0 || !reply.equals(Reply.Pending.APPROVAL)) {
             callback.accept(reply);
           } else {
             CompletableFuture.delayedExecutor(Math.min(pauseMs, leftMs), TimeUnit.MILLISECONDS)
-                .execute(() -> ask(Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
+                .execute(() -> ask(Math.min(2 * pauseMs, LONGEST_PAUSE_MS), true));
           }
         });
   }

@@ -416,7 +416,8 @@ public final class Commands {
       case Reply.Pending pending ->
           result.setOutcome(Result.Outcome.PENDING).setDetail(inWords(accepted, pending)).build();
       case Reply.Failed failed when failed.code().isTransient() ->
-          refused(result, new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
+          refused(
+ result.setRetryAfterMs((int) failed.retryAfterMs()), new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
       case Reply.Failed failed ->
           result
               .setOutcome(Result.Outcome.FAILED)

@@ -76,7 +76,7 @@ final class LedgerRequests {
 
   static void toIssuer(AccountContext c, long id, Command.ToIssuer command) {
     long sequence = nextSequence(c);
-    if (command.objection() instanceof Reply.Failed(Refusal code, String detail)) {
+    if (command.objection() instanceof Reply.Failed(Refusal code, String detail, _)) {
       throw code.because(detail);
     }
     switch (command.item()) {

@@ -31,9 +31,6 @@ import org.keelrow.protocol.store.Write;
  * adds to its facts. {@link Contracts#advance} then does what those allow.
  */
 public final class ContractMachine extends Machine<ContractState> {
-  /** The waits of a whole book may end together, and a flush holds all its writes in memory. */
-  private static final int MOST_OVERDUE = 4096;
-
   private final ContractContext c;
   private final SequencedSet<Hash> overdue = new LinkedHashSet<>();
 
@@ -242,9 +239,9 @@ public final class ContractMachine extends Machine<ContractState> {
     return !overdue.isEmpty();
   }
 
-  /** Has this flush advance some of those that {@link #atBlock} found. */
-  public void readyOverdue() {
-    for (int i = 0; i < MOST_OVERDUE && !overdue.isEmpty(); i++) {
+  /** Has this flush advance so many of those that {@link #atBlock} found. */
+  public void readyOverdue(int most) {
+    for (int i = 0; i < most && !overdue.isEmpty(); i++) {
       ContractState contract = c.contracts.peek(overdue.removeFirst());
       if (contract != null) {
         contract.markReady();

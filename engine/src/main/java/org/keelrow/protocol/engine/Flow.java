@@ -1,0 +1,66 @@
+package org.keelrow.protocol.engine;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.keelrow.protocol.command.Command;
+
+/** One party's commands of one kind for one other node. They begin in the order that they came. */
+final class Flow {
+  /** So many opens may be under way beyond those that ended in about the last five seconds. */
+  private static final int FEWEST_OPENS = 128;
+
+  private static final double OPENS_MEMORY_MS = 5000;
+
+  enum Kind {
+    /** A change of a contract. It needs credit with the other end. */
+    CHANGE,
+    /** The same, with the stricter credit of both ends. It is never refused. */
+    BULK,
+    /** It loads hubs that are not chosen yet, so it also goes by how fast opens end. */
+    OPEN,
+    /** It comes before one of those, or in its place, and loads only this node. */
+    LOCAL
+  }
+
+  /** What commands must have in common to wait for each other. */
+  record Key(Kind kind, Object peer, Object path) {}
+
+  record Order(long ticket, String requestId, Command command, int peer, long arrivedNanos) {}
+
+  final Key key;
+  final Admission.Client client;
+  final Deque<Order> waiting = new ArrayDeque<>(2);
+  final Pressure pressure = new Pressure();
+
+  /** Whether it has a place among those that take turns. */
+  boolean ready;
+
+  /** The height at which one was last done, or at which one first had to wait. */
+  long movedAt;
+
+  int underWay;
+
+  /** How many of those under way had stalled, and so hold back no others. */
+  int stalled;
+
+  private double endedLately;
+
+  Flow(Key key, Admission.Client client) {
+    this.key = key;
+    this.client = client;
+  }
+
+  void onEnded() {
+    underWay--;
+    stalled = Math.min(stalled, underWay);
+    endedLately++;
+  }
+
+  void onBlock(long blockMs) {
+    endedLately *= Math.exp(-blockMs / OPENS_MEMORY_MS);
+  }
+
+  boolean hasRoom() {
+    return key.kind != Kind.OPEN || underWay - stalled < FEWEST_OPENS + endedLately;
+  }
+}
