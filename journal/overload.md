@@ -25,3 +25,29 @@ wait had run out left the stream's count, stayed in the party, and came back as 
   for an absent party age out of that count.
 
 **Choice.** The last. The backlog stays with the client, under HTTP/2's own flow control.
+
+## Admission and classes in 0.9.0
+
+**Problem.** That constant let in 4,096 commands a second, whatever a node could do. On a fifth of a core, at five times its capacity, a node completed 20
+versions a second in place of 569, and did not recover (swamp-2). Repayments waited behind its marks (swamp-1), and it closed honest channels (swamp-4).
+
+**Choice.** The constant is gone. New work waits outside its party, in a queue for each party and peer's node, until this node has room and the peer has
+granted credit. A queue refuses only after five seconds of growth while work was done, so a burst or an outage is not refused. Mail has four classes, with
+shares of 8, 4, 2 and 1, and equal parts for senders. Repeats take a bounded part of a flush. Old unread answers count as being behind.
+
+| option, none of them built | why not |
+|---|---|
+| A final refusal | It must be saved, so it costs a write. A refusal of one try costs none. |
+| Expire whatever has waited two blocks | It refuses part of an innocent burst. |
+| Only slow the stream | One slow peer would hold up the stream's other requests. |
+| A window from the time to a reply, with no credit | It takes distant keepers for a queue. Only opens have one, since their hubs are not yet chosen. |
+
+**Measured,** in one run with admission and bounded repeats but no classes, on 20,000 contracts and a fifth of a core.
+
+| load, as a part of capacity | 0.5 | 1 | 5 | 0.5 again |
+|---|---|---|---|---|
+| Versions a second | 315 | 621 | 489 | 314 |
+| Refused | 0 | 0 | 103,160 | 608 in the first 30 s, then 0 |
+
+No request was late. The 489 are 79% of capacity, against a goal of 90%. We guess that the rest goes on reading refused requests and their contracts, but
+took no profile. No change was measured by itself. The queue at a sender still has no classes.

@@ -39,6 +39,7 @@ final class Checkup implements AutoCloseable {
     host.problems()
         .watch(relays::problem)
         .watch(vitals.saves()::problem)
+        .watch(vitals::overload)
         .watch(vitals.silences()::problem);
     keysCheck.turn();
     partiesFile.update();

@@ -201,7 +201,7 @@ public final class Node implements Host, AutoCloseable {
     Outbound outbound = new Outbound(peers, directory, tally);
     Silences silences = new Silences(directory, outbound::ping, System::nanoTime);
     peers.tellOfMail(silences::onHeard);
-    this.vitals = new NodeVitals(tally.saves, silences, peers);
+    this.vitals = new NodeVitals(tally, shards, silences, peers);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));

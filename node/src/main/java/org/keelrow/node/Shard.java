@@ -106,6 +106,10 @@ final class Shard {
     return mailbox;
   }
 
+  long mailAgeNanos(MailClass kind) {
+    return mailbox.isEmpty() ? 0 : mailbox.ageNanos(kind, ViewClock.now());
+  }
+
   long mailBytes() {
     return mailbox.bytes();
   }
@@ -265,7 +269,7 @@ final class Shard {
 
     @Override
     public long mailAgeNanos(MailClass kind) {
-      return mailbox.isEmpty() ? 0 : mailbox.ageNanos(kind, nanos());
+      return Shard.this.mailAgeNanos(kind);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.SPARE_HUB;
 
+import org.keelrow.protocol.command.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -162,6 +163,34 @@ class CreditsTest {
     assertThat(ticksFor(mark(forwards.getFirst(), false))).isLessThan(Clock.BLOCK / 4);
     assertThat(fixing).anyMatch(mark -> !mark.hasEnded());
     ticksFor(fixing);
+  }
+
+  @Test
+  void aFloodOfMarksCostsOnlyTheExcessWhichIsRefused() {
+    List<Hash> forwards = forwards(1000);
+    world.host(BOB).workTicks = 1;
+    List<Clients.Request> burst = forwards.stream().map(each -> mark(each, false)).toList();
+    long aBlock = burst.size() * (long) Clock.BLOCK / ticksFor(burst);
+
+    List<Reply> refusals = new ArrayList<>();
+    world.host(ALICE).onReply =
+        world.host(ALICE).onReply.andThen(
+            (_, reply) -> {
+              if (reply instanceof Reply.Failed failed && failed.retryAfterMs() > 0) {
+                refusals.add(reply);
+              }
+            });
+    List<Clients.Request> flood = new ArrayList<>();
+    int blocks = 20;
+    for (int block = 0; block < blocks; block++) {
+      for (int i = 0; i < 5 * aBlock; i++) {
+        flood.add(mark(forwards.get(flood.size() % forwards.size()), false));
+      }
+      world.run(1);
+    }
+    long done = flood.stream().filter(Clients.Request::isDone).count();
+    assertThat(done).isGreaterThan(aBlock * blocks * 9 / 10);
+    assertThat(refusals).hasSizeGreaterThan(flood.size() * 2 / 3);
   }
 
   private List<Hash> forwards(int count) {

@@ -193,7 +193,6 @@ final class Pipe {
 
   private void onBroken() {
     stream = null;
-    outstanding.values().forEach(ticket -> ticket.mayAct = true);
     outstanding.values().stream()
         .sorted(Comparator.comparingLong(ticket -> -ticket.call.request().getTag()))
         .forEach(waiting::addFirst);
