@@ -1,11 +1,11 @@
 package org.keelrow.api;
 
-import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
-import org.keelrow.api.v1.Result;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Result;
 
 /** How an {@link ErrorCode} travels in a failed call: its message is {@code CODE: detail}. */
 public final class Errors {

@@ -1,14 +1,15 @@
 package org.keelrow.node;
 
-import org.keelrow.protocol.engine.MailClass;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.protocol.engine.MailClass;
 
 /**
- * Some mail of one class, from one node, for one shard. The arithmetic of its signatures is done once, by its party or by a
- * spare thread that comes to it first, so one busy party can use several cores.
+ * Some mail of one class, from one node, for one shard. The arithmetic of its signatures is done
+ * once, by its party or by a spare thread that comes to it first, so one busy party can use several
+ * cores.
  */
 final class Delivery {
   private final Object sender;

@@ -113,7 +113,9 @@ final class FairMail {
 
   boolean isOverItsShare(Object id, MailClass kind) {
     Lane lane = laneOf(kind);
-    return lane.bytes >= BYTES_A_CLASS && lane.senders.get(id) instanceof Sender sender && sender.bytes >= lane.share();
+    return lane.bytes >= BYTES_A_CLASS
+        && lane.senders.get(id) instanceof Sender sender
+        && sender.bytes >= lane.share();
   }
 
   /** Runs this once half of the sender's share is free, or now if it is not over that share. */

@@ -2,9 +2,8 @@ package org.keelrow.node;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import java.util.EnumMap;
-import org.keelrow.protocol.engine.MailClass;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.engine.Credits;
+import org.keelrow.protocol.engine.MailClass;
 import org.keelrow.protocol.message.Message;
 import org.slf4j.LoggerFactory;
 

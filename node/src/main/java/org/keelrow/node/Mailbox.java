@@ -1,13 +1,13 @@
 package org.keelrow.node;
 
-import java.util.function.Consumer;
-import org.keelrow.protocol.engine.MailClass;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.engine.MailClass;
 
 /**
  * Mail that waits for a shard. Most of it waits in {@link FairMail}. The little that is next to be
@@ -43,7 +43,10 @@ final class Mailbox {
    * @param whenNext hears of each delivery once it is worth checking
    */
   Mailbox(
-      LongSupplier unread, int threads, BooleanSupplier hasSpareThread, Consumer<Delivery> whenNext) {
+      LongSupplier unread,
+      int threads,
+      BooleanSupplier hasSpareThread,
+      Consumer<Delivery> whenNext) {
     this.unread = unread;
     this.mostNext = MOST_UNREAD + NEXT_A_SPARE_THREAD * (threads - 1);
     this.hasSpareThread = hasSpareThread;

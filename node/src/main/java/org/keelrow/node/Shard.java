@@ -1,7 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.protocol.engine.CommandQueues;
-import org.keelrow.protocol.engine.MailClass;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -15,8 +13,10 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.engine.CommandQueues;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
+import org.keelrow.protocol.engine.MailClass;
 import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
@@ -69,7 +69,12 @@ final class Shard {
     this.tally = tally;
     this.callers = new Callers(tally);
     this.engine = new Engine(params, credits, new NodePorts());
-    this.mailbox = new Mailbox(engine::unread, crew.threads(), crew::hasSpareThread, next -> crew.addChore(() -> checkAhead(next), next::isBegun));
+    this.mailbox =
+        new Mailbox(
+            engine::unread,
+            crew.threads(),
+            crew::hasSpareThread,
+            next -> crew.addChore(() -> checkAhead(next), next::isBegun));
     this.log = new ShardLog(outlets.saver::append, this::onSavedEarly);
     this.crew = crew;
     this.seat = crew.seat(this::turn, this::isLight);

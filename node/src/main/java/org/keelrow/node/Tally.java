@@ -1,9 +1,9 @@
 package org.keelrow.node;
 
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.keelrow.protocol.engine.MailClass;
 import java.util.concurrent.atomic.LongAdder;
 import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.engine.MailClass;
 
 /** The running totals behind {@link Host.Counters}. */
 final class Tally {

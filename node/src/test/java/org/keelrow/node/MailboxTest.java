@@ -2,16 +2,16 @@ package org.keelrow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.keelrow.protocol.engine.MailClass;
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.message.Message;
-import org.keelrow.protocol.message.ContractMessage;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.engine.MailClass;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.Message;
 
 class MailboxTest {
   private static final Message FUNDING = new ChannelMessage.Refuse(0, 1, List.of());

@@ -6,7 +6,6 @@ import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.SPARE_HUB;
 
-import org.keelrow.protocol.command.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -174,12 +174,15 @@ class CreditsTest {
 
     List<Reply> refusals = new ArrayList<>();
     world.host(ALICE).onReply =
-        world.host(ALICE).onReply.andThen(
-            (_, reply) -> {
-              if (reply instanceof Reply.Failed failed && failed.retryAfterMs() > 0) {
-                refusals.add(reply);
-              }
-            });
+        world
+            .host(ALICE)
+            .onReply
+            .andThen(
+                (_, reply) -> {
+                  if (reply instanceof Reply.Failed failed && failed.retryAfterMs() > 0) {
+                    refusals.add(reply);
+                  }
+                });
     List<Clients.Request> flood = new ArrayList<>();
     int blocks = 20;
     for (int block = 0; block < blocks; block++) {

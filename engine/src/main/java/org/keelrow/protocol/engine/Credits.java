@@ -75,12 +75,7 @@ public final class Credits {
     private boolean over;
 
     private Round(
-        Account account,
-        Object subject,
-        List<Integer> path,
-        Work work,
-        long latest,
-        long order) {
+        Account account, Object subject, List<Integer> path, Work work, long latest, long order) {
       this.account = account;
       this.subject = subject;
       this.path = path;

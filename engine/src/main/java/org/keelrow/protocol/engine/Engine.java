@@ -2,7 +2,6 @@ package org.keelrow.protocol.engine;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.keelrow.protocol.command.Reply;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.Message;

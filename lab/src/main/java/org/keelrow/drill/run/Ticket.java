@@ -39,7 +39,9 @@ final class Ticket {
    */
   boolean isEndedBy(Result result) {
     return result.getCode() == ErrorCode.OVERLOADED
-        ? perishable && !inDoubt && (result.getRetryAfterMs() > 0 || call.request().getUpdate().getOperation().hasMark())
+        ? perishable
+            && !inDoubt
+            && (result.getRetryAfterMs() > 0 || call.request().getUpdate().getOperation().hasMark())
         : result.getOutcome() != Result.Outcome.PENDING && !Errors.isTransient(result.getCode());
   }
 

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * A party's unread mail and commands. They come out in the order that they came, except that
- * after a long run of one kind the two alternate.
+ * A party's unread mail and commands. They come out in the order that they came, except that after
+ * a long run of one kind the two alternate.
  */
 final class Inbox<T> {
   static final int LONGEST_RUN = 32;
@@ -46,8 +46,7 @@ final class Inbox<T> {
     boolean mailIsOlder = mail.element().order < commands.element().order;
     run = mailIsOlder == mailWasOlder ? run + 1 : 1;
     mailWasOlder = mailIsOlder;
-    boolean takesMail =
-        run > LONGEST_RUN && run % 2 == 1 ? !mailIsOlder : mailIsOlder;
+    boolean takesMail = run > LONGEST_RUN && run % 2 == 1 ? !mailIsOlder : mailIsOlder;
     return (takesMail ? mail : commands).remove().input;
   }
 }

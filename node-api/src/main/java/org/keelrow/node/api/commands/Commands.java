@@ -417,7 +417,8 @@ public final class Commands {
           result.setOutcome(Result.Outcome.PENDING).setDetail(inWords(accepted, pending)).build();
       case Reply.Failed failed when failed.code().isTransient() ->
           refused(
- result.setRetryAfterMs((int) failed.retryAfterMs()), new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
+              result.setRetryAfterMs((int) failed.retryAfterMs()),
+              new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
       case Reply.Failed failed ->
           result
               .setOutcome(Result.Outcome.FAILED)
