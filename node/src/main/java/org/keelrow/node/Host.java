@@ -38,17 +38,21 @@ public interface Host {
   Set<Integer> accounts();
 
   /**
-   * Gives a command to a party, without blocking. The callback gets exactly one reply, at once if
-   * the node refuses: {@code OVERLOADED} while it is starting, full or stopping, and {@code
-   * NOT_FOUND} for an account that it does not host. {@code OVERLOADED} says nothing of what became
-   * of an earlier try with the same request id.
+   * Gives a command to a party, which takes them in order. It does not block. The callback gets
+   * exactly one reply, at once if the node refuses: {@code OVERLOADED} while it is starting, full
+   * or stopping, and {@code NOT_FOUND} for an account that it does not host. {@code OVERLOADED}
+   * says nothing of what became of an earlier try with the same request id.
    */
   void submit(int account, String requestId, Command command, Consumer<Reply> callback);
 
-  /** The same for one of many updates, which gives way to other commands and may be overtaken. */
-  default void submitBulk(
-      int account, String requestId, Command.Update update, Consumer<Reply> callback) {
-    submit(account, requestId, update, callback);
+  /**
+   * The same for a client's request. New work waits for room, so it may be overtaken or refused.
+   *
+   * @param bulk whether an update is one of many, and gives way to the others
+   */
+  default void offer(
+      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
+    submit(account, requestId, command, callback);
   }
 
   /**

@@ -468,17 +468,18 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
-    submit(account, requestId, command, false, callback);
+    submit(account, requestId, command, Shard.Way.IN_ORDER, callback);
   }
 
   @Override
-  public void submitBulk(
-      int account, String requestId, Command.Update update, Consumer<Reply> callback) {
-    submit(account, requestId, update, true, callback);
+  public void offer(
+      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
+    Shard.Way way = bulk && command instanceof Command.Update ? Shard.Way.BULK : Shard.Way.REQUEST;
+    submit(account, requestId, command, way, callback);
   }
 
   private void submit(
-      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
+      int account, String requestId, Command command, Shard.Way way, Consumer<Reply> callback) {
     tally.commands.increment();
     Shard shard;
     try {
@@ -495,7 +496,7 @@ public final class Node implements Host, AutoCloseable {
       callback.accept(Reply.Failed.of(refused));
       return;
     }
-    shard.submit(account, requestId, command, bulk, callback);
+    shard.submit(account, requestId, command, way, callback);
     onInput();
   }
 
@@ -632,7 +633,7 @@ public final class Node implements Host, AutoCloseable {
 
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
     Objects.requireNonNull(hosted.get(account))
-        .submit(account, requestId, command, false, callback);
+        .submit(account, requestId, command, Shard.Way.IN_ORDER, callback);
     onInput();
   }
 

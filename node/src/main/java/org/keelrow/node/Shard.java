@@ -33,6 +33,13 @@ final class Shard {
   /** Fewer are sealed in less time than another thread takes to wake. */
   private static final int WRITES_TO_HAND_OVER = 24;
 
+  /** How a command reaches its party. */
+  enum Way {
+    IN_ORDER,
+    REQUEST,
+    BULK
+  }
+
   /** Where effects go. */
   record Outlets(
       Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
@@ -80,11 +87,10 @@ final class Shard {
     this.seat = crew.seat(this::turn, this::isLight);
   }
 
-  void submit(
-      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
+  void submit(int account, String requestId, Command command, Way way, Consumer<Reply> callback) {
     int most = Callers.mostFor(command);
     if (callers.admit(most, callback)) {
-      (bulk ? bulkFromClients : fromClients)
+      (way == Way.BULK ? bulkFromClients : fromClients)
           .add(
               () ->
                   callers.begin(
@@ -92,10 +98,12 @@ final class Shard {
                       most,
                       callback,
                       ticket -> {
-                        if (bulk && command instanceof Command.Update update) {
-                          engine.onBulkUpdate(account, ticket, requestId, update);
-                        } else {
-                          engine.onCommand(account, ticket, requestId, command);
+                        switch (way) {
+                          case IN_ORDER -> engine.onCommand(account, ticket, requestId, command);
+                          case REQUEST -> engine.onRequest(account, ticket, requestId, command);
+                          case BULK ->
+                              engine.onBulkUpdate(
+                                  account, ticket, requestId, (Command.Update) command);
                         }
                       }));
       seat.ready();

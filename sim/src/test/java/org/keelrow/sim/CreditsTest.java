@@ -8,6 +8,7 @@ import static org.keelrow.sim.Scene.SPARE_HUB;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -169,8 +170,8 @@ class CreditsTest {
   void aFloodOfMarksCostsOnlyTheExcessWhichIsRefused() {
     List<Hash> forwards = forwards(1000);
     world.host(BOB).workTicks = 1;
-    List<Clients.Request> burst = forwards.stream().map(each -> mark(each, false)).toList();
-    long aBlock = burst.size() * (long) Clock.BLOCK / ticksFor(burst);
+    // The other end writes each version twice, and a write takes it a tick.
+    long aBlock = Clock.BLOCK / 2;
 
     List<Reply> refusals = new ArrayList<>();
     world.host(ALICE).onReply =
@@ -191,9 +192,25 @@ class CreditsTest {
       }
       world.run(1);
     }
-    long done = flood.stream().filter(Clients.Request::isDone).count();
-    assertThat(done).isGreaterThan(aBlock * blocks * 9 / 10);
+    long settled = world.clock.now() - blocks / 2 * Clock.BLOCK;
+    long done = flood.stream().filter(one -> one.isDone() && one.endedAt > settled).count();
+    assertThat(done).isGreaterThan(aBlock * blocks / 2 * 9 / 10);
     assertThat(refusals).hasSizeGreaterThan(flood.size() * 2 / 3);
+  }
+
+  /** A blotter relies on that, so as not to offer a trade twice. */
+  @Test
+  void theNodesOwnOpensAreSavedBeforeItsNextCommand() {
+    Command open = open(PATH).command;
+    Host alice = world.host(ALICE);
+    for (int i = 0; i < 300; i++) {
+      String id = "own-" + i;
+      alice.each(
+          process -> process.give(engine -> engine.onCommand(ALICE, Host.OWN_TICKET, id, open)));
+    }
+    world.host(BOB).kill();
+    scene.done(scene.clients.ask(ALICE, new Command.PutNotes(Map.of())));
+    assertThat(alice.contracts()).hasSize(301);
   }
 
   private List<Hash> forwards(int count) {

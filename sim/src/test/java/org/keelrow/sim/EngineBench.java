@@ -199,7 +199,7 @@ final class EngineBench {
     book.add(
         new Contract(
             open.terms(first, "open-" + number).address(), first, second, hubs.contains(0)));
-    nodeOf(first).engine.onCommand(first, ticket(), "open-" + number, open);
+    nodeOf(first).engine.onRequest(first, ticket(), "open-" + number, open);
   }
 
   private void mark(int number) {

@@ -205,7 +205,7 @@ final class Host {
   }
 
   void command(long ticket, String requestId, Command command) {
-    each(process -> process.give(engine -> engine.onCommand(account, ticket, requestId, command)));
+    each(process -> process.give(engine -> engine.onRequest(account, ticket, requestId, command)));
   }
 
   void bulkUpdate(long ticket, String requestId, Command.Update update) {

@@ -29,7 +29,7 @@ final class Admission {
     /** Whether this node can take one more command now. */
     boolean hasRoom();
 
-    void begin(int account, Flow.Order order);
+    void begin(int account, long ticket, String requestId, Command command);
 
     void refuse(int account, long ticket, Reply reply);
   }
@@ -78,7 +78,7 @@ final class Admission {
       owner.refuse(client.account, ticket, REFUSED);
       return;
     }
-    flow.waiting.add(new Flow.Order(ticket, requestId, command, peer, nanos));
+    flow.waiting.add(new Flow.Order(ticket, requestId, command, peer, nanos, height));
     if (flow.waiting.size() == 1) {
       flow.movedAt = height;
       flow.pressure.onQueued(nanos);
@@ -167,7 +167,7 @@ final class Admission {
         _ ->
             client.byNode.computeIfAbsent(
                 new Flow.Key(kind, client.credit.nodeOf(peer), path),
-                key -> new Flow(key, client)));
+                key -> new Flow(key, client, new Pressure(params))));
   }
 
   private void offer(Flow flow) {
@@ -200,9 +200,17 @@ final class Admission {
         };
     if (mayBegin) {
       flow.underWay++;
-      owner.begin(client.account, flow.waiting.remove());
+      flow.waiting.remove();
+      owner.begin(client.account, order.ticket(), order.requestId(), aged(order));
     }
     return mayBegin;
+  }
+
+  /** A party forgets marks, and tells a forgotten one from a new one by its age. */
+  private Command aged(Flow.Order order) {
+    return height > order.arrivedAt() && order.command() instanceof Command.Update update
+        ? update.aged(update.ageMs() + (height - order.arrivedAt() - 1) * params.blockMs())
+        : order.command();
   }
 
   /** The oldest go, but for the first, which keeps the flow's place in the line for credit. */

@@ -186,21 +186,31 @@ public final class Engine {
   }
 
   /**
-   * A command for a loaded party. The reply, with the same ticket, may be long in coming. New work
-   * waits for {@link Admission}. What defends, finishes or manages goes straight to the party.
+   * A command for a loaded party, which takes them in order. The reply, with the same ticket, may
+   * be long in coming.
    */
   public void onCommand(int account, long ticket, String requestId, Command command) {
+    Hosted hosted = parties.get(account);
+    hosted.party.onCommand(ticket, requestId, command);
+    countUnread(hosted);
+    queue.offerInput(hosted);
+  }
+
+  /**
+   * The same from a client. New work waits for {@link Admission}. What defends, finishes or manages
+   * goes straight to the party.
+   */
+  public void onRequest(int account, long ticket, String requestId, Command command) {
     Hosted hosted = parties.get(account);
     switch (command.asGiven()) {
       case Command.Open open ->
           admission.add(hosted.client, Flow.Kind.OPEN, open.peer(), ticket, requestId, command);
       case Command.Update _, Command.Settle _, Command.Reroute _ ->
           admit(hosted, Flow.Kind.CHANGE, ticket, requestId, command);
-      case Command.FirstTry _, Command.FirstMeaning _, Command.Refuse _ ->
+      case Command.FirstTry _, Command.Refuse _ ->
           admission.add(hosted.client, Flow.Kind.LOCAL, account, ticket, requestId, command);
-      default -> hosted.party.onCommand(ticket, requestId, command);
+      default -> onCommand(account, ticket, requestId, command);
     }
-    countUnread(hosted);
     queue.offerInput(hosted);
   }
 
@@ -365,12 +375,9 @@ public final class Engine {
     }
 
     @Override
-    public void begin(int account, Flow.Order order) {
-      Hosted hosted = parties.get(account);
+    public void begin(int account, long ticket, String requestId, Command command) {
       room.onBegun();
-      hosted.party.onCommand(order.ticket(), order.requestId(), order.command());
-      countUnread(hosted);
-      queue.offerInput(hosted);
+      onCommand(account, ticket, requestId, command);
     }
 
     @Override

@@ -25,12 +25,18 @@ final class Flow {
   /** What commands must have in common to wait for each other. */
   record Key(Kind kind, Object peer, Object path) {}
 
-  record Order(long ticket, String requestId, Command command, int peer, long arrivedNanos) {}
+  record Order(
+      long ticket,
+      String requestId,
+      Command command,
+      int peer,
+      long arrivedNanos,
+      long arrivedAt) {}
 
   final Key key;
   final Admission.Client client;
   final Deque<Order> waiting = new ArrayDeque<>(2);
-  final Pressure pressure = new Pressure();
+  final Pressure pressure;
 
   /** Whether it has a place among those that take turns. */
   boolean ready;
@@ -45,7 +51,8 @@ final class Flow {
 
   private double endedLately;
 
-  Flow(Key key, Admission.Client client) {
+  Flow(Key key, Admission.Client client, Pressure pressure) {
+    this.pressure = pressure;
     this.key = key;
     this.client = client;
   }

@@ -1,32 +1,42 @@
 package org.keelrow.protocol.engine;
 
 import java.time.Duration;
+import org.keelrow.protocol.chain.Params;
 
 /**
  * Tells an overload from a burst, for one queue. A burst comes once, and a client with a window
- * keeps its queue level. Only an overload makes a queue longer than ever, second after second,
- * while work gets done. That queue then holds what is done in a second, and refuses the rest.
+ * keeps its queue level. Only an overload makes a queue longer than ever, beat after beat, while
+ * work gets done. That queue then holds what is done in two beats, and refuses the rest.
+ *
+ * <p>A beat is a second, or half a block if that is longer.
  */
 final class Pressure {
-  /** After so many seconds of growth a queue is overloaded. */
-  static final int SECONDS_OF_GROWTH = 5;
+  /** After so many beats of growth a queue is overloaded. */
+  private static final int BEATS_OF_GROWTH = 5;
 
-  private static final long SECOND = Duration.ofSeconds(1).toNanos();
-  private static final long CALM_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int BEATS_HELD = 2;
 
+  /** An overload is over once nothing has been refused for so long. */
+  private static final int CALM_BEATS = 3;
+
+  private final long beatNanos;
   private long sinceNanos;
   private long refusedNanos;
   private int done;
-  private double perSecond;
+  private double aBeat;
   private int longest;
   private int growths;
+
+  Pressure(Params params) {
+    beatNanos = Duration.ofMillis(Math.max(1000, params.blockMs() / 2)).toNanos();
+  }
 
   /** Something has to wait, and nothing did. */
   void onQueued(long nanos) {
     if (!isOverloaded(nanos)) {
       sinceNanos = nanos;
       done = 0;
-      perSecond = 0;
+      aBeat = 0;
       longest = 0;
       growths = 0;
     }
@@ -35,20 +45,20 @@ final class Pressure {
   /** Only work that is done measures anything, so an outage is never taken for an overload. */
   void onDone(long nanos, int waiting) {
     done++;
-    if (nanos - sinceNanos < SECOND) {
+    if (nanos - sinceNanos < beatNanos) {
       return;
     }
-    double rate = (double) done * SECOND / (nanos - sinceNanos);
-    perSecond = perSecond == 0 ? rate : (perSecond + rate) / 2;
+    double rate = (double) done * beatNanos / (nanos - sinceNanos);
+    aBeat = aBeat == 0 ? rate : (aBeat + rate) / 2;
     sinceNanos = nanos;
     done = 0;
     if (isOverloaded(nanos)) {
       return;
     }
-    if (waiting <= room() || growths == SECONDS_OF_GROWTH) {
+    if (waiting <= room() || growths == BEATS_OF_GROWTH) {
       longest = 0;
       growths = 0;
-    } else if (waiting > longest + perSecond / 20) {
+    } else if (waiting > longest + aBeat / 20) {
       longest = waiting;
       growths++;
       refusedNanos = nanos;
@@ -63,10 +73,10 @@ final class Pressure {
   }
 
   boolean isOverloaded(long nanos) {
-    return growths == SECONDS_OF_GROWTH && nanos - refusedNanos < CALM_NANOS;
+    return growths == BEATS_OF_GROWTH && nanos - refusedNanos < CALM_BEATS * beatNanos;
   }
 
   private int room() {
-    return (int) Math.ceil(perSecond);
+    return (int) Math.ceil(BEATS_HELD * aBeat);
   }
 }

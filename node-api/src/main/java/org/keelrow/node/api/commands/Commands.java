@@ -293,18 +293,15 @@ public final class Commands {
       return;
     }
     boolean limited = TradingLimits.applyTo(accepted.caller()) && !Audit.isCounted(request);
-    if (accepted.command() instanceof Command.Update update && request.getBulk() && !limited) {
-      host.submitBulk(accepted.account(), request.getRequestId(), update, callback);
-      return;
-    }
     BiConsumer<Command, Consumer<Reply>> party =
         (command, reply) ->
-            host.submit(
+            host.offer(
                 accepted.account(),
                 request.getRequestId(),
                 limited && command instanceof Command.Once once
                     ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
                     : command,
+                request.getBulk(),
                 reply);
     if (accepted.command() instanceof Command.Open open
         && request.getOpen().getTerms().hasForward()

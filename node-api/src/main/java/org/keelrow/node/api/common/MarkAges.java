@@ -53,10 +53,11 @@ public record MarkAges(Host host) {
   /** The callback gets one reply, on any thread. */
   public void submit(
       int account, String requestId, Command.Update mark, boolean bulk, Consumer<Reply> callback) {
-    host.submit(
+    host.offer(
         account,
         ID_PREFIX + requestId,
         new Command.FirstTry(host.health().height()),
+        false,
         reply -> {
           if (reply instanceof Reply.Done first) {
             long blocks = host.health().height() - first.number();
@@ -66,11 +67,7 @@ public record MarkAges(Host host) {
                 byId.isPresent()
                     ? mark.aged(Math.max(ageMs, byId.getAsLong()), AgeBy.ID)
                     : mark.aged(ageMs, AgeBy.HOST);
-            if (bulk) {
-              host.submitBulk(account, requestId, aged, callback);
-            } else {
-              host.submit(account, requestId, aged, callback);
-            }
+            host.offer(account, requestId, aged, bulk, callback);
           } else {
             callback.accept(reply);
           }
