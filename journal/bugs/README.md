@@ -19,8 +19,11 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [roam-1](roam-1.md): A proxy's empty 200 passed for the node's answer.
 - [scribe-3](scribe-3.md): A hub closed an honest sleeper's channel.
 - [stacked-waits](stacked-waits.md): A cheat had one wait for a move, and another for its lease.
+- [swamp-1](swamp-1.md): One trader with too many marks held up the repayment of its hubs.
+- [swamp-2](swamp-2.md): A node with more marks than it could do almost stopped, and stayed so.
 - [swamp-3](swamp-3.md): Stale claims stood while keepers on thin lines read an exit's hand-offs.
 - [a-herd-of-starts](a-herd-of-starts.md): The tests of kept machines failed by chance.
+- [swamp-4](swamp-4.md): A burst of marks closed honest channels.
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.

@@ -33,5 +33,4 @@ later term is unsaved. The proposer dropped the move, and now keeps it. `QueuedM
 
 **Test.** `WakingEndTest`. Five of its ten cases failed without the fix. One more run of the drill on five cores closed no channel.
 
-**Expected to fail.** `WakingEndTest.itIsSlowerToCatchUpThanItsWaitAfterWaking` stands for k1-9. An end that gets no mail for six windows after it wakes closes
-its channel, with the reason that the overloaded drill gave. That drill was not traced, so its cause may be another.
+An end that was slower to read its mail than these waits still closed its channel. That was [k1-9](swamp-4.md).

@@ -65,6 +65,9 @@ final class Host {
 
   long feedFrozenUntil;
 
+  /** Until then its node is too busy to read the mail that it has received. */
+  long mailUnreadUntil;
+
   /** Whether it is sent every block, however far it is behind. */
   boolean getsEveryBlock;
 

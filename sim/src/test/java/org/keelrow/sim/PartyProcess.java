@@ -18,6 +18,7 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
+import org.keelrow.protocol.engine.MailClass;
 import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.message.Message;
@@ -57,6 +58,10 @@ final class PartyProcess {
 
   /** When each block that has not arrived yet was made. */
   private final Deque<Long> unseen = new ArrayDeque<>();
+
+  private record Unread(int from, Message message, long arrivedNanos) {}
+
+  private final Deque<Unread> mailbox = new ArrayDeque<>();
 
   /** What it will do when its pause ends, in order. Null while it runs. */
   private @Nullable List<Runnable> afterPause;
@@ -158,7 +163,16 @@ final class PartyProcess {
     if (sender != null) {
       credits.onHeard(from, sender.profile().node());
     }
-    give(_ -> engine.onMessage(from, host.account, message, nanos()));
+    if (world.clock.now() < host.mailUnreadUntil) {
+      mailbox.add(new Unread(from, message, nanos()));
+      world.clock.at(host.mailUnreadUntil, () -> give(_ -> read(mailbox.remove())));
+    } else {
+      give(_ -> read(new Unread(from, message, nanos())));
+    }
+  }
+
+  private void read(Unread mail) {
+    engine.onMessage(mail.from, host.account, mail.message, mail.arrivedNanos);
   }
 
   void feed(Block block) {
@@ -338,6 +352,15 @@ final class PartyProcess {
             effect(() -> PartyProcess.this.save(piece, ticket));
           });
       return lastTicket;
+    }
+
+    @Override
+    public long mailAgeNanos(MailClass kind) {
+      return mailbox.stream()
+          .filter(mail -> MailClass.of(mail.message) == kind)
+          .findFirst()
+          .map(mail -> nanos() - mail.arrivedNanos)
+          .orElse(0L);
     }
 
     @Override

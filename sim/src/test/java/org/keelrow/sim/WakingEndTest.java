@@ -1,7 +1,6 @@
 package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
 
@@ -11,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -19,7 +17,6 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.opentest4j.MultipleFailuresError;
 
 /** An end that wakes to a payout which is long overdue first gives its hub the time to pay. */
 class WakingEndTest {
@@ -168,21 +165,48 @@ class WakingEndTest {
     assertRefundedBy(world.host(ALICE).leases().getFirst().backBy());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "k1-9: an end takes mail that it has yet to get for a hub that will not pay",
-      withExceptions = MultipleFailuresError.class)
-  void itIsSlowerToCatchUpThanItsWaitAfterWaking() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12, 30})
+  void itIsSlowerToReadItsMailThanItsWaitAfterWaking(int windows) {
     beOwedAPayout();
-    long caughtUpAt = leave(Absence.PAUSE_AND_EVERY_BLOCK) + 6 * WINDOW;
-    isLost = letter -> letter.to() == ALICE && world.height() < caughtUpAt;
-    world.run(caughtUpAt + 5 * WINDOW - world.height());
+    long caughtUpAt = leave(Absence.PAUSE_AND_EVERY_BLOCK) + (long) windows * WINDOW;
+    readNoMailUntil(caughtUpAt);
+    assertPaidAfter(caughtUpAt);
+  }
 
-    if (!channel().isUsable()) {
-      assertThat(world.host(ALICE).events())
-          .anyMatch(event -> event.text().contains("would not pay out"));
+  @Test
+  void aPayoutThatWaitsInItsOwnUnreadMailIsNotOverdue() {
+    beOwedAPayout();
+    long waitEnds = world.host(ALICE).leases().getFirst().waitsFrom() + PATIENCE;
+    world.run(waitEnds - 3 * WINDOW - world.height());
+    isLost = _ -> false;
+    readNoMailUntil(waitEnds + 6 * WINDOW);
+    assertPaidAfter(waitEnds + 6 * WINDOW);
+  }
+
+  @Test
+  void unreadMailPutsOffItsClaimByOneMoreWaitAtMost() {
+    beOwedAPayout();
+    world.host(HUB).kill();
+    long waitEnds = world.host(ALICE).leases().getFirst().waitsFrom() + PATIENCE;
+    world.run(waitEnds - 3 * WINDOW - world.height());
+    keepMailOldUntil(waitEnds + PATIENCE - 2 * WINDOW);
+    assertThat(channel().isUsable()).isTrue();
+    keepMailOldUntil(waitEnds + PATIENCE + 2 * WINDOW);
+    assertThat(channel().isUsable()).isFalse();
+  }
+
+  /** Its node is never so far behind that it counts as asleep. */
+  private void keepMailOldUntil(long height) {
+    while (world.height() < height) {
+      readNoMailUntil(world.height() + WINDOW);
+      world.host(ALICE).receive(HUB, new ChannelMessage.Ping(channel().id(), false));
+      world.run(WINDOW);
     }
-    assertAll(scene::assertEveryChannelIsOpen);
+  }
+
+  private void readNoMailUntil(long height) {
+    world.host(ALICE).mailUnreadUntil = world.clock.now() + (height - world.height()) * Clock.BLOCK;
   }
 
   private LeaseView tearAnOpen() {

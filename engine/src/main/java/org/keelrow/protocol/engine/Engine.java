@@ -74,9 +74,6 @@ public final class Engine {
   private long renewals;
   private long mailIsNewFrom;
 
-  /** The age of the oldest mail not yet handed over that a party may be waiting for. */
-  private long answersAgeNanos;
-
   private volatile boolean canSave = true;
   private volatile CommandQueues commandQueues = CommandQueues.EMPTY;
 
@@ -127,11 +124,11 @@ public final class Engine {
       admission.onTime(ports.nanos()); // No flush may have told it since.
     }
     commandQueues = admission.onBlock(height);
-
+    long mailWaited = NANOSECONDS.toMillis(mailAgeNanos(MailClass.FUNDING)) / params.blockMs();
     for (Hosted hosted : parties.values()) {
       hosted.party.onBlock(
           height, byAccount.getOrDefault(hosted.account, List.of()), missed.get(hosted.account));
-
+      hosted.party.onMailWaiting(mailWaited);
       queueIfWork(hosted);
     }
   }
@@ -253,10 +250,8 @@ public final class Engine {
   public Next turn(boolean atLeisure) {
     barrier.releaseSaved();
     runCreditTasks();
-    long finishingAge = ports.mailAgeNanos(MailClass.FINISHING);
-    answersAgeNanos = Math.max(finishingAge, ports.mailAgeNanos(MailClass.FUNDING));
     room.setBehind(
-        Math.max(finishingAge, ports.mailAgeNanos(MailClass.NEW)) > mailIsLateAfterNanos
+        mailAgeNanos(MailClass.NEW) > mailIsLateAfterNanos
             || (barrier.hasUnsaved() && ports.isCongested()));
     admission.admit();
     queue.turn(atLeisure);
@@ -317,7 +312,6 @@ public final class Engine {
       hosted.bulk.remove().run();
     }
     party.onKeepers(ports.areKeepersFar());
-    party.onMailWaiting(NANOSECONDS.toMillis(answersAgeNanos) / params.blockMs());
     Effects effects = party.flush(fresh, hosted.inputStride.steps(), due);
     unsaved.onFlush(effects.writes().size(), withBacklog);
     barrier.add(hosted, effects, canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
@@ -340,6 +334,11 @@ public final class Engine {
    */
   private boolean mustBacklogWait() {
     return canSave && unsaved.backlogHasItsThird() && ports.isCongested();
+  }
+
+  /** That of the oldest unread mail which is of this class, or finishes something. */
+  private long mailAgeNanos(MailClass kind) {
+    return Math.max(ports.mailAgeNanos(kind), ports.mailAgeNanos(MailClass.FINISHING));
   }
 
   private void afterSave(Hosted hosted, Effects effects) {

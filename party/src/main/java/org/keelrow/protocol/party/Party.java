@@ -215,9 +215,14 @@ public final class Party {
     c.batches.onKeepers(far);
   }
 
-  /** Its node has held some mail for so many blocks. An answer that seems late may be in that. */
+  /**
+   * After each block: its node has held answers unread for so many blocks, and one may be its own.
+   */
   public void onMailWaiting(long blocks) {
     mailWaited = blocks;
+    if (blocks > c.params.window() / 3) {
+      time.hasOldMail();
+    }
   }
 
   /** A record that was refused {@link Credit} may ask again. */

@@ -15,6 +15,9 @@ public final class LedgerTime {
   /** The last height at which its mail had long been waiting for a save. */
   private long unsavedAt;
 
+  /** The last height at which answers had long been waiting, unread, in its own node. */
+  private long unreadAt = Long.MIN_VALUE;
+
   /** Says whether this is the first block since the party started. */
   public boolean onBlock(long block) {
     boolean first = !started;
@@ -33,6 +36,15 @@ public final class LedgerTime {
   /** Its mail has long been waiting for a save, so nobody can have answered it. */
   public void cannotSave() {
     unsavedAt = height;
+  }
+
+  /** Answers have long been waiting in its own node, so a neighbour that seems late may not be. */
+  public void hasOldMail() {
+    unreadAt = height;
+  }
+
+  long unreadAt() {
+    return unreadAt;
   }
 
   /** For how long its present spell of being behind has lasted. */

@@ -112,9 +112,13 @@ public class MachineContext {
    * When to act on what is due at a height. After a restart or a pause, others first get so many
    * blocks. The party's runs since it was due count towards those, so no series of restarts can put
    * it off for ever. It always listens for a moment, and after a sleep for a window in all.
+   *
+   * <p>It also reads its old mail first. A neighbour could keep sending more, so that wait is
+   * bounded.
    */
   public final long afterGrace(long due, long blocks) {
-    return afterGrace(due, blocks, resumedAt());
+    long read = Math.min(time.unreadAt() + margins.window(), due + margins.patience());
+    return Math.max(read, afterGrace(due, blocks, resumedAt()));
   }
 
   private long afterGrace(long due, long blocks, long resumedAt) {
