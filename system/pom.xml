@@ -94,7 +94,8 @@
       <id>machines</id>
       <properties>
         <maven.test.skip>false</maven.test.skip>
-        <!-- A machine's start takes 100 s of one core, so many more would outlast `up`. -->
+        <!-- A machine's start takes 40 s of one core, so many more would outlast `up`. -->
+        <system.forks>0.25C</system.forks>
         <system.threads>0.0625</system.threads>
         <surefire.includesFile>${project.basedir}/machine-tests</surefire.includesFile>
       </properties>

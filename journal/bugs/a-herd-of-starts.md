@@ -10,5 +10,5 @@ the same folders at a load of 50 each took 30 to 36 s, and none stuck.
 reached 420. The logs of one such run show a supervisor that took 100 s over one encrypted key file, which a conversion reads or writes four times at 600,000
 rounds of PBKDF2 each. The ledger rightly waited for that node.
 
-**Fix.** The tests of whole machines run half as many to a fork, and the linter runs after them. No test's limit or workload changed. Keeping the derived
+**Fix.** At most 16 tests of whole machines run at once on 32 cores, and the linter runs after them. No test's limit or workload changed. Keeping the derived
 key in memory was not chosen, since it would only speed up a conversion that happens once.
