@@ -377,23 +377,26 @@ class HubPriceTest {
   }
 
   @Test
-  void theOpenThenTakesAPathWhosePriceHasStood() {
-    contract = scene.done(openWhileHubsRaiseTheirRates(Route.ANY, HUB, SPARE_HUB)).contract();
-    assertThat(hubs()).containsExactly(PATH.getLast());
-  }
+  void norDoesTheOpenGoRoundItAtAHigherPrice() {
+assertRefused(openWhileHubsRaiseTheirRates(Route.ANY, HUB, SPARE_HUB), Refusal.RATE_TOO_LOW);
+}
 
-  @Test
-  void aRestartForgetsNoRise() {
-    long pricedAt = world.height();
-    world.run(1);
-    publish(HUB, 40_000);
-    scene.restart(ALICE);
-    Blob terms = new BalanceTerms(new Amounts(STAKE, STAKE), 2 * LEASE).toBlob();
-    Ask.Scope earlier = new Ask.Scope(0, 0, null, pricedAt, Long.MAX_VALUE);
-    var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, earlier);
-    contract = scene.done(scene.clients.ask(ALICE, open)).contract();
-    assertThat(hubs()).containsExactly(SPARE_HUB);
-  }
+@ParameterizedTest
+@ValueSource(booleans = {true, false})
+void aWaitingOpenKeepsItsPriceThroughARestartWhateverTheRatesHaveBeen(boolean cutAgain) {
+  boolean[] held = {true};
+  world.wires.gates.add(letter -> !(held[0] && letter.from() == ALICE && letter.to() == BOB));
+  Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), 2 * LEASE);
+  world.run(1);
+  publish(HUB, BAIT + 100);
+  scene.restart(ALICE);
+  if (cutAgain) { publish(HUB, BAIT - 100); }
+  held[0] = false;
+  if (cutAgain) {
+    contract = scene.done(open).contract();
+    assertThat(price()).isEqualTo(new HubPrice(BAIT - 100, 0));
+  } else { assertRefused(open, Refusal.RATE_TOO_LOW); }
+}
 
   @Test
   void aReRouteThatNamesNoPriceTakesNoDearerPath() {

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.protocol.command.Ask;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -105,7 +108,31 @@ class OtherPathsTest {
     assertThat(tries).hasSizeGreaterThan(2);
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(booleans = {true, false})
+void anOpenWaitsForABusyHubThoughADearerPathIsFree(boolean mayPayMore) {
+  publish(SPARE_HUB, CHEAP);
+  List<Hash> declined = new ArrayList<>();
+  world.wires.gates.add(
+      letter -> {
+        if (letter.to() != SPARE_HUB || !(letter.message() instanceof LeaseMessage.Offer offer)) { return true; }
+        Hash lease = offer.terms().address();
+        if (declined.size() < 2 && !declined.contains(lease)) { declined.add(lease); }
+        if (declined.contains(lease)) {
+          var decline = new LeaseMessage.Decline(lease, 1, 1, Refusal.OVERLOADED);
+          world.wires.deliver(new Wires.Letter(SPARE_HUB, ALICE, decline));
+        }
+        return !declined.contains(lease);
+      });
+  var terms = new BalanceTerms(new Amounts(STAKE, STAKE), LEASE).toBlob();
+  var scope = new Ask.Scope(0, 0, mayPayMore ? Long.valueOf(500_000) : null);
+  var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, scope);
+  Hash contract = scene.done(scene.clients.ask(ALICE, open)).contract();
+  assertThat(partiesOf(contract)).containsExactly(ALICE, SPARE_HUB, BOB);
+  assertThat(declined).hasSize(2);
+}
+
+@Test
   void anOpenGoesBackToAChannelThatWasFullOfALeaseThatFailed() {
     PATH.forEach(hub -> publish(hub, null));
     leaveFree(SPARE_HUB, 3 * STAKE / 2);

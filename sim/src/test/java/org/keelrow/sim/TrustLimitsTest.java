@@ -107,7 +107,7 @@ class TrustLimitsTest {
     world.run(2);
     ForwardTerms terms = terms(ALICE, STAKE, YearMonth.of(1970, 1));
     long monthEnd = world.height() + Duration.ofHours(1).toMillis() / Plan.BLOCK_MS;
-    var scope = new Ask.Scope(0, Long.MAX_VALUE, null, 0, monthEnd - 1);
+    var scope = new Ask.Scope(0, Long.MAX_VALUE, null, monthEnd - 1);
     trust(0);
     Clients.Request open =
         scene.clients.ask(

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.chain;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.Collections;
@@ -40,7 +41,7 @@ public final class Directory implements Keyring {
   /** The same, but only the neighbours that are hubs. */
   private final Map<Integer, NavigableMap<Integer, Integer>> hubLinks = new ConcurrentHashMap<>();
 
-  private final Map<Integer, Long> rises = new ConcurrentHashMap<>();
+  private final AtomicLong lastRise = new AtomicLong();
   private final FixingBook fixings;
 
   /** The other usable channels of an account and a peer, for when the newest closes. */
@@ -140,12 +141,10 @@ public final class Directory implements Keyring {
   }
 
   /**
-   * When the hub last raised its rate, or began to lend; 0 if it never has. Edition 1 does not list
+   * When any hub last raised its rate, or began to lend; 0 if none has. Edition 1 does not list
    * that, so there it is the last time that this process saw.
    */
-  public long rateRoseAt(int hub) {
-    return rises.getOrDefault(hub, 0L);
-  }
+  public long lastRateRise() { return lastRise.get(); }
 
   public Status.@Nullable Channel channel(int id) {
     return channels.get(id);
@@ -221,9 +220,9 @@ public final class Directory implements Keyring {
     int account = listing.account();
     Status.Listing before = listings.get(account);
     if (listing.roseAt() > 0) {
-      rises.put(account, listing.roseAt());
+      lastRise.accumulateAndGet(listing.roseAt(), Math::max);
     } else if (before != null && listing.profile().isDearerThan(before.profile())) {
-      rises.put(account, height);
+      lastRise.accumulateAndGet(height, Math::max);
     }
     listings.put(account, listing);
     byName.put(listing.profile().name(), account);

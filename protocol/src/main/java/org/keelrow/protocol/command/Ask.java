@@ -33,9 +33,8 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    * @param lifetimeMs how long the ask stands, which is cut to half a lease length; 0 for the
    *     default
    * @param ratePpm for an open or a re-route, the most that its hubs may charge together. With
-   *     null, an open takes their rates when the command is taken, and a re-route keeps to the
+   *     null, an open takes the price of the best path when the command is taken, and a re-route keeps to the
    *     contract's accepted price.
-   * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
    * @param until the last height at which it may be signed, however late the command is taken
    * @param quoted whether the rate is that of a quote, and not one that the request names
    */
@@ -43,9 +42,7 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
       long seenVersion,
       long lifetimeMs,
       @Nullable Long ratePpm,
-      long pricedAt,
-      long until,
-      boolean quoted) {
+      long until, boolean quoted) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 
@@ -57,16 +54,16 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
     }
 
     public Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
-      this(seenVersion, lifetimeMs, ratePpm, 0, Long.MAX_VALUE);
+      this(seenVersion, lifetimeMs, ratePpm, Long.MAX_VALUE);
     }
 
     public Scope(
-        long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
-      this(seenVersion, lifetimeMs, ratePpm, pricedAt, until, false);
+        long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long until) {
+      this(seenVersion, lifetimeMs, ratePpm, until, false);
     }
 
     public Scope heldToQuote(long quotedPpm) {
-      return new Scope(seenVersion, lifetimeMs, quotedPpm, pricedAt, until, true);
+      return new Scope(seenVersion, lifetimeMs, quotedPpm, until, true);
     }
 
     public @Nullable Long namedPpm() {

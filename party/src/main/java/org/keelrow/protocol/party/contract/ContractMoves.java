@@ -277,8 +277,8 @@ final class ContractMoves {
         "an earlier lease of this contract has not ended yet");
     Consents.require(c, contract, move.step());
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
-    long limit = HubPrices.limit(c, contract, move.step());
-    IntPredicate risen = hub -> HubPrices.hasRisen(c, contract, hub);
+    HubPrices.priceLate(c, contract, move.route().via(), stakes);
+long limit = HubPrices.limit(c, contract, move.step());
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
@@ -289,24 +289,13 @@ final class ContractMoves {
       } else if (contract.routing.attempts() == 0) {
         c.pathFailures.forget(contract.address);
       }
-      hubs =
-          MovePaths.answering(c, contract, limit, stakes)
-              .or(
-                  () ->
-                      MovePaths.find(c, contract, stakes, risen)
-                          .filter(path -> c.publishedRate(path) <= limit)
-                          .findFirst())
-              .or(() -> MovePaths.find(c, contract, stakes).findFirst())
-              .orElseGet(() -> MovePaths.lastResort(c, contract, stakes));
+      hubs = MovePaths.best(c, contract, limit, stakes);
       if (!contract.isOpened()
           && (hasSilent(c, hubs) || (failed != null && hasSilent(c, failed.hubs())))) {
         requireWayRoundIsAffordable(c, contract, limit, stakes);
       }
     }
-    List<List<Integer>> again =
-        hubs.isEmpty()
-            ? c.pathFailures.onlyBusy(c.height(), c.margins.window(), contract.address)
-            : List.of();
+    List<List<Integer>> again = chosen ? List.of() : worthWaitingFor(c, contract, hubs, limit, stakes);
     if (failed != null
         && (!again.isEmpty()
             || (busy
@@ -316,9 +305,7 @@ final class ContractMoves {
         contract.wakeBy(at);
         return;
       }
-      if (hubs.isEmpty()) {
-        hubs =
-            again.stream()
+      if (hubs.isEmpty() || !again.isEmpty()) { hubs = again.stream()
                 .filter(path -> MovePaths.isOpen(c, contract, path, stakes))
                 .findFirst()
                 .orElse(busy ? failed.hubs() : hubs);
@@ -338,11 +325,6 @@ final class ContractMoves {
                   Amounts.dollars(stakes.total())));
     }
     long price = c.publishedRate(hubs);
-    if (hubs.stream().anyMatch(risen::test)) {
-      throw Refusal.RATE_TOO_LOW.because(
-          "a hub has raised its rate since this was asked, and the path now costs %s a year"
-              .formatted(HubPrices.percent(price)));
-    }
     HubPrices.require(price, limit, before);
     Refusal.OVERLOADED.unless(
         contract.funding.leases().size() < MOST_LEASES,
@@ -368,7 +350,21 @@ final class ContractMoves {
     }
   }
 
-  /** Whether the second end, by its own account, has lost its grant of this open. */
+  /**
+ * The paths that were only busy, and are better than the next one, which may be empty. An open would pay a dearer path for life, so it takes one only on its last try. A move may have a deadline, and takes any within its limit.
+ */
+private static List<List<Integer>> worthWaitingFor(ContractContext c, ContractState contract, List<Integer> next, long limit, Amounts stakes) {
+  List<List<Integer>> busy = c.pathFailures.onlyBusy(c.height(), c.margins.window(), contract.address);
+  if (next.isEmpty()) { return busy; }
+  long price = c.publishedRate(next);
+  if (price <= limit && (contract.isOpened() || contract.routing.attempts() >= MOST_ATTEMPTS - 1)) { return List.of(); }
+  return busy.stream()
+      .filter(hubs -> c.publishedRate(hubs) <= Math.min(limit, price - 1))
+      .filter(hubs -> !hasSilent(c, hubs) && MovePaths.isOpen(c, contract, hubs, stakes))
+      .toList();
+}
+
+/** Whether the second end, by its own account, has lost its grant of this open. */
   private static boolean wasForgotten(ContractState contract, LeaseFacts lease) {
     return !contract.isOpened()
         && lease.isSpent()

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.doc.Amounts;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -46,7 +48,7 @@ final class HubPrices {
         backing == null || backing.isHandedOff() ? 0 : backing.ratePpm());
   }
 
-  /** The owner has asked for a path. An open that names no price takes the present rates. */
+  /** The owner has asked for a path. An open that names no price takes that of a quote. */
   static void onAsked(ContractContext c, ContractState contract, Step move, Ask.Scope scope) {
     Long named = scope.ratePpm();
     if (contract.isOpened()) {
@@ -56,9 +58,23 @@ final class HubPrices {
     } else if (named != null) {
       contract.routing.setPrice(new HubPrice(named, 0));
     } else {
-      contract.routing.acceptRatesOf(scope.pricedAt() > 0 ? scope.pricedAt() : c.height());
-    }
+      List<Integer> via = requireNonNull(contract.asks.get(StepId.of(move))).route().via();
+List<Integer> hubs = via.isEmpty() ? MovePaths.best(c, contract, Long.MAX_VALUE, new ContractSteps(c, contract).needsAfter(move)) : via;
+if (hubs.isEmpty()) { contract.routing.acceptRatesOf(c.height()); } else { contract.routing.setPrice(new HubPrice(c.publishedRate(hubs), 0)); }
+} }
+
+/** An open has no price if it had no path when it was asked for, or if 0.8.0 stored it. It takes that of its first path, provided that no rate is higher than its owner could have seen. */
+static void priceLate(ContractContext c, ContractState contract, List<Integer> via, Amounts stakes) {
+  if (contract.isOpened() || contract.routing.price() != null) { return; }
+  List<Integer> hubs = via.isEmpty() ? MovePaths.best(c, contract, Long.MAX_VALUE, stakes) : via;
+  if (!hubs.isEmpty()) {
+    long price = c.publishedRate(hubs);
+    Refusal.RATE_TOO_LOW.unless(
+        c.directory.lastRateRise() <= contract.routing.pricedAt().orElse(Long.MAX_VALUE),
+        "a hub has raised its rate since this was asked, and the path now costs %s a year".formatted(percent(price)));
+    contract.routing.setPrice(new HubPrice(price, 0));
   }
+}
 
   /** The most that this move's path may cost. */
   static long limit(ContractContext c, ContractState contract, Step move) {
@@ -85,14 +101,7 @@ final class HubPrices {
     }
   }
 
-  /**
-   * Whether the hub has raised its rate since the owner asked for an open with no price. It may
-   * have done so on seeing the first try, or on a word from the other end.
-   */
-  static boolean hasRisen(ContractContext c, ContractState contract, int hub) {
-    return !contract.isOpened()
-        && c.directory.rateRoseAt(hub) > contract.routing.pricedAt().orElse(Long.MAX_VALUE);
-  }
+  
 
   static void onAffordable(ContractContext c, ContractState contract) {
     setAsked(c, contract, 0);

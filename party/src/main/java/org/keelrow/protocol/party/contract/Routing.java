@@ -52,12 +52,12 @@ final class Routing extends Stored.Part {
     return attempts;
   }
 
-  /** Null before the open, and in a record from 0.4.0 until it next needs one. */
+  /** Null until an open has found a path, and in a record from 0.4.0 until it next needs one. */
   @Nullable HubPrice price() {
     return price;
   }
 
-  /** For an open that names no price, the height whose rates its owner accepted. */
+  /** For an open that could not be priced when its owner asked for it, that height. */
   OptionalLong pricedAt() {
     return pricedAt;
   }
