@@ -2,7 +2,7 @@
 
 import { call } from './api.js';
 import { html, show } from './dom.js';
-import { count, dollars, price, readSpan, size, unitOf } from './format.js';
+import { count, dollars, percent, price, readPercent, readSpan, size, unitOf } from './format.js';
 import { action, dialog } from './forms.js';
 import { complain, notice } from './notices.js';
 import { panel } from './panels.js';
@@ -19,12 +19,20 @@ const MARKS = { 'as the file shows': undefined, point: 'POINT', comma: 'COMMA' }
 const describe = (row) =>
   `${row.buying ? 'buy' : 'sell'} ${size(row.lots, row.unit)} ${row.index} ${row.month} at ${price(row.price, row.unit)} a ${unitOf(row.unit)}`;
 
+const hubsOf = (row) => row.accept_rate_ppm !== undefined && html('small', {}, `hubs get at most ${percent(row.accept_rate_ppm)} a year`);
+
+const remarks = ({ rates, unpriced, still_cancelled }) => [
+  ...rates.map((rate) => `The hubs get at most ${percent(rate.rate_ppm)} a year on ${count(rate.rows)} of the purchases.`),
+  unpriced && `No path of hubs can carry ${count(unpriced)} of the purchases yet.`,
+  still_cancelled && `Still cancelled: ${count(still_cancelled)}. To enter one again, give it a new trade id.`,
+].filter(Boolean).map((remark) => ` ${remark}`).join('');
+
 export function blotterPanel(party) {
   const unmatched = paged('ListBlotter', 'rows', { party, unmatched_only: true }, (rows) =>
     table(rows, {
       'Trade id': (row) => (row.contract ? link(row.trade_id, 'contract', party, { id: row.contract }) : row.trade_id),
       With: (row) => row.counterparty,
-      Trade: describe,
+      Trade: (row) => [describe(row), hubsOf(row)],
       State: (row) => badge(row.state),
       Why: (row) => html('span', { class: 'wrap' }, row.detail),
       '>': (row) => !row.state.startsWith('OPEN') && action('TRADING', 'Cancel', () => cancel(party, row)),
@@ -77,9 +85,11 @@ async function importFile(party) {
       accept_lines: read('accept') ? read('accept', readLines) : [],
       accept_columns: listed(read('columns')),
       accept_words: listed(read('words')),
+      accept_rate_ppm: read('rate') ? read('rate', readPercent) : undefined,
+      confirm_trades: listed(read('confirmed')),
       dry_run,
     }, IMPORT_LIMIT_MS);
-    const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
+    const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.${remarks(receipt)}`;
     if (receipt.saved && receipt.bad === 0) {
       notice('good', `${party} · Entered: ${counts}`);
       return false;
@@ -97,6 +107,8 @@ async function importFile(party) {
       { name: 'file', label: 'CSV file', type: 'file' },
       { name: 'publisher', label: 'Publisher', hint: 'for rows that name none', optional: true, choices: (await suggestions()).publishers },
       { name: 'lifetime', label: 'Rows expire in', hint: '24h; give it to renew earlier rows', optional: true },
+      { name: 'rate', label: 'Most for the hubs', hint: 'a year; as quoted now if left empty', optional: true },
+      { name: 'confirmed', label: 'Confirm trades', hint: 'the ids of those that only look like slips', optional: true },
       { name: 'mark', label: 'Decimal mark', options: Object.keys(MARKS) },
       { name: 'accept', label: 'Accept lines', hint: 'as --accept-line, such as 1, 14', optional: true },
       { name: 'columns', label: 'Accept columns', hint: 'as --accept-column, such as notes, budget', optional: true },
@@ -111,7 +123,7 @@ const drawReceipt = ({ problems, rows }) => [
   problems.slice(0, LINES_SHOWN).map((problem) => warning(problem.detail)),
   table(rows.slice(0, LINES_SHOWN), {
     'Trade id': (row) => [row.trade_id, html('small', {}, row.counterparty)],
-    Trade: (row) => html('span', { class: 'wrap' }, describe(row)),
+    Trade: (row) => [html('span', { class: 'wrap' }, describe(row)), hubsOf(row)],
     '>Collateral': (row) => [dollars(row.own_collateral), html('small', {}, `theirs ${dollars(row.their_collateral)}`)],
   }),
   Math.max(problems.length, rows.length) > LINES_SHOWN && note(`Only the first ${LINES_SHOWN} are shown.`),

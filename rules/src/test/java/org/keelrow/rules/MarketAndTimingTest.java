@@ -107,20 +107,10 @@ class MarketAndTimingTest {
   }
 
   @Test
-  void trustOpensNothingAtAPriceOfNothingThoughNoValueIsPosted() {
-    today("2025-10-01");
+  void trustOpensNothingUntilAValueIsPosted() { today("2025-10-01");
+for (long price : List.of(0L, 1L, 2_000_00L)) { assertThat(opensUnseen(terms("2026-01-04", price))).isFalse(); }
 
-    assertThat(opensUnseen(USUAL)).isTrue();
-    assertThat(opensUnseen(terms("2026-01-04", 0))).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("gauge-6: with no value, a forward's own price stands in for the market")
-  void norAtAPriceOfACent() {
-    today("2025-10-01");
-
-    assertThat(opensUnseen(terms("2026-01-04", 1))).isFalse();
-  }
+post("2025-09-30", 2_000_00); assertThat(opensUnseen(USUAL)).isTrue(); }
 
   @Test
   void aFarPriceIsDoubtedThoughItsLoserHasNoCollateral() {

@@ -78,6 +78,15 @@ class DeadHubTest {
   }
 
   @Test
+void anOpenThatNamesNoPriceTakesTheWayRoundOnlyOnceAQuoteWould() {
+  world.host(cheapest).kill();
+  Amounts stakes = new Amounts(STAKE / 100, STAKE / 100);
+  assertThat(scene.ended(scene.askToOpen(ALICE, Route.ANY, stakes, 400)).outcome)
+      .isInstanceOfSatisfying(Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
+  assertThat(hubsOf(scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, 400)))).doesNotContain(cheapest);
+}
+
+@Test
   void aHubThatIsBackIsUsedAgain() {
     world.host(cheapest).kill();
     scene.done(open(Route.ANY));
@@ -127,16 +136,12 @@ class DeadHubTest {
         letter ->
             !(letter.to() == end
                 && letter.message() instanceof LeaseMessage.Offer offer
-                && offer.terms().parties().contains(cheapest)));
-    var terms = new BalanceTerms(new Amounts(STAKE / 100, STAKE / 100), world.height() + 400);
-    scene.done(
-        scene.clients.ask(
-            ALICE, new Command.Open(end, BalanceRules.NAME, terms.toBlob(), "", Route.ANY)));
+                && offer.terms().parties().contains(cheapest))); scene.done(scene.askToOpenAtAnyPrice(end, Route.ANY, new Amounts(STAKE / 100, STAKE / 100), 400));
     world.wires.gates.clear();
   }
 
   private Clients.Request open(Route route) {
-    return scene.askToOpen(ALICE, route, new Amounts(STAKE / 100, STAKE / 100), 400);
+    return scene.askToOpenAtAnyPrice(Scene.BOB, route, new Amounts(STAKE / 100, STAKE / 100), 400);
   }
 
   private List<Integer> hubsOf(Clients.Request open) {

@@ -82,7 +82,7 @@ class OtherPathsTest {
   @ValueSource(booleans = {true, false})
   void anOpenGoesBackToAHubThatWasOnlyBusy(boolean theOtherIsBusy) {
     publish(PATH.getLast(), null);
-    publish(SPARE_HUB, CHEAP);
+    publish(HUB, CHEAP); publish(SPARE_HUB, CHEAP);
     List<Hash> tries = new ArrayList<>();
     world.wires.gates.add(
         letter -> {
@@ -93,7 +93,7 @@ class OtherPathsTest {
           if (!tries.contains(lease)) {
             tries.add(lease);
           }
-          boolean other = letter.to() != SPARE_HUB;
+          boolean other = letter.to() != HUB;
           if (!other && !lease.equals(tries.getFirst())) {
             return true;
           }
@@ -104,8 +104,7 @@ class OtherPathsTest {
         });
     Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), LEASE);
     Hash contract = scene.done(open).contract();
-    assertThat(partiesOf(contract)).containsExactly(ALICE, SPARE_HUB, BOB);
-    assertThat(tries).hasSizeGreaterThan(2);
+    assertThat(partiesOf(contract)).containsExactly(ALICE, HUB, BOB); assertThat(tries).hasSizeGreaterThan(2);
   }
 
   @ParameterizedTest

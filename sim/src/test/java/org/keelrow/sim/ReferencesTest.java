@@ -100,7 +100,7 @@ class ReferencesTest {
         .isInstanceOfSatisfying(
             Reply.Failed.class,
             failed -> {
-              assertThat(failed.code()).isEqualTo(Refusal.ALREADY_DONE);
+              assertThat(failed.code()).isEqualTo(Refusal.WRONG_STATE);
               assertThat(failed.detail()).contains(holder.toString());
             });
   }

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Ask;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -240,5 +242,12 @@ final class Scene {
   /** Cashes out, and fails unless every party has exactly what it is owed. */
   void audit() {
     schedule.finish();
+  }
+
+  /** Alice asks for a running balance, and lets her node go round a hub whatever that costs. */
+  Clients.Request askToOpenAtAnyPrice(int peer, Route route, Amounts stakes, long blocks) {
+    var terms = new BalanceTerms(stakes, world.height() + blocks).toBlob();
+    var scope = new Ask.Scope(0, 0, Policy.DEFAULT.trading().dearestPathPpm());
+    return clients.ask(ALICE, new Command.Open(peer, BalanceRules.NAME, terms, "", route, scope));
   }
 }

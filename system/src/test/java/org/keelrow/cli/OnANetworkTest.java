@@ -377,7 +377,7 @@ class OnANetworkTest {
     as("miller", "blotter cancel B5").done();
 
     // Trust does not open what the seller's own blotter disputes.
-    as("tanker-pool", "policy --trust miller --trust-publishers publisher").done();
+    as("tanker-pool", "policy --trust miller --trust-publishers publisher --trust-any-price true").done();
     enter("miller", "B6 buy 601");
     await("blotter unmatched --as miller", "tanker-pool has price $600.00, not $601.00");
     as("miller", "blotter cancel B6").done();
@@ -401,7 +401,7 @@ class OnANetworkTest {
     await("blotter unmatched --as singapore", "Nothing is unmatched");
 
     // Even a desk that approves unasked opens nothing on hearing of a sale.
-    as("singapore", "policy --trust london --trust-publishers publisher").done();
+    as("singapore", "policy --trust london --trust-publishers publisher --trust-any-price true").done();
     enter("london", "S2 sell 200");
     enter("singapore", "S2 sell 201");
     String sale = " has you as the buyer, not the seller; price ";
@@ -421,7 +421,7 @@ class OnANetworkTest {
   @Test
   void aDeskIsToldWhichHubRefusedItsLease() {
     String open = "contract open" + FORWARD.replace("shipowner", "athens");
-    as("athens", "policy --trust dubai --trust-publishers publisher").done();
+    as("athens", "policy --trust dubai --trust-publishers publisher --trust-any-price true").done();
     as("london", "policy --cap dubai=150,000").done();
     assertThat(as("dubai", open + " --via london").failed(1))
         .contains("NO_CAPACITY", "not opened by london: it is at one of its limits");

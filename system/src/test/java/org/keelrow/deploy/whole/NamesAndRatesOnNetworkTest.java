@@ -79,13 +79,12 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   void aBlotterRowIsHeldToTheRatesOfItsImport() throws Exception {
     enter("bob", "alice,sell,2", 0);
     enter("alice", "bob,buy,1", 0);
-    await("the difference", () -> row().getState() == BlotterRow.State.DIFFERS);
-    raiseTheRate();
+    await("the difference", () -> row().getState() == BlotterRow.State.DIFFERS); long shown = quote("").getAcceptRatePpm(); assertThat(row().getAcceptRatePpm()).isEqualTo(shown); raiseTheRate();
     enter("bob", "alice,sell,1", 0);
     await(
         "its end",
         () -> row().getState() == BlotterRow.State.OPENED || row().getDetail().contains("raised"));
-    assertThat(row().getDetail()).contains("a hub has raised its rate");
+    assertThat(row().getDetail()).contains("a hub has raised its rate"); enter("alice", "bob,buy,1", 0); assertThat(row().getAcceptRatePpm()).isEqualTo(shown);
 
     enter("alice", "bob,buy,1", 3_600_000);
     await("the open", () -> row().getState() == BlotterRow.State.OPENED);
@@ -146,14 +145,14 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     var directory = network.node("alice").directory();
     int near = requireNonNull(directory.accountNamed("near"));
     var offer = requireNonNull(directory.offer(near));
-    long rose = directory.rateRoseAt(near);
+    long rose = directory.lastRateRise();
     done(
         "near",
         "publish { offer { rate_ppm: %d least: 1 most: %d } }",
         offer.ratePpm() + 10_000,
         offer.most());
-    await("the rise", () -> directory.rateRoseAt(near) > rose);
-    await("a block", () -> summary("alice").getHeight() > directory.rateRoseAt(near));
+    await("the rise", () -> directory.lastRateRise() > rose);
+    await("a block", () -> summary("alice").getHeight() > directory.lastRateRise());
   }
 
   private static void enter(String desk, String trade, long lifetimeMs) {

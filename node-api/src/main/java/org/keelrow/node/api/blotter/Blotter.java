@@ -1,5 +1,6 @@
 package org.keelrow.node.api.blotter;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -145,7 +146,8 @@ final class Blotter {
   /** Reads it again if a person has opened or withdrawn a row's trade since the last pass. */
   private TradeImport read(TradeFile file) {
     TradeMatching matching = matching();
-    TradeImport change = new TradeImport(file, matching, this::saved, Set.of());
+    RowQuotes quotes = new RowQuotes(host, names, account);
+TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of());
     if (change.touched().isEmpty()) {
       return change;
     }
@@ -168,7 +170,7 @@ final class Blotter {
         };
     return running.isEmpty() && withdrawn.isEmpty()
         ? change
-        : new TradeImport(file, matching, current, running);
+        : new TradeImport(file, matching, quotes, current, running);
   }
 
   private List<TradeNote> amidOffers(TradeImport change) {
@@ -287,7 +289,7 @@ final class Blotter {
           contracts.of(known).forEach(contract -> found.add(contract.address()));
           List<ContractView> offers =
               contracts.of(known).stream().filter(one -> !one.isOpened()).toList();
-          matching.next(next, offers).decisions().stream()
+          Stream.concat(matching.next(next, offers).decisions().stream(), next.paysLessThan(known) ? TradeMatching.tooDear(next, offers) : Stream.empty())
               .filter(Command.WithdrawAsk.class::isInstance)
               .forEach(one -> withdrawals.put(idOf(one, matching.clock().height()), one));
         });
@@ -366,7 +368,8 @@ final class Blotter {
     long height = matching.clock().height();
     long next = Math.min(height + host.network().params().lease() / 2, withdraw(notices, height));
     List<TradeNote> changed = new ArrayList<>();
-    int commands = 0;
+    RowQuotes quotes = new RowQuotes(host, names, account);
+int commands = 0;
     for (TradeNote note : unfinished) {
       if (commands >= COMMANDS_PER_PASS) {
         resumeAt = note.id();
@@ -398,7 +401,7 @@ final class Blotter {
         Hash notice = notices.latest(note);
         if (pace.nextOffer(after, notice) <= height) {
           pace.offered(after, notice, height);
-          after = offer(after, matching);
+          after = offer(quotes.pricedLate(after), matching);
           commands++;
         }
         next = Math.min(next, pace.nextOffer(after, notice));
@@ -519,13 +522,14 @@ final class Blotter {
     StripTerms strip = matching.terms(trade);
     Blob terms = strip.toBlob();
     String doubt = StandardRules.BOOK.named(strip.rules()).doubt(terms, host.directory().fixings());
-    if (!doubt.isEmpty()) {
+    // The publisher may have posted its first values since the import.
+if (!doubt.isEmpty() && !note.consent().confirmed()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
     var scope =
         new Ask.Scope(
-            0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), matching.lastToSign(note));
-    var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
+            0, Ask.Scope.LONGEST.lifetimeMs(), note.consent().limitPpm(), matching.lastToSign(note));
+    var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope, note.consent().confirmed());
     String requestId = OWN_ID + "offer/" + height + "/" + note.id();
     host.submit(
         account,

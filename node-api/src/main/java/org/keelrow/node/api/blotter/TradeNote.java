@@ -1,5 +1,7 @@
 package org.keelrow.node.api.blotter;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +26,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param date the day of the trade, or empty
  * @param contract the one that it opened or that is under way; otherwise zero
  * @param until the last height at which it may be matched; 0 until that is set
- * @param pricedAt the height at which it was entered or renewed, whose hubs' rates it accepts
+ * @param pricedAt the height at which it was entered or renewed
  * @param stopped the terms on which its desk has ever cancelled it, the latest last
  * @param farewells the notices that it still owes to former counterparties
  */
@@ -39,11 +41,11 @@ record TradeNote(
     long until,
     long pricedAt,
     List<Trade> stopped,
-    List<Farewell> farewells)
+    List<Farewell> farewells, RowConsent consent)
     implements Writable {
   static final int MAX_LABEL = 64;
 
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
   private static final int MOST_FAREWELLS = 8;
   private static final int MOST_STOPPED = 32;
   private static final int MAX_DETAIL = 4096;
@@ -59,7 +61,7 @@ record TradeNote(
       String detail,
       long until,
       long pricedAt) {
-    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of(), List.of());
+    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of(), List.of(), RowConsent.NONE);
   }
 
   static Blob keyOf(String id) {
@@ -88,7 +90,7 @@ record TradeNote(
         format == 1 ? 0 : in.count(),
         format == 1 ? 0 : in.count(),
         format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read),
-        format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read));
+        format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read), format < 5 ? RowConsent.NONE : RowConsent.read(in));
   }
 
   private static State readState(In in) {
@@ -101,15 +103,15 @@ record TradeNote(
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
     return new TradeNote(
-        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped, farewells);
+        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped, farewells, consent);
   }
 
   TradeNote standing(long from, long to) {
     return new TradeNote(
-        id, date, book, trade, state, contract, detail, to, from, stopped, farewells);
+        id, date, book, trade, state, contract, detail, to, from, stopped, farewells, consent);
   }
 
-  /** With a saved row's lifetime, the terms that it stops and the notices that it owes. */
+  /** With a saved row's lifetime and consent, the terms that it stops and the notices that it owes. */
   TradeNote standingAs(TradeNote known) {
     List<Trade> all =
         known.state == State.CANCELLED && state != State.CANCELLED
@@ -128,14 +130,14 @@ record TradeNote(
         known.until,
         known.pricedAt,
         latest,
-        known.farewells);
+        known.farewells, known.consent);
   }
 
   /** With the date and the book of a line. */
   TradeNote relabelled(TradeNote line) {
     return new TradeNote(
         id, line.date, line.book, trade, state, contract, detail, until, pricedAt, stopped,
-        farewells);
+        farewells, consent);
   }
 
   /** As its desk cancels it. */
@@ -165,13 +167,13 @@ record TradeNote(
         until,
         pricedAt,
         List.copyOf(all),
-        farewells);
+        farewells, consent);
   }
 
   /** With a saved row's spelling of the id, which is its key. */
   TradeNote under(String spelling) {
     return new TradeNote(
-        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells);
+        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells, consent);
   }
 
   /** Whether these terms are no amendment of a cancelled row. */
@@ -192,14 +194,23 @@ record TradeNote(
 
   TradeNote on(Trade terms) {
     return new TradeNote(
-        id, date, book, terms, state, contract, detail, until, pricedAt, stopped, farewells);
+        id, date, book, terms, state, contract, detail, until, pricedAt, stopped, farewells, consent);
   }
 
-  TradeNote owing(List<Farewell> all) {
+  TradeNote at(@Nullable Long ratePpm) { return consenting(new RowConsent(ratePpm, consent.confirmed())); }
+
+/** Whether its limit is lower than one under which that row may have been offered. */
+boolean paysLessThan(TradeNote known) {
+  return trade.buying() && !Objects.equals(consent.ratePpm(), known.consent.ratePpm()) && (known.consent.ratePpm() == null || consent.limitPpm() < known.consent.limitPpm());
+}
+
+TradeNote consenting(RowConsent next) { return new TradeNote(id, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells, next); }
+
+TradeNote owing(List<Farewell> all) {
     List<Farewell> latest =
         List.copyOf(all.subList(Math.max(0, all.size() - MOST_FAREWELLS), all.size()));
     return new TradeNote(
-        id, date, book, trade, state, contract, detail, until, pricedAt, stopped, latest);
+        id, date, book, trade, state, contract, detail, until, pricedAt, stopped, latest, consent);
   }
 
   /** Whether it has ended, or is with another counterparty than this one. */
@@ -230,7 +241,7 @@ record TradeNote(
   }
 
   BlotterRow show(Names names) {
-    return BlotterRow.newBuilder()
+    BlotterRow.Builder row = BlotterRow.newBuilder(); if (consent.ratePpm() instanceof Long ratePpm) { row.setAcceptRatePpm(ratePpm); } return row
         .setTradeId(id)
         .setTradeDate(date)
         .setBook(book)
@@ -254,6 +265,6 @@ record TradeNote(
   public void write(Out out) {
     out.u8(FORMAT).text(id).text(date).text(book).put(trade);
     out.u8(state.getNumber()).put(contract).text(detail).count(until).count(pricedAt);
-    out.list(stopped).list(farewells);
+    out.list(stopped).list(farewells).put(consent);
   }
 }

@@ -149,10 +149,8 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
     Predicate<Enum<?>> phases = among(query.getPhasesList());
     return view ->
         phases.test(view.phase())
-            // A notice cannot open, so it is not listed with the contracts that may.
-            && (query.getPhasesList().isEmpty()
-                || view.phase() == ContractView.Phase.FAILED
-                || !SaleNotices.isNotice(view))
+            // A notice is a message between blotters, so it is listed only for one who names it.
+&& (!query.getReference().isEmpty() || !query.getSearch().isEmpty() || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()

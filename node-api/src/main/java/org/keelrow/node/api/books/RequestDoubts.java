@@ -1,5 +1,6 @@
 package org.keelrow.node.api.books;
 
+import org.keelrow.node.api.common.ForwardDoubts;
 import java.util.function.BiFunction;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.DecideAsk;

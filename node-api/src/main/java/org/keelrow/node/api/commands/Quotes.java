@@ -1,5 +1,7 @@
 package org.keelrow.node.api.commands;
 
+import org.keelrow.node.api.common.QuotedPath;
+import org.keelrow.node.api.common.PathRoom;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -141,14 +143,9 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     List<Integer> via = open.route().via();
     if (!via.isEmpty()) {
       requireChannels(account, open, via);
-      return QuotedPath.find(host, account, silent -> silent.isEmpty() ? via : List.of());
+      return QuotedPath.find(hub -> host.answers(account, hub), silent -> silent.isEmpty() ? via : List.of());
     }
-    QuotedPath path =
-        QuotedPath.find(
-            host,
-            account,
-            silent ->
-                cheapest(account, open, summary, silent, hub -> summary.doubts(hub, open.peer())));
+    QuotedPath path = QuotedPath.best(roomFor(account, open), open.peer(), summary, hub -> host.answers(account, hub));
     if (path.hubs().isEmpty()) {
       throw Refusal.NO_PATH.because(
           "no path of hubs can carry this contract" + whyNoPath(account, open, summary));
@@ -176,23 +173,7 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     return new PathRoom(host, names, account, TermsMapping.stakesOf(open));
   }
 
-  /** As an open does, it begins with a channel that has room, if any has. */
-  private List<Integer> cheapest(
-      int account, Command.Open open, Summary summary, Set<Integer> silent, IntPredicate doubted) {
-    Function<IntPredicate, List<Integer>> search =
-        first ->
-            Paths.cheapestVia(
-                first,
-                host.directory(),
-                account,
-                open.peer(),
-                TermsMapping.stakesOf(open),
-                summary.policy().trading().maxRatePpm(),
-                silent::contains,
-                doubted);
-    List<Integer> hubs = search.apply(roomFor(account, open)::hasRoomWith);
-    return hubs.isEmpty() ? search.apply(_ -> true) : hubs;
-  }
+  
 
   /** The hubs that the quote would name, had no lease through them run out of time. */
   private List<Integer> passedOver(
@@ -200,7 +181,7 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     if (summary.stalls().isEmpty() || !open.route().via().isEmpty()) {
       return List.of();
     }
-    return cheapest(account, open, summary, path.silent(), _ -> false).stream()
+    return QuotedPath.cheapest(roomFor(account, open), open.peer(), summary, path.silent(), _ -> false).stream()
         .filter(hub -> summary.doubts(hub, open.peer()) && !path.hubs().contains(hub))
         .toList();
   }

@@ -1,5 +1,6 @@
 package org.keelrow.node.api.common;
 
+import org.keelrow.protocol.command.Summary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -65,7 +66,16 @@ public record Notes(Host host, int account) {
     return done(await(submit(requestId, command)));
   }
 
-  /** Blocks until each of these commands, by request id, is saved or is refused for good. */
+  /** The party as it is now, saved or not. Blocks. */
+public Summary summary() {
+  return switch (await(submit("summary", new Command.Summarise(false)))) {
+    case Summary summary -> summary;
+    case Reply.Failed failed -> throw failed.code().because(failed.detail());
+    default -> throw Refusal.OVERLOADED.because("the party's queue is full");
+  };
+}
+
+/** Blocks until each of these commands, by request id, is saved or is refused for good. */
   public void tryAll(Map<String, Command> commands) {
     for (var some : Iterables.partition(commands.entrySet(), AT_ONCE)) {
       for (var sent : some.stream().map(one -> submit(one.getKey(), one.getValue())).toList()) {

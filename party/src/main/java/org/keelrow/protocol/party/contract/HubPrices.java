@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.doc.Amounts;
 import java.util.List;
 import static java.util.Objects.requireNonNull;
@@ -96,8 +97,7 @@ static void priceLate(ContractContext c, ContractState contract, List<Integer> v
     if (price > limit) {
       throw Refusal.RATE_TOO_LOW.because(
           before
-              + "the hubs ask %s a year, and the first end has accepted %s"
-                  .formatted(percent(price), percent(limit)));
+              + "the hubs ask %s a year, %s %s".formatted(percent(price), ContractView.TOO_DEAR, percent(limit)));
     }
   }
 

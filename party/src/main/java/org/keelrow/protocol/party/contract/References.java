@@ -39,7 +39,7 @@ final class References {
     }
     Hash holder = c.totals.references.holder(c, contract);
     if (holder != null) {
-      throw Refusal.ALREADY_DONE.because(
+      throw Refusal.WRONG_STATE.because(
           "the reference '%s' is in use by contract %s".formatted(contract.reference, holder));
     }
     c.totals.references.set(contract, true);

@@ -1,10 +1,9 @@
-package org.keelrow.node.api.commands;
+package org.keelrow.node.api.common;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.node.Host;
-import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.doc.Amounts;
@@ -14,7 +13,7 @@ import org.keelrow.protocol.party.contract.Paths;
  * Whether a path's channels can lock a contract's stakes. A party knows its own channel exactly. Of
  * the others it knows only what the ledger shows, since their balances are private.
  */
-record PathRoom(Host host, Names names, int account, Amounts stakes) {
+public record PathRoom(Host host, Names names, int account, Amounts stakes) {
   boolean hasRoomWith(int hub) {
     return shortage(account, hub, 0) == null;
   }
@@ -24,7 +23,7 @@ record PathRoom(Host host, Names names, int account, Amounts stakes) {
    *
    * @param interest what the first end locks besides its stake
    */
-  List<String> shortages(List<Integer> hubs, int peer, long interest) {
+  public List<String> shortages(List<Integer> hubs, int peer, long interest) {
     List<String> found = new ArrayList<>();
     for (int hop = 0; hop <= hubs.size(); hop++) {
       int left = hop == 0 ? account : hubs.get(hop - 1);

@@ -1,4 +1,4 @@
-package org.keelrow.node.api.books;
+package org.keelrow.node.api.common;
 
 import static java.util.stream.Collectors.joining;
 
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Step;
@@ -24,8 +23,8 @@ import org.keelrow.rules.StripTerms;
  * Why a deal in a forward needs a person's yes, in words, or else the empty text. The end that asks
  * and the end that approves are told the same. Each method throws if the rules refuse the deal.
  */
-record ForwardDoubts(StripTerms terms, Fixings fixings) {
-  String ofAsk(ContractView view, Step step) {
+public record ForwardDoubts(StripTerms terms, Fixings fixings) {
+  public String ofAsk(ContractView view, Step step) {
     if (view.version().lease().isZero()) {
       return ofOpen();
     } else if (step.kind() == Step.Kind.SETTLE) {
@@ -34,7 +33,7 @@ record ForwardDoubts(StripTerms terms, Fixings fixings) {
     return step.isPathOnly() ? "" : ofUpdate(view, step.operation());
   }
 
-  String ofOpen() {
+  public String ofOpen() {
     return Stream.concat(
             Stream.of(unless(market().hasOpen(), terms.opening())),
             OpenDoubts.of(terms, fixings).stream())
@@ -42,12 +41,12 @@ record ForwardDoubts(StripTerms terms, Fixings fixings) {
         .collect(joining("; "));
   }
 
-  String ofSettlement(ContractView view, long gain) {
+  public String ofSettlement(ContractView view, long gain) {
     StripState now = StripState.of(TermsMapping.stateOf(view));
     return unless(market().hasGain(now, gain), now);
   }
 
-  String ofUpdate(ContractView view, Blob operation) {
+  public String ofUpdate(ContractView view, Blob operation) {
     StripState now = StripState.of(TermsMapping.stateOf(view));
     return unless(market().has(now, StripOperation.of(operation)), now);
   }

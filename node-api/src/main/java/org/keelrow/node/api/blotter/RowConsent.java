@@ -1,0 +1,31 @@
+package org.keelrow.node.api.blotter;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/**
+ * What a desk agreed to when it imported a row.
+ *
+ * @param ratePpm the most that a purchase's hubs may charge together; null for a sale, and for a purchase that has no price yet
+ * @param confirmed whether it said that the terms are right, though they looked like a slip
+ */
+record RowConsent(@Nullable Long ratePpm, boolean confirmed) implements Writable {
+  static final RowConsent NONE = new RowConsent(null, false);
+
+  static RowConsent read(In in) {
+    long rate = in.count();
+    return new RowConsent(rate == 0 ? null : rate - 1, in.flag());
+  }
+
+  /** A row with no price pays nothing. */
+  long limitPpm() {
+    return ratePpm == null ? 0 : ratePpm;
+  }
+
+  @Override
+  public void write(Out out) {
+    out.count(ratePpm == null ? 0 : ratePpm + 1).flag(confirmed);
+  }
+}
