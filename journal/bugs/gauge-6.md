@@ -6,11 +6,9 @@
 
 **Cause.** With no value, a forward's own price stands in for the market. The test for 0 was in the people's list of doubts, and trust had its own list.
 
-**Fix.** `OpenDoubts` is the one list, for both.
+**Fix.** Trust opens no forward until its publisher has posted a value of its index.
 
-**Test.** `MarketAndTimingTest.trustOpensNothingAtAPriceOfNothingThoughNoValueIsPosted` failed before the fix.
+The first fix only made `OpenDoubts` the one list for both, so trust still took a cent. It spared the two example programs, which opened by trust on a
+network with no values. Their guide now posts values first. A bound on the collateral against the price would not do, since the asker also chooses the lots.
 
-**What is left.** Until a trusted publisher's first posting, trust still takes any other price, even a cent, within its limit. There is nothing to weigh
-it against. The only sound rule is to open nothing then. That was not built, since 0.7.0's manual says that the forward's own price stands in, and its
-two example programs open by trust on a network with no values. A bound on the collateral against the price would not do, since the asker also chooses
-the lots.
+**Test.** `MarketAndTimingTest.trustOpensNothingUntilAValueIsPosted`, and `TrustLimitsTest`.

@@ -173,8 +173,7 @@ class OnANetworkTest {
         "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher\n";
     String row = "S2,athens,buy,TC,Q1-99,5,tonne,21,900,900,dubai\n";
     Files.writeString(values, blotter + row);
-    as("charterer", "blotter import " + values).done();
-    await("blotter list --as charterer", "posts TC by the day, not by the tonne");
+    assertThat(as("charterer", "blotter import " + values).failed(1)).contains("posts TC by the day, not by the tonne");
     String days = row.replace("tonne,21", "day,21000");
     Files.writeString(values, blotter + days);
     as("charterer", "blotter import " + values).done();

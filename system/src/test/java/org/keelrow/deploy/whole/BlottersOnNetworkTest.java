@@ -182,7 +182,7 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     enter("bob", "TAKEN", "sell", 2000, 0);
     await("the row's end", () -> hasEnded("alice", "TAKEN"));
     assertThat(state("alice", "TAKEN")).isEqualTo(State.CANCELLED);
-    assertThat(enter("alice", "TAKEN", "buy", 2000, 0).getUnchanged()).isEqualTo(1);
+    assertThat(enter("alice", "TAKEN", "buy", 2000, 0).getStillCancelled()).isEqualTo(1);
   }
 
   @Test
@@ -448,7 +448,7 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
 
   private static long notices(String id) {
     return calls("bob")
-        .listContracts(ContractQuery.newBuilder().addPhases(Phase.FAILED).build())
+        .listContracts(ContractQuery.newBuilder().addPhases(Phase.FAILED).setSearch("notice").build())
         .getContractsList()
         .stream()
         .filter(contract -> contract.getReference().endsWith("of the sale " + id))

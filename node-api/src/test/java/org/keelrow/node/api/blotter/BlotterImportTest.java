@@ -355,11 +355,9 @@ void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
     TradeNote row =
         imported(upload(HEADER + GOOD.replace("C5", before)), null, 0).with(state, Hash.ZERO, "");
     var again = upload(HEADER + GOOD.replace("C5", after));
-    assertThat(changeBy(again, row, 1).receipt().getUnchanged()).isEqualTo(1);
-  }
+    BlotterReceipt receipt = changeBy(again, row, 1).receipt(); assertThat(state == BlotterRow.State.CANCELLED ? receipt.getStillCancelled() : receipt.getUnchanged()).isEqualTo(1); }
 
-  @Test
-  void aCancellationIsNeverTheLineThatIsSkipped() {
+@Test void aCancellationIsNeverTheLineThatIsSkipped() {
     String header = HEADER.strip() + ",status\n";
     String live = GOOD.strip() + ",live\n";
     String dead = GOOD.strip() + ",cancelled\n";
@@ -439,7 +437,7 @@ void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
 
   @Test
   void anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent() {
-    TradeNote row = imported(upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")), null, 0);
+    TradeNote row = imported(upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")).addConfirmTrades("T1"), null, 0);
     assertThat(row.trade().index()).isEqualTo("Ge\u0301nova");
   }
 
