@@ -479,6 +479,27 @@ await check(async () => {
     await see(desk.locator('h1'), 'live');
   });
 
+  await step('a row that looks like a slip is bad until it is confirmed, and shows what its hubs get', async () => {
+    await follow(desk, 'Desk');
+    await press(desk, 'Import a file');
+    await fill(desk, { publisher: 'publisher' });
+    await desk.locator('dialog [name=file]').setInputFiles({
+      name: 'blotter.csv',
+      mimeType: 'text/csv',
+      buffer: Buffer.from(['trade_id,price,index,unit,counterparty,side,month,lots,own_collateral,their_collateral',
+        ...['x,24105.00,BOXES-DEMO,container', 'y,2400,BOXES-DEMMO,container', 'z,2400,BOXES-DEMO,day']
+          .map((row) => `${run}-${row},miller,buy,${month},10,5000,5000`)].join('\r\n')),
+    });
+    await press(desk, 'Import');
+    await see(desk, /Nothing was entered.*3 bad/);
+    await see(desk, 'line 2: it is far from the market');
+    await fill(desk, { confirmed: `${run}-x` });
+    await press(desk, 'Dry run');
+    await see(desk, /1 new.*2 bad\. The hubs get at most [\d.]+% a year/);
+    await desk.keyboard.press('Escape');
+    await desk.locator('dialog').waitFor({ state: 'detached' });
+  });
+
   await step('a doubt that a line raises stops a file until that line is accepted', async () => {
     const page = await signIn('tanker-pool');
     await press(page, 'Import a file');

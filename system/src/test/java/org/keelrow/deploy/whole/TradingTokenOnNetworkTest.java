@@ -115,7 +115,7 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
             + "%s,bob,%s,ROW,2035-03,1,day,%s,10,10\n".formatted(id, side, price);
     var upload =
         BlotterUpload.newBuilder().setPublisher("alice").setCsv(ByteString.copyFromUtf8(csv));
-    return thief.calls().importBlotter(upload.build());
+    return thief.calls().importBlotter(upload.addConfirmTrades(id).build());
   }
 
   @Test
