@@ -149,13 +149,15 @@ public final class ForwardRules implements ContractRules {
 
   /**
    * Short waits would leave out late values, and long ones would hold the collateral. A coarse
-   * step, chosen dates or a month that is over would let the asker pick the settlement price. With no value posted, there is nothing to weigh its price against.
-*/
+   * step, chosen dates or a month that is over would let the asker pick the settlement price. With
+   * no value posted, there is nothing to weigh its price against.
+   */
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     ForwardTerms terms = terms(params);
     return Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())
-        && terms.newestFixing(fixings).isPresent() && terms.step() == 1
+        && terms.newestFixing(fixings).isPresent()
+        && terms.step() == 1
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
         && OpenDoubts.of(alone(params), fixings).isEmpty();
   }

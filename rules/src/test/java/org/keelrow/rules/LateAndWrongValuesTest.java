@@ -157,7 +157,8 @@ class LateAndWrongValuesTest {
   }
 
   @Test
-  void onlyTheUsualWaitsOpenUnseen() { post(1, 2_000_00, 5);
+  void onlyTheUsualWaitsOpenUnseen() {
+    post(1, 2_000_00, 5);
     assertThat(opensUnseen(JANUARY)).isTrue();
     assertThat(OLD.mayOpenUnseen(JANUARY.with(null).toBlob(), fixings, LEASE)).isFalse();
     for (Waits odd : List.of(new Waits(2, LONG_STOP), new Waits(10, 110), new Waits(10, 99_999))) {

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.BlockTimes;
 import org.keelrow.protocol.chain.DatedFixings;
 import org.keelrow.protocol.chain.FixingBook;
@@ -107,10 +106,15 @@ class MarketAndTimingTest {
   }
 
   @Test
-  void trustOpensNothingUntilAValueIsPosted() { today("2025-10-01");
-for (long price : List.of(0L, 1L, 2_000_00L)) { assertThat(opensUnseen(terms("2026-01-04", price))).isFalse(); }
+  void trustOpensNothingUntilAValueIsPosted() {
+    today("2025-10-01");
+    for (long price : List.of(0L, 1L, 2_000_00L)) {
+      assertThat(opensUnseen(terms("2026-01-04", price))).isFalse();
+    }
 
-post("2025-09-30", 2_000_00); assertThat(opensUnseen(USUAL)).isTrue(); }
+    post("2025-09-30", 2_000_00);
+    assertThat(opensUnseen(USUAL)).isTrue();
+  }
 
   @Test
   void aFarPriceIsDoubtedThoughItsLoserHasNoCollateral() {

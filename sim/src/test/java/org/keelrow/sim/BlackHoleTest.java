@@ -143,7 +143,9 @@ class BlackHoleTest {
 
   private void open() {
     Hash contract =
-        scene.done(scene.askToOpenAtAnyPrice(BOB, Route.ANY, new Amounts(STAKE, STAKE), LEASE)).contract();
+        scene
+            .done(scene.askToOpenAtAnyPrice(BOB, Route.ANY, new Amounts(STAKE, STAKE), LEASE))
+            .contract();
     Hash lease = scene.view(ALICE, contract).version().lease();
     assertThat(requireNonNull(world.host(ALICE).views().lease(lease)).terms().parties())
         .isEqualTo(List.of(ALICE, HUB, SPARE_HUB, LAST_HUB, BOB));

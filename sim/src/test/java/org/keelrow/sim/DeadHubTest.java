@@ -78,15 +78,18 @@ class DeadHubTest {
   }
 
   @Test
-void anOpenThatNamesNoPriceTakesTheWayRoundOnlyOnceAQuoteWould() {
-  world.host(cheapest).kill();
-  Amounts stakes = new Amounts(STAKE / 100, STAKE / 100);
-  assertThat(scene.ended(scene.askToOpen(ALICE, Route.ANY, stakes, 400)).outcome)
-      .isInstanceOfSatisfying(Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
-  assertThat(hubsOf(scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, 400)))).doesNotContain(cheapest);
-}
+  void anOpenThatNamesNoPriceTakesTheWayRoundOnlyOnceAQuoteWould() {
+    world.host(cheapest).kill();
+    Amounts stakes = new Amounts(STAKE / 100, STAKE / 100);
+    assertThat(scene.ended(scene.askToOpen(ALICE, Route.ANY, stakes, 400)).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
+    assertThat(hubsOf(scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, 400))))
+        .doesNotContain(cheapest);
+  }
 
-@Test
+  @Test
   void aHubThatIsBackIsUsedAgain() {
     world.host(cheapest).kill();
     scene.done(open(Route.ANY));
@@ -136,7 +139,9 @@ void anOpenThatNamesNoPriceTakesTheWayRoundOnlyOnceAQuoteWould() {
         letter ->
             !(letter.to() == end
                 && letter.message() instanceof LeaseMessage.Offer offer
-                && offer.terms().parties().contains(cheapest))); scene.done(scene.askToOpenAtAnyPrice(end, Route.ANY, new Amounts(STAKE / 100, STAKE / 100), 400));
+                && offer.terms().parties().contains(cheapest)));
+    scene.done(
+        scene.askToOpenAtAnyPrice(end, Route.ANY, new Amounts(STAKE / 100, STAKE / 100), 400));
     world.wires.gates.clear();
   }
 

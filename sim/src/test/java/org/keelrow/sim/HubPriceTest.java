@@ -378,25 +378,29 @@ class HubPriceTest {
 
   @Test
   void norDoesTheOpenGoRoundItAtAHigherPrice() {
-assertRefused(openWhileHubsRaiseTheirRates(Route.ANY, HUB, SPARE_HUB), Refusal.RATE_TOO_LOW);
-}
+    assertRefused(openWhileHubsRaiseTheirRates(Route.ANY, HUB, SPARE_HUB), Refusal.RATE_TOO_LOW);
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void aWaitingOpenKeepsItsPriceThroughARestartWhateverTheRatesHaveBeen(boolean cutAgain) {
-  boolean[] held = {true};
-  world.wires.gates.add(letter -> !(held[0] && letter.from() == ALICE && letter.to() == BOB));
-  Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), 2 * LEASE);
-  world.run(1);
-  publish(HUB, BAIT + 100);
-  scene.restart(ALICE);
-  if (cutAgain) { publish(HUB, BAIT - 100); }
-  held[0] = false;
-  if (cutAgain) {
-    contract = scene.done(open).contract();
-    assertThat(price()).isEqualTo(new HubPrice(BAIT - 100, 0));
-  } else { assertRefused(open, Refusal.RATE_TOO_LOW); }
-}
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingOpenKeepsItsPriceThroughARestartWhateverTheRatesHaveBeen(boolean cutAgain) {
+    boolean[] held = {true};
+    world.wires.gates.add(letter -> !(held[0] && letter.from() == ALICE && letter.to() == BOB));
+    Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), 2 * LEASE);
+    world.run(1);
+    publish(HUB, BAIT + 100);
+    scene.restart(ALICE);
+    if (cutAgain) {
+      publish(HUB, BAIT - 100);
+    }
+    held[0] = false;
+    if (cutAgain) {
+      contract = scene.done(open).contract();
+      assertThat(price()).isEqualTo(new HubPrice(BAIT - 100, 0));
+    } else {
+      assertRefused(open, Refusal.RATE_TOO_LOW);
+    }
+  }
 
   @Test
   void aReRouteThatNamesNoPriceTakesNoDearerPath() {

@@ -327,8 +327,9 @@ class MaturityTest {
     var usual =
         new ForwardTerms(
             Side.FIRST, "C7", PUBLISHER, month, CUT_OFF, 10, LotUnit.DAY, PRICE, 1, STAKE, STAKE);
-    world.chain.submitNow(PUBLISHER, new Item.PostFixing("C7", 0, 1, PRICE, "day", false)); world.run(2);
-Clients.Request old = ask(usual, false);
+    world.chain.submitNow(PUBLISHER, new Item.PostFixing("C7", 0, 1, PRICE, "day", false));
+    world.run(2);
+    Clients.Request old = ask(usual, false);
     open(usual.with(WAITS));
     assertThat(scene.view(BOB, old.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
   }

@@ -1,8 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.rules.BalanceTerms;
-import org.keelrow.rules.BalanceRules;
-import org.keelrow.protocol.command.Ask;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -22,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -29,6 +27,8 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.ForwardOperation;
 
 /** A path that the first end's own node would refuse does not keep a move from the others. */
@@ -82,7 +82,8 @@ class OtherPathsTest {
   @ValueSource(booleans = {true, false})
   void anOpenGoesBackToAHubThatWasOnlyBusy(boolean theOtherIsBusy) {
     publish(PATH.getLast(), null);
-    publish(HUB, CHEAP); publish(SPARE_HUB, CHEAP);
+    publish(HUB, CHEAP);
+    publish(SPARE_HUB, CHEAP);
     List<Hash> tries = new ArrayList<>();
     world.wires.gates.add(
         letter -> {
@@ -104,34 +105,39 @@ class OtherPathsTest {
         });
     Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), LEASE);
     Hash contract = scene.done(open).contract();
-    assertThat(partiesOf(contract)).containsExactly(ALICE, HUB, BOB); assertThat(tries).hasSizeGreaterThan(2);
+    assertThat(partiesOf(contract)).containsExactly(ALICE, HUB, BOB);
+    assertThat(tries).hasSizeGreaterThan(2);
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void anOpenWaitsForABusyHubThoughADearerPathIsFree(boolean mayPayMore) {
-  publish(SPARE_HUB, CHEAP);
-  List<Hash> declined = new ArrayList<>();
-  world.wires.gates.add(
-      letter -> {
-        if (letter.to() != SPARE_HUB || !(letter.message() instanceof LeaseMessage.Offer offer)) { return true; }
-        Hash lease = offer.terms().address();
-        if (declined.size() < 2 && !declined.contains(lease)) { declined.add(lease); }
-        if (declined.contains(lease)) {
-          var decline = new LeaseMessage.Decline(lease, 1, 1, Refusal.OVERLOADED);
-          world.wires.deliver(new Wires.Letter(SPARE_HUB, ALICE, decline));
-        }
-        return !declined.contains(lease);
-      });
-  var terms = new BalanceTerms(new Amounts(STAKE, STAKE), LEASE).toBlob();
-  var scope = new Ask.Scope(0, 0, mayPayMore ? Long.valueOf(500_000) : null);
-  var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, scope);
-  Hash contract = scene.done(scene.clients.ask(ALICE, open)).contract();
-  assertThat(partiesOf(contract)).containsExactly(ALICE, SPARE_HUB, BOB);
-  assertThat(declined).hasSize(2);
-}
+  @ValueSource(booleans = {true, false})
+  void anOpenWaitsForABusyHubThoughADearerPathIsFree(boolean mayPayMore) {
+    publish(SPARE_HUB, CHEAP);
+    List<Hash> declined = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.to() != SPARE_HUB || !(letter.message() instanceof LeaseMessage.Offer offer)) {
+            return true;
+          }
+          Hash lease = offer.terms().address();
+          if (declined.size() < 2 && !declined.contains(lease)) {
+            declined.add(lease);
+          }
+          if (declined.contains(lease)) {
+            var decline = new LeaseMessage.Decline(lease, 1, 1, Refusal.OVERLOADED);
+            world.wires.deliver(new Wires.Letter(SPARE_HUB, ALICE, decline));
+          }
+          return !declined.contains(lease);
+        });
+    var terms = new BalanceTerms(new Amounts(STAKE, STAKE), LEASE).toBlob();
+    var scope = new Ask.Scope(0, 0, mayPayMore ? Long.valueOf(500_000) : null);
+    var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, scope);
+    Hash contract = scene.done(scene.clients.ask(ALICE, open)).contract();
+    assertThat(partiesOf(contract)).containsExactly(ALICE, SPARE_HUB, BOB);
+    assertThat(declined).hasSize(2);
+  }
 
-@Test
+  @Test
   void anOpenGoesBackToAChannelThatWasFullOfALeaseThatFailed() {
     PATH.forEach(hub -> publish(hub, null));
     leaveFree(SPARE_HUB, 3 * STAKE / 2);

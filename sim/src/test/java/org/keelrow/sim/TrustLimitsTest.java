@@ -54,7 +54,8 @@ class TrustLimitsTest {
   @ParameterizedTest
   @ValueSource(strings = {TRUSTING, TRUSTING_ANYONE})
   void anEarlierPolicyOpensNoForwardAndRisksAtMostTheDefaultLimit(String saved) {
-    postThePrice(ALICE); Policy policy = In.decode(HexFormat.of().parseHex(saved), Policy::read);
+    postThePrice(ALICE);
+    Policy policy = In.decode(HexFormat.of().parseHex(saved), Policy::read);
     assertThat(policy.lending()).isEqualTo(Policy.DEFAULT.lending());
     scene.done(scene.clients.ask(BOB, new Command.SetPolicy(policy)));
     assertThat(opens(forward(ALICE))).isFalse();
@@ -64,14 +65,17 @@ class TrustLimitsTest {
   }
 
   @Test
-  void trustOpensOnlyOnAListedPublisher() { postThePrice(world.plan.outsider()); postThePrice(ALICE);
+  void trustOpensOnlyOnAListedPublisher() {
+    postThePrice(world.plan.outsider());
+    postThePrice(ALICE);
     trust(STAKE * 9);
     assertThat(opens(forward(ALICE))).isFalse();
     assertThat(opens(forward(world.plan.outsider()))).isTrue();
   }
 
   @Test
-  void trustOpensNoForwardThatMaturesBeforeItsLastPricingDate() { postThePrice(world.plan.outsider());
+  void trustOpensNoForwardThatMaturesBeforeItsLastPricingDate() {
+    postThePrice(world.plan.outsider());
     trust(STAKE * 9);
     world.chain.epochMs = Instant.parse("1970-01-29T00:00:00Z").toEpochMilli();
     world.run(2);
@@ -128,15 +132,19 @@ class TrustLimitsTest {
     world.chain.epochMs = Instant.parse("1970-01-02T00:00:00Z").toEpochMilli();
     world.run(2);
     Clients.Request open = forward(world.plan.outsider(), STAKE, YearMonth.of(1970, 3));
-assertThat(opens(open)).as("with no value posted").isFalse();
-long ask = scene.view(BOB, open.contract()).asks().getFirst().step().id();
-scene.done(scene.clients.ask(BOB, new Command.Decide(open.contract(), ask, true)));
-return scene.done(open).contract();
+    assertThat(opens(open)).as("with no value posted").isFalse();
+    long ask = scene.view(BOB, open.contract()).asks().getFirst().step().id();
+    scene.done(scene.clients.ask(BOB, new Command.Decide(open.contract(), ask, true)));
+    return scene.done(open).contract();
   }
 
-  private void postThePrice(int publisher) { world.chain.submitNow(publisher, new Item.PostFixing(Workload.INDEX, 0, 1, PRICE, "day", false)); world.run(2); }
+  private void postThePrice(int publisher) {
+    world.chain.submitNow(
+        publisher, new Item.PostFixing(Workload.INDEX, 0, 1, PRICE, "day", false));
+    world.run(2);
+  }
 
-/** Waits until the value counts. */
+  /** Waits until the value counts. */
   private void postToday(long value) {
     world.chain.submitNow(
         world.plan.outsider(), new Item.PostFixing(Workload.INDEX, 1, 1, value, "day", false));
@@ -169,7 +177,8 @@ return scene.done(open).contract();
   }
 
   @Test
-  void pricesAtTheEdgeOfTheBandAndTopUpsCountToo() { postThePrice(world.plan.outsider());
+  void pricesAtTheEdgeOfTheBandAndTopUpsCountToo() {
+    postThePrice(world.plan.outsider());
     trust(STAKE + PRICE / 4);
     Hash contract = scene.done(forward(world.plan.outsider())).contract();
     ForwardOperation edge = new ForwardOperation.Unwind(1, PRICE * 11 / 10);
@@ -206,7 +215,8 @@ return scene.done(open).contract();
   }
 
   @Test
-  void trustNeverPutsUpMoreThanTheAskerDoes() { postThePrice(world.plan.outsider());
+  void trustNeverPutsUpMoreThanTheAskerDoes() {
+    postThePrice(world.plan.outsider());
     trust(STAKE * 9);
     assertThat(opens(forward(world.plan.outsider(), 1_00))).isFalse();
     Hash contract = scene.done(forward(world.plan.outsider())).contract();

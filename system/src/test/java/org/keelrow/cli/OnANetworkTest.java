@@ -173,7 +173,8 @@ class OnANetworkTest {
         "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher\n";
     String row = "S2,athens,buy,TC,Q1-99,5,tonne,21,900,900,dubai\n";
     Files.writeString(values, blotter + row);
-    assertThat(as("charterer", "blotter import " + values).failed(1)).contains("posts TC by the day, not by the tonne");
+    assertThat(as("charterer", "blotter import " + values).failed(1))
+        .contains("posts TC by the day, not by the tonne");
     String days = row.replace("tonne,21", "day,21000");
     Files.writeString(values, blotter + days);
     as("charterer", "blotter import " + values).done();
@@ -376,7 +377,8 @@ class OnANetworkTest {
     as("miller", "blotter cancel B5").done();
 
     // Trust does not open what the seller's own blotter disputes.
-    as("tanker-pool", "policy --trust miller --trust-publishers publisher --trust-any-price true").done();
+    as("tanker-pool", "policy --trust miller --trust-publishers publisher --trust-any-price true")
+        .done();
     enter("miller", "B6 buy 601");
     await("blotter unmatched --as miller", "tanker-pool has price $600.00, not $601.00");
     as("miller", "blotter cancel B6").done();
@@ -400,7 +402,8 @@ class OnANetworkTest {
     await("blotter unmatched --as singapore", "Nothing is unmatched");
 
     // Even a desk that approves unasked opens nothing on hearing of a sale.
-    as("singapore", "policy --trust london --trust-publishers publisher --trust-any-price true").done();
+    as("singapore", "policy --trust london --trust-publishers publisher --trust-any-price true")
+        .done();
     enter("london", "S2 sell 200");
     enter("singapore", "S2 sell 201");
     String sale = " has you as the buyer, not the seller; price ";

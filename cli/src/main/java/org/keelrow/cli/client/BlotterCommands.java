@@ -1,7 +1,5 @@
 package org.keelrow.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import org.keelrow.cli.text.Percent;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
@@ -25,6 +24,7 @@ import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
@@ -72,8 +72,17 @@ public final class BlotterCommands {
               description =
                   "How long the rows may wait to be matched, also those entered before. Default: 24h for new rows")
           Optional<Duration> lifetime,
-@Option(names = "--accept-rate", paramLabel = "PERCENT", description = "The most for all the hubs of each unopened purchase, a year. Default: as quoted at its import") Optional<Percent> rate,
-@Option(names = "--confirm", paramLabel = "TRADE_ID", description = "Enter this trade though it looks like a slip; may be repeated") @Nullable List<String> confirmed,
+      @Option(
+              names = "--accept-rate",
+              paramLabel = "PERCENT",
+              description =
+                  "The most for all the hubs of each unopened purchase, a year. Default: as quoted at its import")
+          Optional<Percent> rate,
+      @Option(
+              names = "--confirm",
+              paramLabel = "TRADE_ID",
+              description = "Enter this trade though it looks like a slip; may be repeated")
+          @Nullable List<String> confirmed,
       @Option(
               names = "--wait",
               paramLabel = "TIME",
@@ -93,7 +102,11 @@ public final class BlotterCommands {
             .addAllAcceptLines(notation.accepted().lines())
             .addAllAcceptColumns(notation.accepted().columns())
             .addAllAcceptWords(notation.accepted().words())
-            .setSkipBadRows(skipBadRows); rate.ifPresent(most -> upload.setAcceptRatePpm(most.ppm())); if (confirmed != null) { upload.addAllConfirmTrades(confirmed); }
+            .setSkipBadRows(skipBadRows);
+    rate.ifPresent(most -> upload.setAcceptRatePpm(most.ppm()));
+    if (confirmed != null) {
+      upload.addAllConfirmTrades(confirmed);
+    }
     notation
         .mark()
         .ifPresent(mark -> upload.setDecimalMark(BlotterUpload.DecimalMark.valueOf(mark.name())));
@@ -152,7 +165,9 @@ public final class BlotterCommands {
       table.row(
           row.getTradeId(),
           row.getCounterparty(),
-          trade(row), rate(row), Words.of(row.getState()),
+          trade(row),
+          rate(row),
+          Words.of(row.getState()),
           row.getDetail());
     }
     session.print(
@@ -187,15 +202,26 @@ public final class BlotterCommands {
                     ? ""
                     : Words.number(receipt.getCancelled()) + " cancelled, ",
                 Words.number(receipt.getBad())));
-for (BlotterReceipt.Rate rate : receipt.getRatesList()) {
-  screen.say("The hubs get at most %s a year on %s.".formatted(Percent.of(rate.getRatePpm()), Words.count(rate.getRows(), "purchase")));
-}
-if (receipt.getUnpriced() > 0) { screen.say("No path of hubs can carry %s yet.".formatted(Words.count(receipt.getUnpriced(), "purchase"))); }
-if (receipt.getStillCancelled() > 0) { screen.say("Still cancelled: %s. To enter one again, give it a new trade id.".formatted(Words.count(receipt.getStillCancelled(), "row"))); }
+    for (BlotterReceipt.Rate rate : receipt.getRatesList()) {
+      screen.say(
+          "The hubs get at most %s a year on %s."
+              .formatted(Percent.of(rate.getRatePpm()), Words.count(rate.getRows(), "purchase")));
+    }
+    if (receipt.getUnpriced() > 0) {
+      screen.say(
+          "No path of hubs can carry %s yet."
+              .formatted(Words.count(receipt.getUnpriced(), "purchase")));
+    }
+    if (receipt.getStillCancelled() > 0) {
+      screen.say(
+          "Still cancelled: %s. To enter one again, give it a new trade id."
+              .formatted(Words.count(receipt.getStillCancelled(), "row")));
+    }
   }
 
   private static Table asRead(List<BlotterRow> rows) {
-    Table table = Table.of("id", "date", "book", "with", "trade", "publisher", ">yours", ">theirs", ">hubs");
+    Table table =
+        Table.of("id", "date", "book", "with", "trade", "publisher", ">yours", ">theirs", ">hubs");
     for (BlotterRow row : rows) {
       table.row(
           row.getTradeId(),
@@ -205,14 +231,17 @@ if (receipt.getStillCancelled() > 0) { screen.say("Still cancelled: %s. To enter
           (row.getState() == BlotterRow.State.CANCELLED ? "cancelled: " : "") + trade(row),
           row.getPublisher(),
           Dollars.of(row.getOwnCollateral()),
-          Dollars.of(row.getTheirCollateral()), rate(row));
+          Dollars.of(row.getTheirCollateral()),
+          rate(row));
     }
     return table;
   }
 
-  private static String rate(BlotterRow row) { return row.hasAcceptRatePpm() ? Percent.of(row.getAcceptRatePpm()) : ""; }
+  private static String rate(BlotterRow row) {
+    return row.hasAcceptRatePpm() ? Percent.of(row.getAcceptRatePpm()) : "";
+  }
 
-private static String trade(BlotterRow row) {
+  private static String trade(BlotterRow row) {
     return "%s %s %s %s at %s a %s"
         .formatted(
             row.getBuying() ? "buy" : "sell",

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.chain;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -144,7 +144,9 @@ public final class Directory implements Keyring {
    * When any hub last raised its rate, or began to lend; 0 if none has. Edition 1 does not list
    * that, so there it is the last time that this process saw.
    */
-  public long lastRateRise() { return lastRise.get(); }
+  public long lastRateRise() {
+    return lastRise.get();
+  }
 
   public Status.@Nullable Channel channel(int id) {
     return channels.get(id);

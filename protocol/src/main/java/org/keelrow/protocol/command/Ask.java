@@ -33,16 +33,13 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    * @param lifetimeMs how long the ask stands, which is cut to half a lease length; 0 for the
    *     default
    * @param ratePpm for an open or a re-route, the most that its hubs may charge together. With
-   *     null, an open takes the price of the best path when the command is taken, and a re-route keeps to the
-   *     contract's accepted price.
+   *     null, an open takes the price of the best path when the command is taken, and a re-route
+   *     keeps to the contract's accepted price.
    * @param until the last height at which it may be signed, however late the command is taken
    * @param quoted whether the rate is that of a quote, and not one that the request names
    */
   public record Scope(
-      long seenVersion,
-      long lifetimeMs,
-      @Nullable Long ratePpm,
-      long until, boolean quoted) {
+      long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long until, boolean quoted) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 
@@ -57,8 +54,7 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
       this(seenVersion, lifetimeMs, ratePpm, Long.MAX_VALUE);
     }
 
-    public Scope(
-        long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long until) {
+    public Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long until) {
       this(seenVersion, lifetimeMs, ratePpm, until, false);
     }
 

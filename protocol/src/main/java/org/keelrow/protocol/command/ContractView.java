@@ -54,8 +54,8 @@ public record ContractView(
   /** The reason of an open that this end's owner took back. */
   public static final String WITHDRAWN = "withdrawn by this end";
 
-/** Is in the reason of an open whose path cost more than its limit. */
-public static final String TOO_DEAR = "and the first end has accepted";
+  /** Is in the reason of an open whose path cost more than its limit. */
+  public static final String TOO_DEAR = "and the first end has accepted";
 
   /** Starts the reason of an open that the other end's owner, or its blotter, said no to. */
   public static final String REJECTED = "the other end rejected it";

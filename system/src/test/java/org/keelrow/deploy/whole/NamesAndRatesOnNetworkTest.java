@@ -79,12 +79,17 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   void aBlotterRowIsHeldToTheRatesOfItsImport() throws Exception {
     enter("bob", "alice,sell,2", 0);
     enter("alice", "bob,buy,1", 0);
-    await("the difference", () -> row().getState() == BlotterRow.State.DIFFERS); long shown = quote("").getAcceptRatePpm(); assertThat(row().getAcceptRatePpm()).isEqualTo(shown); raiseTheRate();
+    await("the difference", () -> row().getState() == BlotterRow.State.DIFFERS);
+    long shown = quote("").getAcceptRatePpm();
+    assertThat(row().getAcceptRatePpm()).isEqualTo(shown);
+    raiseTheRate();
     enter("bob", "alice,sell,1", 0);
     await(
         "its end",
         () -> row().getState() == BlotterRow.State.OPENED || row().getDetail().contains("raised"));
-    assertThat(row().getDetail()).contains("a hub has raised its rate"); enter("alice", "bob,buy,1", 0); assertThat(row().getAcceptRatePpm()).isEqualTo(shown);
+    assertThat(row().getDetail()).contains("a hub has raised its rate");
+    enter("alice", "bob,buy,1", 0);
+    assertThat(row().getAcceptRatePpm()).isEqualTo(shown);
 
     enter("alice", "bob,buy,1", 3_600_000);
     await("the open", () -> row().getState() == BlotterRow.State.OPENED);

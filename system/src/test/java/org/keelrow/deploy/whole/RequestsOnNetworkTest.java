@@ -68,7 +68,10 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
     done("bob", "set_policy { trust_anyone: false }");
     String notice = offer("notice at 7 of the sale T-1");
     String trade = offer("T-1");
-    await("both offers", () -> listed("bob").contains(trade) && notices("bob", Contract.Phase.INVITED) == 1); assertThat(listed("alice")).contains(trade).doesNotContain(notice);
+    await(
+        "both offers",
+        () -> listed("bob").contains(trade) && notices("bob", Contract.Phase.INVITED) == 1);
+    assertThat(listed("alice")).contains(trade).doesNotContain(notice);
     assertThat(listed("alice", Contract.Phase.OPENING)).contains(trade).doesNotContain(notice);
     assertThat(listed("bob", Contract.Phase.INVITED)).contains(trade).doesNotContain(notice);
 
@@ -79,10 +82,16 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
     done("bob", "set_policy { trust_anyone: true }");
     await(
         "both to fail",
-        () -> listed("alice", Contract.Phase.FAILED).contains(trade) && notices("alice", Contract.Phase.FAILED) == 1);
-assertThat(listed("alice", Contract.Phase.FAILED)).doesNotContain(notice); }
+        () ->
+            listed("alice", Contract.Phase.FAILED).contains(trade)
+                && notices("alice", Contract.Phase.FAILED) == 1);
+    assertThat(listed("alice", Contract.Phase.FAILED)).doesNotContain(notice);
+  }
 
-private static int notices(String desk, Contract.Phase phase) { var query = ContractQuery.newBuilder().setParty(desk).setSearch("notice").addPhases(phase); return calls(desk).listContracts(query.build()).getContractsCount(); }
+  private static int notices(String desk, Contract.Phase phase) {
+    var query = ContractQuery.newBuilder().setParty(desk).setSearch("notice").addPhases(phase);
+    return calls(desk).listContracts(query.build()).getContractsCount();
+  }
 
   @Test
   void aMarkWithNoAgeIsAppliedOnce() throws Exception {

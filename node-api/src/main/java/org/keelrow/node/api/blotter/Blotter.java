@@ -1,6 +1,5 @@
 package org.keelrow.node.api.blotter;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -19,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -147,7 +147,7 @@ final class Blotter {
   private TradeImport read(TradeFile file) {
     TradeMatching matching = matching();
     RowQuotes quotes = new RowQuotes(host, names, account);
-TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of());
+    TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of());
     if (change.touched().isEmpty()) {
       return change;
     }
@@ -289,7 +289,9 @@ TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of
           contracts.of(known).forEach(contract -> found.add(contract.address()));
           List<ContractView> offers =
               contracts.of(known).stream().filter(one -> !one.isOpened()).toList();
-          Stream.concat(matching.next(next, offers).decisions().stream(), next.paysLessThan(known) ? TradeMatching.tooDear(next, offers) : Stream.empty())
+          Stream.concat(
+                  matching.next(next, offers).decisions().stream(),
+                  next.paysLessThan(known) ? TradeMatching.tooDear(next, offers) : Stream.empty())
               .filter(Command.WithdrawAsk.class::isInstance)
               .forEach(one -> withdrawals.put(idOf(one, matching.clock().height()), one));
         });
@@ -369,7 +371,7 @@ TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of
     long next = Math.min(height + host.network().params().lease() / 2, withdraw(notices, height));
     List<TradeNote> changed = new ArrayList<>();
     RowQuotes quotes = new RowQuotes(host, names, account);
-int commands = 0;
+    int commands = 0;
     for (TradeNote note : unfinished) {
       if (commands >= COMMANDS_PER_PASS) {
         resumeAt = note.id();
@@ -523,13 +525,24 @@ int commands = 0;
     Blob terms = strip.toBlob();
     String doubt = StandardRules.BOOK.named(strip.rules()).doubt(terms, host.directory().fixings());
     // The publisher may have posted its first values since the import.
-if (!doubt.isEmpty() && !note.consent().confirmed()) {
+    if (!doubt.isEmpty() && !note.consent().confirmed()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
     var scope =
         new Ask.Scope(
-            0, Ask.Scope.LONGEST.lifetimeMs(), note.consent().limitPpm(), matching.lastToSign(note));
-    var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope, note.consent().confirmed());
+            0,
+            Ask.Scope.LONGEST.lifetimeMs(),
+            note.consent().limitPpm(),
+            matching.lastToSign(note));
+    var open =
+        new Command.Open(
+            trade.peer(),
+            strip.rules(),
+            terms,
+            note.id(),
+            Route.ANY,
+            scope,
+            note.consent().confirmed());
     String requestId = OWN_ID + "offer/" + height + "/" + note.id();
     host.submit(
         account,

@@ -8,7 +8,8 @@ import org.keelrow.protocol.codec.Writable;
 /**
  * What a desk agreed to when it imported a row.
  *
- * @param ratePpm the most that a purchase's hubs may charge together; null for a sale, and for a purchase that has no price yet
+ * @param ratePpm the most that a purchase's hubs may charge together; null for a sale, and for a
+ *     purchase that has no price yet
  * @param confirmed whether it said that the terms are right, though they looked like a slip
  */
 record RowConsent(@Nullable Long ratePpm, boolean confirmed) implements Writable {

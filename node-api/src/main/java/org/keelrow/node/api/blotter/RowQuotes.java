@@ -19,7 +19,10 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.rules.StripTerms;
 
-/** What a new trade would be told of its price and its terms, for the rows of one import or pass. It pings each hub once. */
+/**
+ * What a new trade would be told of its price and its terms, for the rows of one import or pass. It
+ * pings each hub once.
+ */
 final class RowQuotes {
   private record Loan(int peer, Amounts stakes) {}
 
@@ -39,7 +42,9 @@ final class RowQuotes {
 
   /** Why the terms look like a slip, or the empty text. */
   String doubt(StripTerms terms) {
-    return new ForwardDoubts(terms, host.directory().datedFixings(host.network().params().blockMs())).ofOpen();
+    return new ForwardDoubts(
+            terms, host.directory().datedFixings(host.network().params().blockMs()))
+        .ofOpen();
   }
 
   /** The price of a purchase's path, or null if it has none. Blocks. */
@@ -49,7 +54,8 @@ final class RowQuotes {
   }
 
   /**
-   * A purchase has no price if it had no path at its import, or if a release before 0.9.0 saved it. It takes the present one, provided that no rate is higher than its desk could have seen.
+   * A purchase has no price if it had no path at its import, or if a release before 0.9.0 saved it.
+   * It takes the present one, provided that no rate is higher than its desk could have seen.
    */
   TradeNote pricedLate(TradeNote row) {
     if (row.consent().ratePpm() != null) {
@@ -64,9 +70,16 @@ final class RowQuotes {
       return Optional.empty();
     }
     List<Integer> hubs =
-        QuotedPath.best(new PathRoom(host, names, account, loan.stakes), loan.peer, summary.get(),
+        QuotedPath.best(
+                new PathRoom(host, names, account, loan.stakes),
+                loan.peer,
+                summary.get(),
                 hub -> answers.computeIfAbsent(hub, _ -> host.answers(account, hub)))
             .hubs();
-    return hubs.stream().map(host.directory()::offer).filter(Objects::nonNull).map(offer -> offer.ratePpm()).reduce(Long::sum);
+    return hubs.stream()
+        .map(host.directory()::offer)
+        .filter(Objects::nonNull)
+        .map(offer -> offer.ratePpm())
+        .reduce(Long::sum);
   }
 }

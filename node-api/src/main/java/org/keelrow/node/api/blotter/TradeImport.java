@@ -1,11 +1,7 @@
 package org.keelrow.node.api.blotter;
 
-import org.keelrow.protocol.doc.Interest;
-import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.rules.Labels;
-import java.util.stream.Collectors;
-import com.google.common.collect.TreeMultiset;
 import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
@@ -23,7 +20,10 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.party.contract.StepCost;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripTerms;
 
@@ -32,9 +32,12 @@ final class TradeImport {
   private static final int MOST_SHOWN = 1000;
 
   private final TradeFile file;
-  private final TradeMatching matching; private final RowQuotes quotes; private final SortedMultiset<Long> rates = TreeMultiset.create();
+  private final TradeMatching matching;
+  private final RowQuotes quotes;
+  private final SortedMultiset<Long> rates = TreeMultiset.create();
   private final Function<String, @Nullable TradeNote> saved;
-  private final Set<String> running; private final Set<String> confirmed;
+  private final Set<String> running;
+  private final Set<String> confirmed;
   private final long lifetimeMs;
   private final List<TradeNote> touched = new ArrayList<>();
   private final List<String> tradeIds = new ArrayList<>();
@@ -48,16 +51,24 @@ final class TradeImport {
    */
   TradeImport(
       TradeFile file,
-      TradeMatching matching, RowQuotes quotes, Function<String, @Nullable TradeNote> saved,
+      TradeMatching matching,
+      RowQuotes quotes,
+      Function<String, @Nullable TradeNote> saved,
       Set<String> running) {
     this.running = running;
     this.file = file;
-    this.matching = matching; this.quotes = quotes;
+    this.matching = matching;
+    this.quotes = quotes;
     this.saved = saved;
     lifetimeMs = Inputs.cents("lifetime_ms", file.upload().getLifetimeMs());
-    Inputs.range("accept_rate_ppm", file.upload().getAcceptRatePpm(), 0, (long) LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM);
-confirmed = file.upload().getConfirmTradesList().stream().map(Labels::key).collect(Collectors.toSet());
-TradeLines lines = new TradeLines(file, saved);
+    Inputs.range(
+        "accept_rate_ppm",
+        file.upload().getAcceptRatePpm(),
+        0,
+        (long) LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM);
+    confirmed =
+        file.upload().getConfirmTradesList().stream().map(Labels::key).collect(Collectors.toSet());
+    TradeLines lines = new TradeLines(file, saved);
     for (Row row : lines.rows()) {
       try {
         take(row, lines.entered(row));
@@ -141,8 +152,10 @@ TradeLines lines = new TradeLines(file, saved);
   }
 
   BlotterReceipt receipt() {
-    receipt.clearRates(); rates.forEachEntry((ratePpm, rows) -> receipt.addRatesBuilder().setRatePpm(ratePpm).setRows(rows));
-return receipt.setSaved(mayBeSaved()).build();
+    receipt.clearRates();
+    rates.forEachEntry(
+        (ratePpm, rows) -> receipt.addRatesBuilder().setRatePpm(ratePpm).setRows(rows));
+    return receipt.setSaved(mayBeSaved()).build();
   }
 
   private void take(Row row, TradeNote written) {
@@ -158,12 +171,19 @@ return receipt.setSaved(mayBeSaved()).build();
       narrowed.put(known, next);
     }
     if (commits(known, next)) {
-      commitments.put(next.id(), next.trade()); if (next.consent().ratePpm() instanceof Long ratePpm) { rates.add(ratePpm); } else if (next.trade().buying()) { receipt.setUnpriced(receipt.getUnpriced() + 1); }
+      commitments.put(next.id(), next.trade());
+      if (next.consent().ratePpm() instanceof Long ratePpm) {
+        rates.add(ratePpm);
+      } else if (next.trade().buying()) {
+        receipt.setUnpriced(receipt.getUnpriced() + 1);
+      }
       if (known != null) {
         touched.add(known);
       }
     }
-    if (next.state() == State.CANCELLED && entered.state() != State.CANCELLED) { receipt.setStillCancelled(receipt.getStillCancelled() + 1); } else if (next.equals(known)) {
+    if (next.state() == State.CANCELLED && entered.state() != State.CANCELLED) {
+      receipt.setStillCancelled(receipt.getStillCancelled() + 1);
+    } else if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);
     } else if (entered.state() == State.CANCELLED) {
       receipt.setCancelled(receipt.getCancelled() + 1);
@@ -181,23 +201,33 @@ return receipt.setSaved(mayBeSaved()).build();
   }
 
   /** Checks and prices a row that is new, has new terms or is renewed, as a new trade would be. */
-private TradeNote withConsent(Row row, @Nullable TradeNote known, TradeNote next) {
-  boolean named = file.upload().hasAcceptRatePpm() && next.trade().buying();
-  if (!commits(known, next)) {
-    return named && !next.isOpened() && !next.isClosed() ? next.at(file.upload().getAcceptRatePpm()) : next;
+  private TradeNote withConsent(Row row, @Nullable TradeNote known, TradeNote next) {
+    boolean named = file.upload().hasAcceptRatePpm() && next.trade().buying();
+    if (!commits(known, next)) {
+      return named && !next.isOpened() && !next.isClosed()
+          ? next.at(file.upload().getAcceptRatePpm())
+          : next;
+    }
+    TradeNote same = known != null && known.trade().equals(next.trade()) ? known : null;
+    String doubt = quotes.doubt(terms(next));
+    boolean isConfirmed =
+        (same != null && same.consent().confirmed())
+            || (!doubt.isEmpty() && confirmed.contains(Labels.key(next.id())));
+    if (!doubt.isEmpty()
+        && !isConfirmed
+        && (same == null || next.lastHeight() > same.lastHeight())) {
+      throw TradeFile.problem(
+          row,
+          "%s. If the terms are right, confirm them (--confirm %s)".formatted(doubt, next.id()));
+    }
+    TradeNote checked = next.consenting(new RowConsent(null, isConfirmed));
+    if (named) {
+      return checked.at(file.upload().getAcceptRatePpm());
+    }
+    return next.trade().buying() ? checked.at(quotes.ratePpm(next.trade())) : checked;
   }
-  TradeNote same = known != null && known.trade().equals(next.trade()) ? known : null;
-  String doubt = quotes.doubt(terms(next));
-  boolean isConfirmed = (same != null && same.consent().confirmed()) || (!doubt.isEmpty() && confirmed.contains(Labels.key(next.id())));
-  if (!doubt.isEmpty() && !isConfirmed && (same == null || next.lastHeight() > same.lastHeight())) {
-    throw TradeFile.problem(row, "%s. If the terms are right, confirm them (--confirm %s)".formatted(doubt, next.id()));
-  }
-  TradeNote checked = next.consenting(new RowConsent(null, isConfirmed));
-  if (named) { return checked.at(file.upload().getAcceptRatePpm()); }
-  return next.trade().buying() ? checked.at(quotes.ratePpm(next.trade())) : checked;
-}
 
-/** Whether the import lets a trade open that could not have, or could not have for so long. */
+  /** Whether the import lets a trade open that could not have, or could not have for so long. */
   private static boolean commits(@Nullable TradeNote known, TradeNote next) {
     return next.state() != State.CANCELLED
         && next.state() != State.EXPIRED
@@ -205,11 +235,14 @@ private TradeNote withConsent(Row row, @Nullable TradeNote known, TradeNote next
             || known.state() == State.EXPIRED
             || !known.trade().equals(next.trade())
             || known.until() != next.until()
-            || known.pricedAt() != next.pricedAt() || !known.consent().equals(next.consent()));
+            || known.pricedAt() != next.pricedAt()
+            || !known.consent().equals(next.consent()));
   }
 
   private static boolean narrows(TradeNote known, TradeNote next) {
-    return !known.trade().equals(next.trade()) || next.lastHeight() < known.lastHeight() || next.paysLessThan(known);
+    return !known.trade().equals(next.trade())
+        || next.lastHeight() < known.lastHeight()
+        || next.paysLessThan(known);
   }
 
   /** A new way to write an accent in the index amends a row only if the old one has not worked. */

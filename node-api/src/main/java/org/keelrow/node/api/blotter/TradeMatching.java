@@ -1,12 +1,12 @@
 package org.keelrow.node.api.blotter;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
 import org.keelrow.api.v1.BlotterRow.State;
@@ -48,9 +48,11 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   private static final String FAILED = "the last try failed: ";
 
-  private static final String TOO_DEAR = "; a hub has raised its rate since the import, or the cheaper path has failed. To pay" + " more, import it with --accept-rate";
+  private static final String TOO_DEAR =
+      "; a hub has raised its rate since the import, or the cheaper path has failed. To pay"
+          + " more, import it with --accept-rate";
 
-private static final String REJECTED_BY_HAND =
+  private static final String REJECTED_BY_HAND =
       "its offer was rejected by hand; to ask for it again, import it with a lifetime"
           + " (--expires-in)";
 
@@ -274,14 +276,18 @@ private static final String REJECTED_BY_HAND =
   }
 
   /** Withdraws the offers that may cost more than the row now allows. */
-static Stream<Command.Once> tooDear(TradeNote note, List<ContractView> offers) {
-  return offers.stream()
-      .filter(offer -> offer.side() == Side.FIRST && offer.phase() == Phase.OPENING && !offer.pending())
-      .filter(offer -> offer.price() == null || offer.price().acceptedPpm() > note.consent().limitPpm())
-      .flatMap(offer -> withdraw(note, offer).decisions().stream());
-}
+  static Stream<Command.Once> tooDear(TradeNote note, List<ContractView> offers) {
+    return offers.stream()
+        .filter(
+            offer ->
+                offer.side() == Side.FIRST && offer.phase() == Phase.OPENING && !offer.pending())
+        .filter(
+            offer ->
+                offer.price() == null || offer.price().acceptedPpm() > note.consent().limitPpm())
+        .flatMap(offer -> withdraw(note, offer).decisions().stream());
+  }
 
-/** If it is too late for that, the contract opens and the row says so. */
+  /** If it is too late for that, the contract opens and the row says so. */
   private static Move withdraw(TradeNote note, ContractView contract) {
     List<Command.Once> withdrawals = new ArrayList<>();
     contract
@@ -313,7 +319,12 @@ static Stream<Command.Once> tooDear(TradeNote note, List<ContractView> offers) {
         }
         int told = last.wasRejectedHere() ? -1 : last.reason().indexOf(DIFFERS);
         return told < 0
-            ? note.with(State.RETRYING, Hash.ZERO, FAILED + last.reason() + (last.reason().contains(ContractView.TOO_DEAR) ? TOO_DEAR : ""))
+            ? note.with(
+                State.RETRYING,
+                Hash.ZERO,
+                FAILED
+                    + last.reason()
+                    + (last.reason().contains(ContractView.TOO_DEAR) ? TOO_DEAR : ""))
             : differs(note, Hash.ZERO, last.reason().substring(told + DIFFERS.length()));
       }
     }

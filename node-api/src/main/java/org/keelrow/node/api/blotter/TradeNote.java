@@ -1,12 +1,12 @@
 package org.keelrow.node.api.blotter;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.Forward;
@@ -41,7 +41,8 @@ record TradeNote(
     long until,
     long pricedAt,
     List<Trade> stopped,
-    List<Farewell> farewells, RowConsent consent)
+    List<Farewell> farewells,
+    RowConsent consent)
     implements Writable {
   static final int MAX_LABEL = 64;
 
@@ -61,7 +62,19 @@ record TradeNote(
       String detail,
       long until,
       long pricedAt) {
-    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of(), List.of(), RowConsent.NONE);
+    this(
+        id,
+        date,
+        book,
+        trade,
+        state,
+        contract,
+        detail,
+        until,
+        pricedAt,
+        List.of(),
+        List.of(),
+        RowConsent.NONE);
   }
 
   static Blob keyOf(String id) {
@@ -90,7 +103,8 @@ record TradeNote(
         format == 1 ? 0 : in.count(),
         format == 1 ? 0 : in.count(),
         format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read),
-        format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read), format < 5 ? RowConsent.NONE : RowConsent.read(in));
+        format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read),
+        format < 5 ? RowConsent.NONE : RowConsent.read(in));
   }
 
   private static State readState(In in) {
@@ -103,7 +117,18 @@ record TradeNote(
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
     return new TradeNote(
-        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped, farewells, consent);
+        id,
+        date,
+        book,
+        trade,
+        next,
+        nextContract,
+        nextDetail,
+        until,
+        pricedAt,
+        stopped,
+        farewells,
+        consent);
   }
 
   TradeNote standing(long from, long to) {
@@ -111,7 +136,9 @@ record TradeNote(
         id, date, book, trade, state, contract, detail, to, from, stopped, farewells, consent);
   }
 
-  /** With a saved row's lifetime and consent, the terms that it stops and the notices that it owes. */
+  /**
+   * With a saved row's lifetime and consent, the terms that it stops and the notices that it owes.
+   */
   TradeNote standingAs(TradeNote known) {
     List<Trade> all =
         known.state == State.CANCELLED && state != State.CANCELLED
@@ -130,7 +157,8 @@ record TradeNote(
         known.until,
         known.pricedAt,
         latest,
-        known.farewells, known.consent);
+        known.farewells,
+        known.consent);
   }
 
   /** With the date and the book of a line. */
@@ -167,13 +195,15 @@ record TradeNote(
         until,
         pricedAt,
         List.copyOf(all),
-        farewells, consent);
+        farewells,
+        consent);
   }
 
   /** With a saved row's spelling of the id, which is its key. */
   TradeNote under(String spelling) {
     return new TradeNote(
-        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells, consent);
+        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells,
+        consent);
   }
 
   /** Whether these terms are no amendment of a cancelled row. */
@@ -194,19 +224,27 @@ record TradeNote(
 
   TradeNote on(Trade terms) {
     return new TradeNote(
-        id, date, book, terms, state, contract, detail, until, pricedAt, stopped, farewells, consent);
+        id, date, book, terms, state, contract, detail, until, pricedAt, stopped, farewells,
+        consent);
   }
 
-  TradeNote at(@Nullable Long ratePpm) { return consenting(new RowConsent(ratePpm, consent.confirmed())); }
+  TradeNote at(@Nullable Long ratePpm) {
+    return consenting(new RowConsent(ratePpm, consent.confirmed()));
+  }
 
-/** Whether its limit is lower than one under which that row may have been offered. */
-boolean paysLessThan(TradeNote known) {
-  return trade.buying() && !Objects.equals(consent.ratePpm(), known.consent.ratePpm()) && (known.consent.ratePpm() == null || consent.limitPpm() < known.consent.limitPpm());
-}
+  /** Whether its limit is lower than one under which that row may have been offered. */
+  boolean paysLessThan(TradeNote known) {
+    return trade.buying()
+        && !Objects.equals(consent.ratePpm(), known.consent.ratePpm())
+        && (known.consent.ratePpm() == null || consent.limitPpm() < known.consent.limitPpm());
+  }
 
-TradeNote consenting(RowConsent next) { return new TradeNote(id, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells, next); }
+  TradeNote consenting(RowConsent next) {
+    return new TradeNote(
+        id, date, book, trade, state, contract, detail, until, pricedAt, stopped, farewells, next);
+  }
 
-TradeNote owing(List<Farewell> all) {
+  TradeNote owing(List<Farewell> all) {
     List<Farewell> latest =
         List.copyOf(all.subList(Math.max(0, all.size() - MOST_FAREWELLS), all.size()));
     return new TradeNote(
@@ -241,8 +279,11 @@ TradeNote owing(List<Farewell> all) {
   }
 
   BlotterRow show(Names names) {
-    BlotterRow.Builder row = BlotterRow.newBuilder(); if (consent.ratePpm() instanceof Long ratePpm) { row.setAcceptRatePpm(ratePpm); } return row
-        .setTradeId(id)
+    BlotterRow.Builder row = BlotterRow.newBuilder();
+    if (consent.ratePpm() instanceof Long ratePpm) {
+      row.setAcceptRatePpm(ratePpm);
+    }
+    return row.setTradeId(id)
         .setTradeDate(date)
         .setBook(book)
         .setCounterparty(names.nameOf(trade.peer()))

@@ -1,7 +1,7 @@
 package org.keelrow.node.api.books;
 
-import org.keelrow.node.api.common.ForwardDoubts;
 import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.node.api.common.ForwardDoubts;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.command.Ask;

@@ -150,7 +150,9 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
     return view ->
         phases.test(view.phase())
             // A notice is a message between blotters, so it is listed only for one who names it.
-&& (!query.getReference().isEmpty() || !query.getSearch().isEmpty() || !SaleNotices.isNotice(view))
+            && (!query.getReference().isEmpty()
+                || !query.getSearch().isEmpty()
+                || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()

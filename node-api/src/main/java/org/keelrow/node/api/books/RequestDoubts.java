@@ -1,6 +1,5 @@
 package org.keelrow.node.api.books;
 
-import org.keelrow.node.api.common.ForwardDoubts;
 import java.util.function.BiFunction;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.DecideAsk;
@@ -13,6 +12,7 @@ import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ForwardDoubts;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;

@@ -1,14 +1,9 @@
 package org.keelrow.node.api.commands;
 
-import org.keelrow.node.api.common.QuotedPath;
-import org.keelrow.node.api.common.PathRoom;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
@@ -17,6 +12,8 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.books.ForwardReport;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.PathRoom;
+import org.keelrow.node.api.common.QuotedPath;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -143,9 +140,12 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     List<Integer> via = open.route().via();
     if (!via.isEmpty()) {
       requireChannels(account, open, via);
-      return QuotedPath.find(hub -> host.answers(account, hub), silent -> silent.isEmpty() ? via : List.of());
+      return QuotedPath.find(
+          hub -> host.answers(account, hub), silent -> silent.isEmpty() ? via : List.of());
     }
-    QuotedPath path = QuotedPath.best(roomFor(account, open), open.peer(), summary, hub -> host.answers(account, hub));
+    QuotedPath path =
+        QuotedPath.best(
+            roomFor(account, open), open.peer(), summary, hub -> host.answers(account, hub));
     if (path.hubs().isEmpty()) {
       throw Refusal.NO_PATH.because(
           "no path of hubs can carry this contract" + whyNoPath(account, open, summary));
@@ -173,15 +173,15 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
     return new PathRoom(host, names, account, TermsMapping.stakesOf(open));
   }
 
-  
-
   /** The hubs that the quote would name, had no lease through them run out of time. */
   private List<Integer> passedOver(
       int account, Command.Open open, Summary summary, QuotedPath path) {
     if (summary.stalls().isEmpty() || !open.route().via().isEmpty()) {
       return List.of();
     }
-    return QuotedPath.cheapest(roomFor(account, open), open.peer(), summary, path.silent(), _ -> false).stream()
+    return QuotedPath.cheapest(
+            roomFor(account, open), open.peer(), summary, path.silent(), _ -> false)
+        .stream()
         .filter(hub -> summary.doubts(hub, open.peer()) && !path.hubs().contains(hub))
         .toList();
   }

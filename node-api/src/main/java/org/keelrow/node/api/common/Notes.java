@@ -1,6 +1,5 @@
 package org.keelrow.node.api.common;
 
-import org.keelrow.protocol.command.Summary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -17,6 +16,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -67,15 +67,15 @@ public record Notes(Host host, int account) {
   }
 
   /** The party as it is now, saved or not. Blocks. */
-public Summary summary() {
-  return switch (await(submit("summary", new Command.Summarise(false)))) {
-    case Summary summary -> summary;
-    case Reply.Failed failed -> throw failed.code().because(failed.detail());
-    default -> throw Refusal.OVERLOADED.because("the party's queue is full");
-  };
-}
+  public Summary summary() {
+    return switch (await(submit("summary", new Command.Summarise(false)))) {
+      case Summary summary -> summary;
+      case Reply.Failed failed -> throw failed.code().because(failed.detail());
+      default -> throw Refusal.OVERLOADED.because("the party's queue is full");
+    };
+  }
 
-/** Blocks until each of these commands, by request id, is saved or is refused for good. */
+  /** Blocks until each of these commands, by request id, is saved or is refused for good. */
   public void tryAll(Map<String, Command> commands) {
     for (var some : Iterables.partition(commands.entrySet(), AT_ONCE)) {
       for (var sent : some.stream().map(one -> submit(one.getKey(), one.getValue())).toList()) {

@@ -1,7 +1,5 @@
 package org.keelrow.node.api.blotter;
 
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Status;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +26,8 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -75,38 +75,53 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
-void aRowThatLooksLikeASlipIsBadUntilItsIdIsConfirmed() {
-  var value = new Status.Fixing(2, "C5", 20_000, 1, 24_550_00, 2, "tonne", false);
-  host.directory().apply(new Block(2, false, List.of(), List.of(value)));
-  assertThat(send(upload(HEADER + GOOD).setDryRun(true)).getBad()).isZero();
-  for (String slip : List.of(GOOD.replace("24.55", "245.50"), GOOD.replace("24.55", "2.45").replace("buy", "sell"), GOOD.replace("C5", "C55"), GOOD.replace("tonne,24.55", "day,24550"))) {
-    for (boolean dryRun : List.of(true, false)) {
-      assertThat(send(upload(HEADER + slip).setDryRun(dryRun).addConfirmTrades("T2")).getProblemsList())
-          .as(slip).singleElement().matches(problem -> problem.getDetail().endsWith("(--confirm T1)"));
+  void aRowThatLooksLikeASlipIsBadUntilItsIdIsConfirmed() {
+    var value = new Status.Fixing(2, "C5", 20_000, 1, 24_550_00, 2, "tonne", false);
+    host.directory().apply(new Block(2, false, List.of(), List.of(value)));
+    assertThat(send(upload(HEADER + GOOD).setDryRun(true)).getBad()).isZero();
+    for (String slip :
+        List.of(
+            GOOD.replace("24.55", "245.50"),
+            GOOD.replace("24.55", "2.45").replace("buy", "sell"),
+            GOOD.replace("C5", "C55"),
+            GOOD.replace("tonne,24.55", "day,24550"))) {
+      for (boolean dryRun : List.of(true, false)) {
+        assertThat(
+                send(upload(HEADER + slip).setDryRun(dryRun).addConfirmTrades("T2"))
+                    .getProblemsList())
+            .as(slip)
+            .singleElement()
+            .matches(problem -> problem.getDetail().endsWith("(--confirm T1)"));
+      }
+      assertThat(savedIds()).isEmpty();
+      TradeNote confirmed = imported(upload(HEADER + slip).addConfirmTrades("T1"), null, 0);
+      assertThat(TradeNote.of(new Blob(confirmed.encode())).consent().confirmed()).isTrue();
+      assertThat(changeBy(upload(HEADER + slip), confirmed, 1).receipt().getUnchanged()).isOne();
+      assertThat(
+              changeBy(upload(HEADER + slip.replace(",5,", ",6,")), confirmed, 1)
+                  .receipt()
+                  .getBad())
+          .isOne();
     }
-    assertThat(savedIds()).isEmpty();
-    TradeNote confirmed = imported(upload(HEADER + slip).addConfirmTrades("T1"), null, 0);
-    assertThat(TradeNote.of(new Blob(confirmed.encode())).consent().confirmed()).isTrue();
-    assertThat(changeBy(upload(HEADER + slip), confirmed, 1).receipt().getUnchanged()).isOne();
-    assertThat(changeBy(upload(HEADER + slip.replace(",5,", ",6,")), confirmed, 1).receipt().getBad()).isOne();
   }
-}
 
-@Test
-void aCancelledRowThatIsImportedAgainIsSaidToStayCancelled() {
-  TradeNote cancelled = imported(upload(HEADER + GOOD), null, 0).cancelled();
-  assertThat(changeBy(upload(HEADER + GOOD), cancelled, 1).receipt()).returns(1, BlotterReceipt::getStillCancelled).returns(0, BlotterReceipt::getUnchanged);
-}
+  @Test
+  void aCancelledRowThatIsImportedAgainIsSaidToStayCancelled() {
+    TradeNote cancelled = imported(upload(HEADER + GOOD), null, 0).cancelled();
+    assertThat(changeBy(upload(HEADER + GOOD), cancelled, 1).receipt())
+        .returns(1, BlotterReceipt::getStillCancelled)
+        .returns(0, BlotterReceipt::getUnchanged);
+  }
 
-@Test
-void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
-  TradeNote row = imported(upload(HEADER + GOOD).setAcceptRatePpm(80_000), null, 0);
-  assertThat(imported(upload(HEADER + GOOD), row, 1).consent().ratePpm()).isEqualTo(80_000);
-  TradeImport lower = changeBy(upload(HEADER + GOOD).setAcceptRatePpm(70_000), row, 1);
-  assertThat(lower.narrowed()).containsEntry(row, row.at(70_000L));
-}
+  @Test
+  void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
+    TradeNote row = imported(upload(HEADER + GOOD).setAcceptRatePpm(80_000), null, 0);
+    assertThat(imported(upload(HEADER + GOOD), row, 1).consent().ratePpm()).isEqualTo(80_000);
+    TradeImport lower = changeBy(upload(HEADER + GOOD).setAcceptRatePpm(70_000), row, 1);
+    assertThat(lower.narrowed()).containsEntry(row, row.at(70_000L));
+  }
 
-@Test
+  @Test
   void aQuarterOrAYearIsOneRow() {
     for (String quarter : List.of("Q2-99", "2099-Q2", "2Q99", "q2 2099")) {
       assertThat(
@@ -355,9 +370,16 @@ void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
     TradeNote row =
         imported(upload(HEADER + GOOD.replace("C5", before)), null, 0).with(state, Hash.ZERO, "");
     var again = upload(HEADER + GOOD.replace("C5", after));
-    BlotterReceipt receipt = changeBy(again, row, 1).receipt(); assertThat(state == BlotterRow.State.CANCELLED ? receipt.getStillCancelled() : receipt.getUnchanged()).isEqualTo(1); }
+    BlotterReceipt receipt = changeBy(again, row, 1).receipt();
+    assertThat(
+            state == BlotterRow.State.CANCELLED
+                ? receipt.getStillCancelled()
+                : receipt.getUnchanged())
+        .isEqualTo(1);
+  }
 
-@Test void aCancellationIsNeverTheLineThatIsSkipped() {
+  @Test
+  void aCancellationIsNeverTheLineThatIsSkipped() {
     String header = HEADER.strip() + ",status\n";
     String live = GOOD.strip() + ",live\n";
     String dead = GOOD.strip() + ",cancelled\n";
@@ -437,7 +459,9 @@ void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
 
   @Test
   void anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent() {
-    TradeNote row = imported(upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")).addConfirmTrades("T1"), null, 0);
+    TradeNote row =
+        imported(
+            upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")).addConfirmTrades("T1"), null, 0);
     assertThat(row.trade().index()).isEqualTo("Ge\u0301nova");
   }
 
@@ -508,7 +532,12 @@ void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
 
   private TradeImport changeBy(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
     TradeFile file = new TradeFile(0, new Names(host.directory()), upload.build());
-    return new TradeImport(file, after(hours), new RowQuotes(host, file.names(), 0), id -> id.equals("T1") ? known : null, Set.of());
+    return new TradeImport(
+        file,
+        after(hours),
+        new RowQuotes(host, file.names(), 0),
+        id -> id.equals("T1") ? known : null,
+        Set.of());
   }
 
   private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {

@@ -3,7 +3,6 @@ package org.keelrow.protocol.party.contract;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -278,7 +277,7 @@ final class ContractMoves {
     Consents.require(c, contract, move.step());
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
     HubPrices.priceLate(c, contract, move.route().via(), stakes);
-long limit = HubPrices.limit(c, contract, move.step());
+    long limit = HubPrices.limit(c, contract, move.step());
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
@@ -295,7 +294,8 @@ long limit = HubPrices.limit(c, contract, move.step());
         requireWayRoundIsAffordable(c, contract, limit, stakes);
       }
     }
-    List<List<Integer>> again = chosen ? List.of() : worthWaitingFor(c, contract, hubs, limit, stakes);
+    List<List<Integer>> again =
+        chosen ? List.of() : worthWaitingFor(c, contract, hubs, limit, stakes);
     if (failed != null
         && (!again.isEmpty()
             || (busy
@@ -305,7 +305,9 @@ long limit = HubPrices.limit(c, contract, move.step());
         contract.wakeBy(at);
         return;
       }
-      if (hubs.isEmpty() || !again.isEmpty()) { hubs = again.stream()
+      if (hubs.isEmpty() || !again.isEmpty()) {
+        hubs =
+            again.stream()
                 .filter(path -> MovePaths.isOpen(c, contract, path, stakes))
                 .findFirst()
                 .orElse(busy ? failed.hubs() : hubs);
@@ -351,20 +353,29 @@ long limit = HubPrices.limit(c, contract, move.step());
   }
 
   /**
- * The paths that were only busy, and are better than the next one, which may be empty. An open would pay a dearer path for life, so it takes one only on its last try. A move may have a deadline, and takes any within its limit.
- */
-private static List<List<Integer>> worthWaitingFor(ContractContext c, ContractState contract, List<Integer> next, long limit, Amounts stakes) {
-  List<List<Integer>> busy = c.pathFailures.onlyBusy(c.height(), c.margins.window(), contract.address);
-  if (next.isEmpty()) { return busy; }
-  long price = c.publishedRate(next);
-  if (price <= limit && (contract.isOpened() || contract.routing.attempts() >= MOST_ATTEMPTS - 1)) { return List.of(); }
-  return busy.stream()
-      .filter(hubs -> c.publishedRate(hubs) <= Math.min(limit, price - 1))
-      .filter(hubs -> !hasSilent(c, hubs) && MovePaths.isOpen(c, contract, hubs, stakes))
-      .toList();
-}
+   * The paths that were only busy, and are better than the next one, which may be empty. An open
+   * would pay a dearer path for life, so it takes one only on its last try. A move may have a
+   * deadline, and takes any within its limit.
+   */
+  private static List<List<Integer>> worthWaitingFor(
+      ContractContext c, ContractState contract, List<Integer> next, long limit, Amounts stakes) {
+    List<List<Integer>> busy =
+        c.pathFailures.onlyBusy(c.height(), c.margins.window(), contract.address);
+    if (next.isEmpty()) {
+      return busy;
+    }
+    long price = c.publishedRate(next);
+    if (price <= limit
+        && (contract.isOpened() || contract.routing.attempts() >= MOST_ATTEMPTS - 1)) {
+      return List.of();
+    }
+    return busy.stream()
+        .filter(hubs -> c.publishedRate(hubs) <= Math.min(limit, price - 1))
+        .filter(hubs -> !hasSilent(c, hubs) && MovePaths.isOpen(c, contract, hubs, stakes))
+        .toList();
+  }
 
-/** Whether the second end, by its own account, has lost its grant of this open. */
+  /** Whether the second end, by its own account, has lost its grant of this open. */
   private static boolean wasForgotten(ContractState contract, LeaseFacts lease) {
     return !contract.isOpened()
         && lease.isSpent()

@@ -1,20 +1,20 @@
 package org.keelrow.protocol.party.contract;
 
-import org.keelrow.protocol.command.ContractView;
-import org.keelrow.protocol.doc.Amounts;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.party.seam.LeaseFacts;
@@ -60,22 +60,38 @@ final class HubPrices {
       contract.routing.setPrice(new HubPrice(named, 0));
     } else {
       List<Integer> via = requireNonNull(contract.asks.get(StepId.of(move))).route().via();
-List<Integer> hubs = via.isEmpty() ? MovePaths.best(c, contract, Long.MAX_VALUE, new ContractSteps(c, contract).needsAfter(move)) : via;
-if (hubs.isEmpty()) { contract.routing.acceptRatesOf(c.height()); } else { contract.routing.setPrice(new HubPrice(c.publishedRate(hubs), 0)); }
-} }
-
-/** An open has no price if it had no path when it was asked for, or if 0.8.0 stored it. It takes that of its first path, provided that no rate is higher than its owner could have seen. */
-static void priceLate(ContractContext c, ContractState contract, List<Integer> via, Amounts stakes) {
-  if (contract.isOpened() || contract.routing.price() != null) { return; }
-  List<Integer> hubs = via.isEmpty() ? MovePaths.best(c, contract, Long.MAX_VALUE, stakes) : via;
-  if (!hubs.isEmpty()) {
-    long price = c.publishedRate(hubs);
-    Refusal.RATE_TOO_LOW.unless(
-        c.directory.lastRateRise() <= contract.routing.pricedAt().orElse(Long.MAX_VALUE),
-        "a hub has raised its rate since this was asked, and the path now costs %s a year".formatted(percent(price)));
-    contract.routing.setPrice(new HubPrice(price, 0));
+      List<Integer> hubs =
+          via.isEmpty()
+              ? MovePaths.best(
+                  c, contract, Long.MAX_VALUE, new ContractSteps(c, contract).needsAfter(move))
+              : via;
+      if (hubs.isEmpty()) {
+        contract.routing.acceptRatesOf(c.height());
+      } else {
+        contract.routing.setPrice(new HubPrice(c.publishedRate(hubs), 0));
+      }
+    }
   }
-}
+
+  /**
+   * An open has no price if it had no path when it was asked for, or if 0.8.0 stored it. It takes
+   * that of its first path, provided that no rate is higher than its owner could have seen.
+   */
+  static void priceLate(
+      ContractContext c, ContractState contract, List<Integer> via, Amounts stakes) {
+    if (contract.isOpened() || contract.routing.price() != null) {
+      return;
+    }
+    List<Integer> hubs = via.isEmpty() ? MovePaths.best(c, contract, Long.MAX_VALUE, stakes) : via;
+    if (!hubs.isEmpty()) {
+      long price = c.publishedRate(hubs);
+      Refusal.RATE_TOO_LOW.unless(
+          c.directory.lastRateRise() <= contract.routing.pricedAt().orElse(Long.MAX_VALUE),
+          "a hub has raised its rate since this was asked, and the path now costs %s a year"
+              .formatted(percent(price)));
+      contract.routing.setPrice(new HubPrice(price, 0));
+    }
+  }
 
   /** The most that this move's path may cost. */
   static long limit(ContractContext c, ContractState contract, Step move) {
@@ -97,11 +113,10 @@ static void priceLate(ContractContext c, ContractState contract, List<Integer> v
     if (price > limit) {
       throw Refusal.RATE_TOO_LOW.because(
           before
-              + "the hubs ask %s a year, %s %s".formatted(percent(price), ContractView.TOO_DEAR, percent(limit)));
+              + "the hubs ask %s a year, %s %s"
+                  .formatted(percent(price), ContractView.TOO_DEAR, percent(limit)));
     }
   }
-
-  
 
   static void onAffordable(ContractContext c, ContractState contract) {
     setAsked(c, contract, 0);

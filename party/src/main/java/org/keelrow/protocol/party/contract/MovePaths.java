@@ -29,7 +29,7 @@ final class MovePaths {
   }
 
   /** The same, but a new path has none of the barred hubs. */
-private static Stream<List<Integer>> find(
+  private static Stream<List<Integer>> find(
       ContractContext c, ContractState contract, Amounts stakes, IntPredicate barred) {
     LeaseFacts backing =
         contract.isOpened() ? c.port.lease(contract.versions.held().lease()) : null;
@@ -55,15 +55,22 @@ private static Stream<List<Integer>> find(
         .filter(hubs -> !hubs.isEmpty());
   }
 
-  /** The path to try: within the price if there is one, and then with no silent hub if there is one. Empty if there is none at all. */
-static List<Integer> best(ContractContext c, ContractState contract, long limit, Amounts stakes) {
-  return answering(c, contract, limit, stakes)
-      .or(() -> find(c, contract, stakes).filter(hubs -> c.publishedRate(hubs) <= limit).findFirst())
-      .or(() -> find(c, contract, stakes).findFirst())
-      .orElseGet(() -> lastResort(c, contract, stakes));
-}
+  /**
+   * The path to try: within the price if there is one, and then with no silent hub if there is one.
+   * Empty if there is none at all.
+   */
+  static List<Integer> best(ContractContext c, ContractState contract, long limit, Amounts stakes) {
+    return answering(c, contract, limit, stakes)
+        .or(
+            () ->
+                find(c, contract, stakes)
+                    .filter(hubs -> c.publishedRate(hubs) <= limit)
+                    .findFirst())
+        .or(() -> find(c, contract, stakes).findFirst())
+        .orElseGet(() -> lastResort(c, contract, stakes));
+  }
 
-/** The best path within a price on which no hub is known to be silent. */
+  /** The best path within a price on which no hub is known to be silent. */
   static Optional<List<Integer>> answering(
       ContractContext c, ContractState contract, long limit, Amounts stakes) {
     return find(c, contract, stakes, c.credit::isSilent)
@@ -76,7 +83,8 @@ static List<Integer> best(ContractContext c, ContractState contract, long limit,
    * For a resize that has found no path. Trying its own once more may yet work, and otherwise says
    * what is wrong with that one.
    */
-  private static List<Integer> lastResort(ContractContext c, ContractState contract, Amounts stakes) {
+  private static List<Integer> lastResort(
+      ContractContext c, ContractState contract, Amounts stakes) {
     LeaseFacts backing = contract.isOpened() ? c.backing(contract) : null;
     return backing != null
             && !backing.isHandedOff()
