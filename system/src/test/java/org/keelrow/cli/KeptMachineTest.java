@@ -65,8 +65,7 @@ class KeptMachineTest extends KeptMachineTestBase {
     contractsGoOn("--via london,dubai,singapore --expires-in 1d --request-id asked");
     assertThat(keelrow("contract mark STRIP 25 --month 2030-02 --as shipowner").done())
         .contains("$25.00");
-    importThePoolsRow();
-    awaitOutput("blotter list --as tanker-pool", 0, " opened");
+    aRowWithNoPriceWaitsForOneAfterARise();
     keelrow(NEW_TRADE).done();
 
     assertThat(keelrow(settle + " --wait 2m").done()).contains("+$100.00");
@@ -234,15 +233,28 @@ class KeptMachineTest extends KeptMachineTestBase {
     assertThat(keelrow(contracts).done()).hasSameSizeAs(before).contains(references);
   }
 
+  private void aRowWithNoPriceWaitsForOneAfterARise() throws Exception {
+    importThePoolsRow();
+    awaitOutput("blotter list --as charterer", 0, "import it with --accept-rate");
+    importRow("tanker-pool,buy", "--accept-rate 25% --as charterer");
+    awaitOutput("blotter list --as tanker-pool", 0, " opened");
+  }
+
   private void importThePoolsRow() throws IOException {
+    importRow("charterer,sell", "--as tanker-pool");
+  }
+
+  private void importRow(String counterpartyAndSide, String options) throws IOException {
     Path row =
         Files.writeString(
-            folder.resolve("pool.csv"),
+            folder.resolve("row.csv"),
             """
             trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher
-            FFA-1004,charterer,sell,PANAMAX-DEMO,2035-05,15,day,13500.00,40000.00,40000.00,publisher
-            """);
-    keelrow("blotter import " + row + " --as tanker-pool --wait 1s");
+            FFA-1004,%s,PANAMAX-DEMO,2035-05,15,day,13500.00,40000.00,40000.00,publisher
+            """
+                .formatted(counterpartyAndSide));
+    assertThat(keelrow("blotter import %s --wait 1s %s".formatted(row, options)).out())
+        .contains("0 bad");
   }
 
   private void approveTheAskAt(String party, String reference) throws Exception {
