@@ -215,6 +215,7 @@ class KeptMachineTest extends KeptMachineTestBase {
             folder.resolve("values.csv"),
             "index,date,value,unit\nC5,2026-03-02,24.55,tonne\nPANAMAX-DEMO,2026-03-02,13500,day\n");
     keelrow("fixings post " + values + " --as publisher").done();
+    awaitOutput("fixings list --index C5 --as shipowner", 0, "2026-03-02");
     keelrow("policy --trust-publishers publisher --trust-limit 1,000,000 --as shipowner").done();
     keelrow(NEW_TRADE).done();
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
