@@ -20,6 +20,9 @@ approval with that query.
 A node's own moves and a strip's due months make no such event, since it tries those again by itself. Nor does the first end's re-route at the second end, whose
 owner was never asked.
 
+**The words were wrong at first.** An approver whose step had failed read "the other end gave it up", as for a withdrawal, and was told to give
+`--accept-rate`, which only the payer can. The words now follow the code that the other end sends, and the advice says which end it is for.
+
 **Tests.** `RejectionsTest.anAskThatExpiresHasAnEventAtBothEnds`, `soHasAnApprovedTopUpThatNoHubsCarry`, `anApproverLearnsTheOutcomeThatTheAskerGets`, and a step
 of the browser check.
 

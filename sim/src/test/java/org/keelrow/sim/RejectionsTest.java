@@ -113,6 +113,8 @@ class RejectionsTest {
     scene.restart(BOB);
 
     assertFailedAtBothEnds(forward, id, Refusal.RATE_TOO_LOW);
+    assertThat(((Reply.Failed) outcomeAtBob(forward, id)).detail())
+        .isEqualTo("the hubs ask more than the other end, which pays them, has accepted");
   }
 
   @Test

@@ -29,7 +29,7 @@ public final class Problems {
     }
     if (code == ErrorCode.RATE_TOO_LOW) {
       why +=
-          ". To pay more, give --accept-rate to 'contract open' or 'reroute', or run 'contract accept-rate'.";
+          ". The end that opens the contract can pay more, by --accept-rate on 'contract open' or 'reroute', or by 'contract accept-rate'.";
     }
     if (code == ErrorCode.UNAUTHENTICATED) {
       why +=

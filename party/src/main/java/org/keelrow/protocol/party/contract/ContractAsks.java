@@ -163,7 +163,13 @@ final class ContractAsks {
       return "the contract, or what this can cost the other end, has changed since it was asked;"
           + " look at it and ask again";
     } else if (deny.by() != contract.side) {
-      return "the other end gave it up";
+      return switch (deny.code()) {
+        case REJECTED -> "the other end gave it up";
+        case EXPIRED -> ContractView.EXPIRED;
+        case RATE_TOO_LOW -> "the hubs ask more than the other end, which pays them, has accepted";
+        case NO_PATH, NO_CAPACITY -> "no hubs were found to carry it";
+        default -> "the other end could not carry it out";
+      };
     }
     return deny.code() == Refusal.REJECTED && !contract.isOpened()
         ? ContractView.REJECTED
