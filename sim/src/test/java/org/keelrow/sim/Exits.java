@@ -140,7 +140,7 @@ final class Exits {
                     && world.archive.hasSigned(party, lease, version));
   }
 
-  private boolean isClosedByItsOwner(Status.Channel channel) {
+  boolean isClosedByItsOwner(Status.Channel channel) {
     return clients.requests.stream()
         .anyMatch(
             request ->

@@ -48,11 +48,14 @@ final class Schedule {
   }
 
   long runAfter(Runnable prelude) {
+    return runAfter(prelude, Faults::schedule);
+  }
+
+  long runAfter(Runnable prelude, Consumer<Faults> weather) {
     new ExitCosts(world).watch();
     prelude.run();
-
     Faults faults = new Faults(world);
-    faults.schedule();
+    weather.accept(faults);
     Workload workload = new Workload(world, clients);
     Cheats cheats = new Cheats(world, clients, workload);
     cheats.schedule();
