@@ -59,11 +59,61 @@ final class CostRises {
         operation.hasCollateral()
             ? priceRose() || wasHandedOff(events) || aLargerLeaseWasSought()
             : operation.hasUnwind() && priceRose();
+    Trust trust = new Trust(history);
     // Only the first end pays interest, and a person agrees to a price wherever the index goes.
     return (moreInterest && approver.equals(open.party()))
         || ((operation.hasUnwind() || ask.request().hasSettle())
-            && new Trust(history).trusts(approver, ask.party())
-            && indexMoved());
+            && trust.trusts(approver, ask.party())
+            && indexMoved()
+            && mayHaveLackedRoom(trust.limitOf(approver), events));
+  }
+
+  /** What trust has used falls only as a contract ends, so otherwise the next read bounds it. */
+  private boolean mayHaveLackedRoom(long limit, Events events) {
+    return after.equals(NEVER)
+        || after.getTrustUsed() + mostConceded() > limit
+        || events.of(approver).tailMap(before.getLastEvent(), false).values().stream()
+            .filter(event -> event.getNumber() <= after.getLastEvent())
+            .map(PartyEvent::getKind)
+            .anyMatch(
+                kind ->
+                    kind == PartyEvent.Kind.CONTRACT_ENDED
+                        || kind == PartyEvent.Kind.CONTRACT_FAILED);
+  }
+
+  /** The most that it can give up against any value that was ever posted. */
+  private long mostConceded() {
+    Forward forward = open.request().getOpen().getTerms().getForward();
+    Operation.Unwind unwind = ask.request().getUpdate().getOperation().getUnwind();
+    boolean settles = ask.request().hasSettle();
+    long price = settles ? forward.getPrice() : unwind.getPrice();
+    long furthest =
+        history.orders.stream()
+            .flatMap(post -> post.request().getPostFixings().getValuesList().stream())
+            .filter(value -> value.getIndex().equals(forward.getIndex()))
+            .mapToLong(value -> Math.abs(value.getValue() - price))
+            .max()
+            .orElse(0);
+    long lots = (settles ? forward.getLots() : unwind.getLots());
+    long months = 1L + forward.getLaterCutOffsCount();
+    return Math.abs(ask.request().getSettle().getGain())
+        + (settles ? mostRealised(forward) : 0)
+        + lots * months * (furthest + forward.getStep());
+  }
+
+  /** A settlement also gives up what unwinds have realised. */
+  private long mostRealised(Forward forward) {
+    return history.orders.stream()
+        .filter(other -> other.contract().equals(ask.contract()))
+        .map(other -> other.request().getUpdate().getOperation())
+        .filter(Operation::hasUnwind)
+        .map(Operation::getUnwind)
+        .mapToLong(
+            unwind ->
+                unwind.getLots()
+                    * (1L + forward.getLaterCutOffsCount())
+                    * Math.abs(unwind.getPrice() - forward.getPrice()))
+        .sum();
   }
 
   private boolean priceRose() {

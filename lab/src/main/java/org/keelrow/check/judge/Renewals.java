@@ -23,6 +23,9 @@ final class Renewals {
   /** The heights from a fault until the network was next seen to be whole. */
   private record Outage(long from, long until) {}
 
+  private record AtEnd(String party, String contract) {}
+
+  private final Map<AtEnd, Long> ended = new HashMap<>();
   private final Map<String, String> contracts = new HashMap<>();
   private final Map<String, String> firstEnds = new HashMap<>();
   private final Set<Term> terms = new HashSet<>();
@@ -48,30 +51,37 @@ final class Renewals {
 
   static void check(History history, Events events, Verdict verdict) {
     Renewals renewals = new Renewals(history);
-    history.summaries.stream()
-        .map(History.Seen::party)
-        .distinct()
-        .forEach(party -> renewals.checkParty(party, events, verdict));
+    List<String> parties = history.summaries.stream().map(History.Seen::party).distinct().toList();
+    parties.forEach(party -> renewals.noteEnds(party, events));
+    parties.forEach(party -> renewals.checkParty(party, events, verdict));
   }
 
-  private void checkParty(String party, Events events, Verdict verdict) {
-    Map<String, Long> ended = new HashMap<>();
+  private void noteEnds(String party, Events events) {
     for (PartyEvent event : events.of(party).values()) {
       switch (event.getKind()) {
         case CONTRACT_SETTLED, CONTRACT_ENDED, CONTRACT_FAILED ->
-            ended.putIfAbsent(event.getSubject(), event.getHeight());
-        case LEASE_RENEWED -> {
-          Long at = ended.get(contracts.get(event.getSubject()));
-          verdict.that(
-              Promise.PRICE,
-              at == null || event.getHeight() <= latest(party, event, at),
-              party,
-              "had a contract end at",
-              at,
-              "and then",
-              event);
-        }
+            ended.putIfAbsent(new AtEnd(party, event.getSubject()), event.getHeight());
         default -> {}
+      }
+    }
+  }
+
+  /** Hubs have no contract, so they go by the first end, which may never hear of an extension. */
+  private void checkParty(String party, Events events, Verdict verdict) {
+    for (PartyEvent event : events.of(party).values()) {
+      String lease = event.getSubject();
+      if (event.getKind() == PartyEvent.Kind.LEASE_RENEWED && contracts.containsKey(lease)) {
+        String contract = contracts.getOrDefault(lease, "");
+        Long at = ended.get(new AtEnd(party, contract));
+        at = at != null ? at : ended.get(new AtEnd(firstEnds.getOrDefault(lease, ""), contract));
+        verdict.that(
+            Promise.PRICE,
+            at == null || event.getHeight() <= latest(party, event, at),
+            party,
+            "had a contract end at",
+            at,
+            "and then",
+            event);
       }
     }
   }

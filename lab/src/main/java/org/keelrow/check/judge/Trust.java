@@ -63,6 +63,10 @@ final class Trust {
     return policy != null && policy.getTrusted().getPartiesList().contains(other);
   }
 
+  long limitOf(String party) {
+    return policies.getOrDefault(party, PartyPolicy.getDefaultInstance()).getTrustLimit();
+  }
+
   /** At every event and summary, what trust has staked or lost is within the limit and is shown. */
   void checkLimits(Events events, Verdict verdict) {
     policies.forEach(

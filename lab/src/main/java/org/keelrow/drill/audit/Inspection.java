@@ -281,17 +281,20 @@ final class Inspection {
         new ArrayList<>(
             new PartyCheck(evidence, book, party, statement, occasion)
                 .check(channelsOf(party), channels));
-    if (run.market().roster().isHub(party) && !evidence.misconduct().isCheat(party)) {
+    if (!evidence.misconduct().isCheat(party)) {
+      UnshownVersions unshown = evidence.unshownVersions();
       statement.lastRenewals.forEach(
           (lease, renewal) -> {
-            if (evidence
-                .unshownVersions()
-                .lostThoughItCounted(lease, renewal.getAmount(), renewal.getHeight())) {
+            long deadline = renewal.getAmount();
+            if (run.market().roster().isHub(party)
+                ? unshown.lostThoughItCounted(lease, deadline, renewal.getHeight())
+                : renewal.getTrade().hasEndedTerm()
+                    && unshown.lostThoughItWasShown(lease, party, deadline, renewal.getHeight())) {
               found.add(
                   Finding.of(
                       Finding.Kind.STALE_WON,
                       lease,
-                      "decided without the renewal that hub %d reported at height %d",
+                      "decided without the renewal that party %d reported at height %d",
                       party,
                       renewal.getHeight()));
             }

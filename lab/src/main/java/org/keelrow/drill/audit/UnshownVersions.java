@@ -58,6 +58,18 @@ record UnshownVersions(
         };
   }
 
+  /**
+   * The same for a term that the first end had at this height, if it then ran long enough to show
+   * that to its keepers. Its view of the ledger may have been a third of a window old.
+   */
+  boolean lostThoughItWasShown(Hash lease, int end, long deadline, long height) {
+    long seenBy = height + window / 3 + 1;
+    return lostThoughItCounted(lease, deadline, seenBy)
+        && ledger.timeOf(height) instanceof Long from
+        && ledger.timeOf(seenBy) instanceof Long until
+        && !outages.between(end, from, until + RequestRecord.TIME_TO_SHOW.toNanos());
+  }
+
   /** A contract names only a lease whose first term has counted. */
   private boolean lostOnlyItsLastVersion(
       LeasePapers lease, LeaseVersion.Active term, boolean named) {
@@ -70,13 +82,17 @@ record UnshownVersions(
         : stood.rank() < term.rank() && stood.number() == term.number() - 1;
   }
 
-  /** Whether the hub was down while the end had time to show its keepers, who must then answer. */
+  /**
+   * Whether the hub's silence proves nothing, since it is a cheat or was down, while the end had time
+   * to show its keepers, who must then answer.
+   */
   private boolean hubMayHaveMissedIt(LeasePapers lease, long drafted, long endDownFrom) {
     Long from = ledger.timeOf(drafted);
     long until = requireNonNull(ledger.timeOf(endDownFrom)) - RequestRecord.TIME_TO_SHOW.toNanos();
+    int hub = lease.terms().parties().get(1);
     return from != null
         && until - from > 0
-        && outages.between(lease.terms().parties().get(1), from, until);
+        && (misconduct.isCheat(hub) || outages.between(hub, from, until));
   }
 
   private boolean wasDown(int party, long height) {

@@ -22,13 +22,14 @@ import org.keelrow.check.record.Entry;
 class CostRisesTest {
   private static final String ID = "contract";
   private static final long RATE = 300_000;
+  private static final long VALUE = 700;
 
   private final List<Entry> record = new ArrayList<>();
 
   @BeforeEach
   void open() {
     Request.Builder open = by("ann");
-    open.getOpenBuilder().setPeer("bob").getTermsBuilder().getForwardBuilder().setIndex("C5");
+    open.getOpenBuilder().setPeer("bob").getTermsBuilder().getForwardBuilder().setIndex("C5").setLots(1);
     record.add(done(1, open));
     record.add(read("ann", 50, Contract.newBuilder().setId(ID).setAcceptedRatePpm(RATE)));
     LeasePage.Builder leases = LeasePage.newBuilder();
@@ -71,15 +72,32 @@ class CostRisesTest {
 
   @Test
   void anIndexValueRaisesOnlyWhatTrustGivesUp() {
-    Request.Builder policy = by("ann");
-    policy.getSetPolicyBuilder().getTrustedBuilder().addParties("bob");
-    Entry trust = done(2, policy);
+    Entry trust = trust(0);
     assertThat(isExcused(settlement(), trust, post(150))).isTrue();
     assertThat(isExcused(unwind(), trust, post(150))).isTrue();
     assertThat(isExcused(settlement(), post(150))).isFalse();
     assertThat(isExcused(topUp("bob", 9), trust, post(150))).isFalse();
     assertThat(isExcused(settlement(), trust, post(90))).isFalse();
     assertThat(isExcused(settlement(), trust, post(211))).isFalse();
+  }
+
+  @Test
+  void andOnlyIfTrustMayHaveHadNoRoomForTheRise() {
+    assertThat(isExcused(unwind(), trust(VALUE - 1), post(150))).isTrue();
+    assertThat(isExcused(unwind(), trust(VALUE), post(150))).isFalse();
+    Entry used = read("ann", 205, PartySummary.newBuilder().setHeight(205).setTrustUsed(1));
+    assertThat(isExcused(unwind(), trust(VALUE), post(150), used)).isTrue();
+
+    EventPage.Builder page = EventPage.newBuilder();
+    page.addEventsBuilder().setNumber(1).setKind(PartyEvent.Kind.CONTRACT_ENDED).setSubject("other");
+    Entry freed = read("ann", 205, PartySummary.newBuilder().setHeight(205).setLastEvent(1));
+    assertThat(isExcused(unwind(), trust(VALUE), post(150), read("ann", 300, page), freed)).isTrue();
+  }
+
+  private static Entry trust(long limit) {
+    Request.Builder policy = by("ann");
+    policy.getSetPolicyBuilder().setTrustLimit(limit).getTrustedBuilder().addParties("bob");
+    return done(2, policy);
   }
 
   private boolean isExcused(Request.Builder ask, Entry... more) {
@@ -124,7 +142,7 @@ class CostRisesTest {
 
   private static Entry post(long height) {
     Request.Builder post = by("cat");
-    post.getPostFixingsBuilder().addValuesBuilder().setIndex("C5");
+    post.getPostFixingsBuilder().addValuesBuilder().setIndex("C5").setValue(VALUE);
     return done(height, post, height);
   }
 

@@ -23,7 +23,9 @@ class RenewalsTest {
     /** The first end hears that the hubs have extended the first. */
     EXTENSION,
     /** The second end hears of the second term. */
-    NEWS
+    NEWS,
+    /** A hub extends the first, and no end hears of that. */
+    AT_A_HUB
   }
 
   private final List<Entry> record = new ArrayList<>();
@@ -46,6 +48,7 @@ class RenewalsTest {
     outage(540, 600);
     isAllowedUntil(680, Late.EXTENSION);
     isAllowedUntil(680, Late.NEWS);
+    isAllowedUntil(680, Late.AT_A_HUB);
     outage(680, 700);
     outage(781, 900);
     isAllowedUntil(780, Late.EXTENSION);
@@ -88,21 +91,26 @@ class RenewalsTest {
         .setHeight(500)
         .setKind(PartyEvent.Kind.CONTRACT_SETTLED)
         .setSubject("contract");
+    EventPage.Builder atTheHub = EventPage.newBuilder();
     PartyEvent.Builder renewed =
-        events
+        (late == Late.AT_A_HUB ? atTheHub : events)
             .addEventsBuilder()
-            .setNumber(2)
+            .setNumber(late == Late.AT_A_HUB ? 1 : 2)
             .setHeight(height)
             .setKind(PartyEvent.Kind.LEASE_RENEWED)
             .setSubject("lease")
             .setAmount(height + 160);
-    if (late != Late.NEWS) {
+    if (late == Late.RENEWAL || late == Late.EXTENSION) {
       renewed.getTradeBuilder().getEndedTermBuilder().setNumber(1).setDeadline(620);
     }
     List<Entry> all = new ArrayList<>(record);
     all.add(summary(1000));
     for (Message answer : List.of(ledger.build(), leases.build(), events.build())) {
       all.add(read(1000, answer));
+    }
+    var hub = EventQuery.newBuilder().setParty("north").build();
+    for (Message answer : List.of(PartySummary.getDefaultInstance(), atTheHub.build())) {
+      all.add(new Entry("Read", 1000, 1000, hub, answer, ""));
     }
     return Verdict.of(new History(all)).broken(Promise.PRICE);
   }

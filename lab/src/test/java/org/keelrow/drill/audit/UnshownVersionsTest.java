@@ -97,6 +97,24 @@ class UnshownVersionsTest {
         .isFalse();
   }
 
+  @ParameterizedTest(name = "the end is down from {0}: {1}")
+  @CsvSource({"116,false", "117,true"})
+  void soMustOneThatItsFirstEndHadTimeToShow(long from, boolean fails) {
+    outages.set(0, new Outage(END, from, 1000));
+    Hash lease = TERMS.address();
+    assertThat(decidedOn(FIRST).lostThoughItWasShown(lease, END, SECOND.deadline(), 100))
+        .isEqualTo(fails);
+    assertThat(decidedOn(SECOND).lostThoughItWasShown(lease, END, SECOND.deadline(), 100)).isFalse();
+  }
+
+  @Test
+  void theSilenceOfAHubThatCheatsExcusesNoKeeper() {
+    outages.set(0, new Outage(END, 110, 1000));
+    assertThat(explainsALostClose()).isTrue();
+    misconduct.cheats(HUB);
+    assertThat(explainsALostClose()).isFalse();
+  }
+
   private boolean explainsALostClose() {
     return explains(FIRST, FIRST, CLOSE, false);
   }
