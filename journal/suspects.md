@@ -285,12 +285,12 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | caller lead 9 | An invalid request by reference uses up its id. | shown and fixed | [broker-9](bugs/broker-8.md) |
 | caller lead 10 | It is caveat lead 5 again. | shown and fixed | [empty-request-id](bugs/empty-request-id.md) |
 | tape lead 1 | Renewal events go back a term, so the recipe for interest counts twice. | shown and fixed | The events are true, and the recipe was at fault ([terms-that-go-back](bugs/terms-that-go-back.md)). |
-| tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and open | It was seen once on 0.7.0. [endless-rebalancing](bugs/endless-rebalancing.md) fixes only the policy's withdrawals. |
+| tape lead 2 | A hub's own withdrawals make it close a sleeper's channel. | shown and fixed | [endless-rebalancing](bugs/endless-rebalancing.md) for the policy's, and [scribe-3](bugs/scribe-3.md) for the owner's |
 | tape lead 3 | A passing error is saved as an unknown reference. | did not show | Payments by reference held in one run with no quorum of keepers. |
 | tape lead 4 | A party pays itself. | did not show | Two testers got `INVALID`. |
 | tape lead 5 | A read during a stop gets `INTERNAL`. | shown and fixed | [newcomers-first-hour](bugs/newcomers-first-hour.md) |
 | tape lead 6 | An ended strip's maturities move. | shown and fixed | [broker-11](bugs/broker-8.md) |
-| surge lead 1 | The heap grows with each segment of events. | shown and open | A soak of 0.7.0 saw the count only rise. No fix is reported. |
+| surge lead 1 | The heap grows with each segment of events. | shown and fixed | [a-heap-of-runs](bugs/a-heap-of-runs.md) |
 | surge lead 2 | A neighbour is blamed for another hub's torn opens. | not tried | |
 | surge lead 3 | A start fetches too many postings for its heap. | did not show | On 0.7.0, 200 parties with 120,000 transfers started in 128 MB. |
 | surge lead 4 | Unmerged garbage puts a small member over its quota. | not tried | |

@@ -19,5 +19,9 @@ for the first end to repeat its close. The second end may hear late of either ki
 **Cost.** The judge no longer fails an extension while faults follow each other, whichever processes they hit. No read tells whether the close had
 reached the hub by then, so `SettledLeasesTest` checks that in the simulator.
 
+**Made stricter in 0.9.0.** The judge had read only the ends' events, so an extension that no end heard of was not checked at all. It now holds the hubs'
+events to the same heights. Promise 10 now states the exception. Excusing only faults on the lease's path was considered and not built. Every round of
+faults hits up to two of the four nodes, eight in nine also hit a keeper or a replica, and two of those in a row can stall any node.
+
 **What failed.** The first guess was a renewal that had been drafted before the settlement, from its deadline less a lease length. Deadlines are spread
 and cut to the mandates, so they do not date a draft.

@@ -36,6 +36,9 @@ the outage must be unbroken, no cheat may have made the claim, and the hub must 
 **It is looser for closes and renewals, which had no excuse before.** It would miss keepers that fail to show a version if the end went down within three windows of the draft, stayed down, and its
 running hub did not answer either. An end sends a version to its hub before it shows it to its keepers, so that takes a lost message or a second bug. Every party's money is still checked against the verdict.
 
+**Made stricter in 0.9.0.** That argument needs an honest hub, so a cheating hub's silence now counts as an absent one's. And a renewal is not excused if the
+end's own event shows that it had the term a third of a window and 5 s before it went down. A close has no such event, so it keeps the three windows.
+
 One wrong answer of the node came to light beside it. After a lost renewal, `GetLease` gave that renewal's rates with the verdict's interest, so the interest could not be recomputed. It now gives the term that stood.
 
 **Why the simulator was silent.** Its checks go by what keepers could read, so they rightly pass this case. But it had no pause either, and faults at random moments seldom hit a gap of a few ticks.

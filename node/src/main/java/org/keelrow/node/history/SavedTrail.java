@@ -244,7 +244,7 @@ public final class SavedTrail implements AuditTrail {
       segments.awaitAll(Segment.Kind.AUDIT, sinceMs);
     }
     for (long next = from;
-        next < below && segments.runAfter(OWNER, next - 1) instanceof Segments.Located found;
+        next < below && segments.runAfter(OWNER, next - 1) instanceof RunIndex.Located found;
         next = found.run().last() + 1) {
       Run run = found.run();
       if (run.latest() >= sinceMs && run.first() < below) {

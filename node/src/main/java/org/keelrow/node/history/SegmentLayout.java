@@ -40,7 +40,7 @@ record SegmentLayout(LogKey key, long epoch, long number) {
 
   /** A row of the table: where a run's block is in the file, and where the run is in that. */
   record Place(Run run, int offset, int length, int start) implements Writable {
-    private static Place read(In in) {
+    static Place read(In in) {
       return new Place(Run.read(in), in.id(), in.id(), in.id());
     }
 

@@ -1,17 +1,14 @@
 package org.keelrow.node.history;
 
+import org.keelrow.node.history.RunIndex.Located;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -35,27 +32,12 @@ final class Segments implements Archive, AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(10);
 
-  /** A run, and where it is. */
-  record Located(Segment segment, SegmentLayout.Place place) {
-    Run run() {
-      return place.run();
-    }
-  }
-
-  private static final Comparator<Located> BY_FIRST =
-      Comparator.comparingLong(located -> located.run().first());
-
   final SegmentFiles files;
   private final LogKey key;
   private final Store live;
   private final PackedRecords records;
+  private final RunIndex runs;
   private final Runnable whenNeeded;
-
-  /** By account and last number. No run lies within another, so both ends rise together. */
-  private final Map<Integer, ConcurrentNavigableMap<Long, Located>> runs =
-      new ConcurrentHashMap<>();
-
-  private final Set<SegmentName> inRuns = ConcurrentHashMap.newKeySet();
 
   /** The kinds for which files of an earlier release have yet to become segments. */
   final Set<Segment.Kind> unconverted = ConcurrentHashMap.newKeySet();
@@ -78,6 +60,7 @@ final class Segments implements Archive, AutoCloseable {
     this.key = key;
     this.live = live;
     this.records = new PackedRecords(folder.resolve("index"), height);
+    this.runs = new RunIndex(folder.resolve("runs"));
     this.whenNeeded = whenNeeded;
   }
 
@@ -111,11 +94,9 @@ final class Segments implements Archive, AutoCloseable {
     if (isFinal && !records.isOf(all)) {
       records.clear();
     }
-    if (isFinal && !isOf(all)) {
-      inRuns.clear();
-      Set<Segment> wanted = Set.copyOf(all);
-      runs.values().forEach(each -> each.values().removeIf(run -> !wanted.contains(run.segment)));
-      runs.values().removeIf(Map::isEmpty);
+    runs.dropIfDamaged();
+    if (isFinal && !runs.isOf(all)) {
+      runs.keepOnly(Set.copyOf(all));
     }
     Set<SegmentName> held = files.names();
     boolean inOrder = true;
@@ -130,6 +111,7 @@ final class Segments implements Archive, AutoCloseable {
         var _ = open(segment, held);
       }
     }
+    runs.refilled();
     List<SegmentName> retired =
         all.stream().filter(one -> one.isRetired() && records.has(one)).map(Segment::name).toList();
     if (!retired.isEmpty()) {
@@ -138,12 +120,13 @@ final class Segments implements Archive, AutoCloseable {
   }
 
   boolean isOpen(Segment segment) {
-    return segment.isRetired() || inRuns.contains(segment.name()) || records.has(segment);
+    return segment.isRetired() || runs.has(segment) || records.has(segment);
   }
 
   /** Whether all of a kind can be read, or all whose {@link Segment#last} is no earlier. */
   boolean hasAll(Segment.Kind kind, long since) {
     return !unconverted.contains(kind)
+        && (kind == Segment.Kind.RECORDS || !leading || runs.isOf(listed))
         && listed.stream().allMatch(one -> one.kind() != kind || one.last() < since || isOpen(one));
   }
 
@@ -153,9 +136,7 @@ final class Segments implements Archive, AutoCloseable {
 
   /** The first open run of an account that ends after a number. */
   @Nullable Located runAfter(int account, long after) {
-    var ofAccount = runs.get(account);
-    Map.Entry<Long, Located> next = ofAccount == null ? null : ofAccount.higherEntry(after);
-    return next == null ? null : next.getValue();
+    return runs.after(account, after, this::isListed);
   }
 
   /** Whether open runs hold all of these numbers. */
@@ -170,16 +151,11 @@ final class Segments implements Archive, AutoCloseable {
   }
 
   In read(Located located) {
-    Segment segment = located.segment;
-    long number = segment.name().number();
-    List<Segment> all = listed;
-    if (number > all.size() || !all.get((int) number - 1).equals(segment)) {
-      throw Archive.notHere(); // It was opened before the start went on from another log.
-    }
+    Segment segment = located.segment();
     return await(
         () -> {
           try {
-            return SegmentLayout.of(key, segment).read(files, segment.name(), located.place);
+            return SegmentLayout.of(key, segment).read(files, segment.name(), located.place());
           } catch (Malformed e) {
             files.noteDamaged(segment.name());
             return null;
@@ -189,7 +165,7 @@ final class Segments implements Archive, AutoCloseable {
 
   @Override
   public boolean mayHaveEventsOf(int account) {
-    return runs.containsKey(account) || !hasAll(Segment.Kind.EVENTS, 0);
+    return runAfter(account, 0) != null || !hasAll(Segment.Kind.EVENTS, 0);
   }
 
   @Override
@@ -228,6 +204,7 @@ final class Segments implements Archive, AutoCloseable {
   @Override
   public void close() {
     records.close();
+    runs.close();
   }
 
   /** It then stays so, since the node drops no record before the segment with it is open. */
@@ -237,9 +214,11 @@ final class Segments implements Archive, AutoCloseable {
     }
   }
 
-  private boolean isOf(List<Segment> all) {
-    return all.stream().filter(one -> !one.isRetired() && inRuns.contains(one.name())).count()
-        == inRuns.size();
+  /** One that is not was opened before the start went on from another log, or is given up. */
+  private boolean isListed(Segment segment) {
+    long number = segment.name().number();
+    List<Segment> all = listed;
+    return number <= all.size() && all.get((int) number - 1).equals(segment);
   }
 
   private boolean open(Segment segment, Set<SegmentName> held) {
@@ -258,34 +237,12 @@ final class Segments implements Archive, AutoCloseable {
         }
         records.take(name, all);
       } else {
-        table.forEach(place -> note(new Located(segment, place)));
-        inRuns.add(name);
+        runs.take(segment, table);
       }
       return true;
     } catch (Malformed e) {
       files.noteDamaged(name);
       return false;
-    }
-  }
-
-  /**
-   * Runs overlap if a conversion was repeated, or an old archive had events twice. Of two with the
-   * same numbers, one that ends earlier is from a part of an audit file.
-   */
-  private void note(Located added) {
-    Run run = added.run();
-    var ofAccount = runs.computeIfAbsent(run.account(), _ -> new ConcurrentSkipListMap<>());
-    Located around = runAfter(run.account(), run.last() - 1);
-    if (around == null
-        || BY_FIRST.compare(around, added) > 0
-        || (around.run().first() == run.first()
-            && around.run().last() == run.last()
-            && around.run().latest() < run.latest())) {
-      ofAccount.put(run.last(), added);
-      ofAccount
-          .subMap(run.first(), run.last())
-          .values()
-          .removeIf(within -> BY_FIRST.compare(within, added) >= 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.node.history;
 
+import org.keelrow.keeper.damage.Damage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,6 +125,55 @@ class SegmentsTest {
           .as("after %d", after)
           .isTrue();
     }
+  }
+
+  @Test
+  void theHeapDoesNotGrowWithThePartiesInEachSegment() throws Exception {
+    int parties = 20_000;
+    long before = 0;
+    for (int number = 1; number <= 11; number++) {
+      var draft = new SegmentDraft(Segment.Kind.EVENTS);
+      for (int party = 0; party < parties; party++) {
+        draft.addEvents(party, events(number, number));
+      }
+      history.add(draft);
+      before = number == 1 ? liveHeap() : before;
+    }
+
+    assertThat((liveHeap() - before) / (10 * parties)).as("bytes a run").isLessThan(50);
+    assertThat(eventsAfter(0)).isEqualTo(events(1, 11));
+  }
+
+  private static long liveHeap() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  @Test
+  void eventsThatARecoveryGaveUpHideNoneThatAreKept() throws Exception {
+    for (int last : List.of(4, 8)) {
+      var draft = new SegmentDraft(Segment.Kind.EVENTS);
+      draft.addEvents(0, events(1, last));
+      history.add(draft);
+    }
+    records.remove(Segment.key(2));
+    restartOn("node");
+    assertThat(history.segments.holds(0, 5, 8)).isFalse();
+    history.archive().awaitEvents();
+    assertThat(eventsAfter(0)).isEqualTo(events(1, 4));
+  }
+
+  @Test
+  void aDamagedIndexOfEventsIsMadeAgainWithNoRestart() throws Exception {
+    var draft = new SegmentDraft(Segment.Kind.EVENTS);
+    draft.addEvents(0, events(1, 4));
+    history.add(draft);
+    var damage = new Damage(folder.resolve("node/history/runs"));
+    damage.note(new Damage.Found("a block has a wrong checksum"));
+    history.segments.openAll();
+
+    assertThat(damage.isNoted()).isFalse();
+    assertThat(eventsAfter(0)).isEqualTo(events(1, 4));
   }
 
   @Test
