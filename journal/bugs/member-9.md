@@ -7,12 +7,12 @@ not find. The real offer still stood.
 
 **Cause.** The node worked the id out from the request as `forward.2`, and then got its reply for the same request as `forward.1`.
 
-**Fix.** `EarlierOpens` says which form the replies are about, and the result takes its id from that. The repeat's entry in the audit trail is written
-before that is known, and still has the other id.
+**Fix.** `EarlierOpens` looks the id up before anything else is done with the request, and takes the earlier form if that is the one on record. So the
+result and the audit trail both name the real contract. A request that comes before the records are here is refused, and its entry names none.
 
-**Test.** `UnclearResultsTest.theRepeatOfAnOpenUnderTheFirstRulesNamesTheContractThatItMade` failed before the fix.
+**Tests.** `UnclearResultsTest.theRepeatOfAnOpenUnderTheFirstRulesNamesTheContractThatItMade` checks both, and `EarlierOpensTest` the choice.
 
-**Cost.** None.
+**Cost.** One lookup by key for each open of a forward.
 
-**Expected to fail.** `UnclearResultsTest.theAuditEntryOfARepeatUnderTheFirstRulesNamesNoOtherContract` shows what is left. Leaving the contract out of that
-entry would not do, since a late outcome is found by it.
+**A wrong guess.** 0.8.0 sent the request as it was, and again in the earlier form if the party said that the id was in use. The audit entry is written before
+the first reply, so it kept the wrong id.

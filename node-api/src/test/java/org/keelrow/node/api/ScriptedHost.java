@@ -83,6 +83,9 @@ public final class ScriptedHost implements Host {
   /** The keys of its other records, in order. Their values are empty. */
   public volatile List<byte[]> keys = List.of();
 
+  /** Records that are found by key, with their values. */
+  public final Map<Blob, byte[]> values = new ConcurrentHashMap<>();
+
   /** Returns null to leave a command unanswered. */
   public volatile Function<Command, @Nullable Reply> script = this::agree;
 
@@ -261,7 +264,9 @@ public final class ScriptedHost implements Host {
 
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return keys.stream().anyMatch(one -> Arrays.equals(one, key)) ? new byte[0] : null;
+        return keys.stream().anyMatch(one -> Arrays.equals(one, key))
+            ? new byte[0]
+            : values.get(new Blob(key));
       }
 
       @Override

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -54,7 +53,6 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.StandardRules;
 
 /** Gives requests to their parties, and words the replies as results. */
@@ -92,7 +90,7 @@ public final class Commands {
       Request request,
       int account,
       Command command,
-      AtomicReference<String> id,
+      String id,
       @Nullable AuditEntry entry,
       boolean early,
       Waits.Wait waited) {
@@ -187,6 +185,9 @@ public final class Commands {
     Command asked = reader.apply(account);
     Command command =
         asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
+    if (command instanceof Command.Open open && request.getOpen().getTerms().hasForward() && !early) {
+      command = EarlierOpens.asTaken(new Views(account, host.network(), host.store()), requestId, open);
+    }
     String id =
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
@@ -198,7 +199,7 @@ public final class Commands {
           request,
           account,
           command,
-          new AtomicReference<>(id),
+          id,
           null,
           early,
           new Waits.Wait());
@@ -207,14 +208,16 @@ public final class Commands {
     long key = Audit.keyOf(account, request);
     AuditEntry.Builder entry =
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
-    entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
+    // An early open is refused, and without the records its contract is not known.
+    entry.setContract(
+        command instanceof Command.OnContract on ? on.contract().toString() : early ? "" : id);
     Accepted accepted =
         new Accepted(
             caller,
             request,
             account,
             command,
-            new AtomicReference<>(id),
+            id,
             entry.build(),
             early,
             new Waits.Wait());
@@ -303,20 +306,6 @@ public final class Commands {
                     : command,
                 request.getBulk(),
                 reply);
-    if (accepted.command() instanceof Command.Open open
-        && request.getOpen().getTerms().hasForward()
-        && ForwardRules.isForward(open.rules())) {
-      EarlierOpens.submit(
-          party,
-          open,
-          meant ->
-              accepted
-                  .id()
-                  .set(
-                      meant.terms(accepted.account(), request.getRequestId()).address().toString()),
-          callback);
-      return;
-    }
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
       var _ =
           host.ledger()
@@ -400,7 +389,7 @@ public final class Commands {
     Result.Builder result =
         Result.newBuilder()
             .setTag(accepted.request().getTag())
-            .setId(requireNonNull(accepted.id().get()));
+            .setId(accepted.id());
     return switch (reply) {
       case Reply.Done done -> {
         try {

@@ -1,12 +1,10 @@
 package org.keelrow.node.api.commands;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
@@ -18,36 +16,14 @@ import org.keelrow.rules.ForwardTerms;
 final class EarlierOpens {
   private EarlierOpens() {}
 
-  /**
-   * The second try cannot open anything, since its id is known to be in use.
-   *
-   * @param meant is told which form the replies are about, since each has its own contract's id
-   */
-  static void submit(
-      BiConsumer<Command, Consumer<Reply>> party,
-      Command.Open open,
-      Consumer<Command.Open> meant,
-      Consumer<Reply> callback) {
-    Command.Open earlier = asFirstSent(open);
-    party.accept(
-        open,
-        reply -> {
-          if (earlier != null && isReused(reply)) {
-            meant.accept(earlier);
-            party.accept(
-                earlier,
-                second -> {
-                  meant.accept(isReused(second) ? open : earlier);
-                  callback.accept(second);
-                });
-          } else {
-            callback.accept(reply);
-          }
-        });
-  }
-
-  private static boolean isReused(Reply reply) {
-    return reply instanceof Reply.Failed failed && failed.code() == Refusal.REQUEST_REUSED;
+  /** The form in which the party knows this id, if that is the earlier one. */
+  static Command.Open asTaken(Views saved, String requestId, Command.Open open) {
+    return ForwardRules.isForward(open.rules())
+            && saved.knows(requestId)
+            && asFirstSent(open) instanceof Command.Open earlier
+            && saved.outcome(requestId, Views.digestOf(earlier), Hash.ZERO) != null
+        ? earlier
+        : open;
   }
 
   /** Null for terms that {@code forward.1} cannot hold, which 0.4.0 never took. */

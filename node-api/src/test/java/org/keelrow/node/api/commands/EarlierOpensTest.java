@@ -1,38 +1,46 @@
 package org.keelrow.node.api.commands;
 
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.node.api.ScriptedHost;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.node.api.blotter.Trade;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
-import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StripTerms;
 
 class EarlierOpensTest {
+  @TempDir Path folder;
+
   @ParameterizedTest
-  @CsvSource({"DAY, 2", "HALF_DAY, 1"})
-  void aReusedIdIsTriedUnderTheOldRulesOnlyIfTheyHaveItsUnit(LotUnit unit, int tries) {
+  @EnumSource(names = {"DAY", "HALF_DAY"})
+  void anIdThatIsNewOrAnothersOrItsOwnLeavesTheOpenAsItIs(LotUnit unit) {
+    var host = new ScriptedHost(folder);
     var trade = new Trade(1, true, "C5", 2, Period.read("2099-03"), 5, unit, 100, 30, 40);
     StripTerms terms = trade.terms(1000, 86_400, 2000);
-    var reused = new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
-    List<Command> sent = new ArrayList<>();
-    List<Reply> heard = new ArrayList<>();
-    EarlierOpens.submit(
-        (command, callback) -> {
-          sent.add(command);
-          callback.accept(reused);
-        },
-        new Command.Open(1, terms.rules(), terms.toBlob(), "", Route.ANY),
-        _ -> {},
-        heard::add);
-    assertThat(sent).hasSize(tries);
-    assertThat(heard).containsExactly(reused);
+    var open = new Command.Open(1, terms.rules(), terms.toBlob(), "", Route.ANY);
+    save(host, "own", open);
+    save(host, "another", new Command.Transfer(1, 5));
+
+    for (String id : List.of("new", "own", "another")) {
+      assertThat(EarlierOpens.asTaken(host.views(ScriptedHost.ALICE), id, open)).isSameAs(open);
+    }
+  }
+
+  /** A pending request's record, as 0.4.0 wrote it. */
+  static void save(ScriptedHost host, String id, Command.Once command) {
+    int party = ScriptedHost.ALICE;
+    host.values.put(
+        new Blob(Records.key(party, Records.Kind.REQUEST, Requests.idOf(party, id))),
+        Records.begin(null).i64(Requests.digestOf(command)).count(1).u8(0).flag(false).toBytes());
   }
 }

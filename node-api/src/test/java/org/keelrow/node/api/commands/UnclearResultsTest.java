@@ -1,15 +1,13 @@
 package org.keelrow.node.api.commands;
 
+import org.keelrow.rules.ForwardTerms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.AuditQuery;
-import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.Request;
@@ -24,7 +22,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardRules;
-import org.opentest4j.MultipleFailuresError;
 
 /** What the node does not know is never shown as if it were a value. */
 class UnclearResultsTest extends ScriptedApiTestBase {
@@ -47,32 +44,25 @@ class UnclearResultsTest extends ScriptedApiTestBase {
 
   @Test
   void theRepeatOfAnOpenUnderTheFirstRulesNamesTheContractThatItMade() {
-    List<String> made = new CopyOnWriteArrayList<>();
+    List<Command.Open> sent = new CopyOnWriteArrayList<>();
     host.script =
         command -> {
-          if (command instanceof Command.Open open && open.rules().equals(ForwardRules.NAME)) {
-            made.add(open.terms(ScriptedHost.ALICE, "r").address().toString());
-            return new Reply.Failed(Refusal.REJECTED, "no");
-          }
-          return new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
+          sent.add((Command.Open) command);
+          return new Reply.Failed(Refusal.REJECTED, "no");
         };
-    Request.Builder repeat = Request.newBuilder().setParty("alice").setRequestId("r");
-    repeat
-        .getOpenBuilder()
-        .setPeer("bob")
-        .getTermsBuilder()
-        .getForwardBuilder()
-        .setBuyer(End.FIRST)
-        .setIndex("C5")
-        .setPublisher("bob")
-        .setMonth("2035-03")
-        .setCutOff(900)
-        .setLots(1)
-        .setPrice(77)
-        .setBuyerCollateral(77)
-        .setSellerCollateral(77);
+    operator.calls().execute(open().setRequestId("new").build());
+    Command.Open now = sent.getFirst();
+    Blob terms = ForwardTerms.of(now.params()).with(null).toBlob();
+    var earlier = new Command.Open(now.peer(), ForwardRules.NAME, terms, "", now.route());
+    EarlierOpensTest.save(host, "r", earlier);
+    String made = earlier.terms(ScriptedHost.ALICE, "r").address().toString();
 
-    assertThat(List.of(operator.calls().execute(repeat.build()).getId())).isEqualTo(made);
+    assertThat(operator.calls().execute(open().build()).getId()).isEqualTo(made);
+    assertThat(sent).map(Command.Open::rules).containsExactly(now.rules(), ForwardRules.NAME);
+    assertThat(operator.calls().listAudit(AuditQuery.getDefaultInstance()).getEntriesList())
+        .filteredOn(entry -> entry.getRequest().getRequestId().equals("r"))
+        .map(AuditEntry::getContract)
+        .containsExactly(made);
   }
 
   @Test
@@ -84,25 +74,4 @@ class UnclearResultsTest extends ScriptedApiTestBase {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "member-9: the entry is written before the party says which rules it has",
-      withExceptions = MultipleFailuresError.class)
-  void theAuditEntryOfARepeatUnderTheFirstRulesNamesNoOtherContract() {
-    host.script =
-        command ->
-            command instanceof Command.Open open && open.rules().equals(ForwardRules.NAME)
-                ? new Reply.Failed(Refusal.REJECTED, "no")
-                : new Reply.Failed(Refusal.REQUEST_REUSED, "another request has it");
-    String made = operator.calls().execute(open().build()).getId();
-    List<String> named =
-        operator.calls().listAudit(AuditQuery.getDefaultInstance()).getEntriesList().stream()
-            .filter(AuditEntry::hasRequest)
-            .map(AuditEntry::getContract)
-            .toList();
-
-    assertThat(made).isNotEmpty();
-    assertThat(named).hasSize(1);
-    assertAll(() -> assertThat(named).isSubsetOf(made, ""));
-  }
 }
