@@ -61,7 +61,7 @@ nobody takes doubles, up to six hours.
 | An end thaws only when the backing lease is its last. | The design lets it thaw, and bars it from naming a lease that was refunded meanwhile. But a freeze is also how an end frees a spare pot, and a quick thaw would undo that. |
 | An end that has ever released the pot never thaws. | The design waits only for the release to expire, which the lease's record does not say. |
 | A settlement that is agreed while a thaw is out waits for its expiry. | Refusing it would fail the usual request just after a freeze. |
-| An owner who settles alone while a thaw is out is told `DONE`, and the node claims again if the thaw lands. | The signature cannot be taken back. |
+| An owner who settles alone while a thaw is out is told `DONE`, and the node claims again if the thaw lands. | The signature cannot be taken back. Since 0.9.0 [the reply waits](bugs/a-thaw-after-done.md). |
 
 The design missed one thing. An end knew that a step had failed because its version was above the frozen one. A floor is above both, so a repeat of that
 request would have been `DONE`. The record now keeps the range of numbers that each such freeze left out.

@@ -56,7 +56,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | k1-26 | Money loses its date while one replica is away. | not tried | |
 | k1-27 | A hub's books are off after a lone withdrawal. | did not show | The totals added up in two testers' runs. A later claim did upset the locks, which is fixed ([lone-10](bugs/lone-10.md)). |
 | k1-28 | A quote offers a path that is all lent. | not tried | |
-| k1-29 | A thaw undoes a `settle-alone` that was `DONE`. | not tried | It is real by reading. Four runs never reached the moment. |
+| k1-29 | A thaw undoes a `settle-alone` that was `DONE`. | shown and fixed | [a-thaw-after-done](bugs/a-thaw-after-done.md) |
 | k1-30 | A signed release rules out a thaw for good. | not tried | By reading it is real and documented, and loses nothing. |
 | k1-31, the repeat | A done joint mark is pending after a restart. | shown and fixed | [caveat-7](bugs/caveat-7.md), but for a last mark from before the upgrade |
 | k1-31, the bond | Claiming the version below a joint mark costs no bond. | not tried | |

@@ -16,5 +16,7 @@ settlement at maturity has no request, and then only a month that was unwound ea
 **Test.** `MaturedMonthsTest.aClaimAfterTheSettlementLetsTheIndexPriceNoLaterMonth` fails without the fix. `LastStatesTest` plants months a block outside
 the allowance.
 
-**What is left.** A claim also moves the contract's height of last progress to the end of its window. A month that matures in that minute still shows
-as priced by the index, and the judge allows for it. A cure needs the settlement's height in the stored record.
+**A claim also moved the height** of the contract's last progress to the end of its window, so a month that matured by then still showed as priced by the
+index. Since 0.9.0 the record keeps the settlement's height, in a field that a settled contract had no use for.
+`ThawTest.aClaimAfterASettlementDoesNotMoveItsHeight` failed without that. An end that learns of its settlement only from the claim still dates it by
+the claim, and the judge allows for that.

@@ -261,13 +261,49 @@ class ThawTest {
     claimTheLatest();
     world.run(WINDOW + 3);
     long first = status().claimedAt();
-    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    Clients.Request alone = scene.clients.ask(ALICE, new Command.Freeze(contract));
+    world.run(1);
+    assertThat(alone.hasEnded()).as("while the thaw can land").isFalse();
     assertThat(submit(List.copyOf(world.archive.thaws).getLast())).isNull();
+    scene.done(alone);
+    assertThat(status().thawed()).isFalse();
     world.run(LEASE);
 
     assertThat(status().claimedAt()).isGreaterThan(first);
     assertThat(scene.view(ALICE, contract).phase()).isEqualTo(ContractView.Phase.FROZEN);
     scene.audit();
+  }
+
+  @Test
+  void itIsDoneOnceThatThawHasRunOutAlsoAfterARestart() {
+    isLost = letter -> letter.message() instanceof ContractMessage.Thawing;
+    claimTheLatest();
+    world.run(WINDOW + 3);
+    Clients.Request alone = scene.clients.ask(ALICE, new Command.Freeze(contract));
+    world.run(1);
+    scene.restart(ALICE);
+    assertThat(world.runUntil(5 * WINDOW, alone::isDone)).isTrue();
+
+    assertThat(world.archive.thaws)
+        .filteredOn(thaw -> world.archive.hasSigned(ALICE, thaw))
+        .isNotEmpty()
+        .allMatch(thaw -> thaw.expiry() < world.height());
+    scene.audit();
+  }
+
+  @Test
+  void aClaimAfterASettlementDoesNotMoveItsHeight() {
+    isLost = letter -> letter.message() instanceof LeaseMessage;
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
+    world.run(2);
+    long settledAt = scene.view(BOB, contract).progressedAt();
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(WINDOW + 2);
+    scene.restart(BOB);
+
+    assertThat(status().window()).isNull();
+    assertThat(List.of(ALICE, BOB))
+        .allMatch(end -> scene.view(end, contract).progressedAt() == settledAt);
   }
 
   @Test

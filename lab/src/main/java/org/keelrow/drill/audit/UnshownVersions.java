@@ -83,8 +83,8 @@ record UnshownVersions(
   }
 
   /**
-   * Whether the hub's silence proves nothing, since it is a cheat or was down, while the end had time
-   * to show its keepers, who must then answer.
+   * Whether the hub's silence proves nothing, since it is a cheat or was down, while the end had
+   * time to show its keepers, who must then answer.
    */
   private boolean hubMayHaveMissedIt(LeasePapers lease, long drafted, long endDownFrom) {
     Long from = ledger.timeOf(drafted);

@@ -29,7 +29,12 @@ class CostRisesTest {
   @BeforeEach
   void open() {
     Request.Builder open = by("ann");
-    open.getOpenBuilder().setPeer("bob").getTermsBuilder().getForwardBuilder().setIndex("C5").setLots(1);
+    open.getOpenBuilder()
+        .setPeer("bob")
+        .getTermsBuilder()
+        .getForwardBuilder()
+        .setIndex("C5")
+        .setLots(1);
     record.add(done(1, open));
     record.add(read("ann", 50, Contract.newBuilder().setId(ID).setAcceptedRatePpm(RATE)));
     LeasePage.Builder leases = LeasePage.newBuilder();
@@ -89,9 +94,13 @@ class CostRisesTest {
     assertThat(isExcused(unwind(), trust(VALUE), post(150), used)).isTrue();
 
     EventPage.Builder page = EventPage.newBuilder();
-    page.addEventsBuilder().setNumber(1).setKind(PartyEvent.Kind.CONTRACT_ENDED).setSubject("other");
+    page.addEventsBuilder()
+        .setNumber(1)
+        .setKind(PartyEvent.Kind.CONTRACT_ENDED)
+        .setSubject("other");
     Entry freed = read("ann", 205, PartySummary.newBuilder().setHeight(205).setLastEvent(1));
-    assertThat(isExcused(unwind(), trust(VALUE), post(150), read("ann", 300, page), freed)).isTrue();
+    assertThat(isExcused(unwind(), trust(VALUE), post(150), read("ann", 300, page), freed))
+        .isTrue();
   }
 
   private static Entry trust(long limit) {

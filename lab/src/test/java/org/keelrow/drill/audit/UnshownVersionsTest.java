@@ -104,7 +104,8 @@ class UnshownVersionsTest {
     Hash lease = TERMS.address();
     assertThat(decidedOn(FIRST).lostThoughItWasShown(lease, END, SECOND.deadline(), 100))
         .isEqualTo(fails);
-    assertThat(decidedOn(SECOND).lostThoughItWasShown(lease, END, SECOND.deadline(), 100)).isFalse();
+    assertThat(decidedOn(SECOND).lostThoughItWasShown(lease, END, SECOND.deadline(), 100))
+        .isFalse();
   }
 
   @Test

@@ -1,13 +1,12 @@
 package org.keelrow.node.history;
 
-import org.keelrow.protocol.store.Archive;
 import java.io.UncheckedIOException;
-import java.util.Map;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,12 +19,13 @@ import org.keelrow.net.PlainFiles;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
- * Where each run of events or of the audit trail is. Those are kept for good, so this is a database,
- * which is made again from the segments if it is lost. One thread at a time changes it.
+ * Where each run of events or of the audit trail is. Those are kept for good, so this is a
+ * database, which is made again from the segments if it is lost. One thread at a time changes it.
  *
  * <p>Its key is an account and a run's last number. No run lies within another, so both ends rise
  * together.
@@ -143,7 +143,9 @@ final class RunIndex implements AutoCloseable {
     List<Write> added = new ArrayList<>();
     Run before = null;
     for (SegmentLayout.Place place :
-        table.stream().sorted(Comparator.comparing(SegmentLayout.Place::run, OUTER_FIRST)).toList()) {
+        table.stream()
+            .sorted(Comparator.comparing(SegmentLayout.Place::run, OUTER_FIRST))
+            .toList()) {
       Run run = place.run();
       if (before != null && before.account() == run.account() && before.last() >= run.last()) {
         continue;

@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.node.history.RunIndex.Located;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.history.SegmentName;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.node.history.RunIndex.Located;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Event;

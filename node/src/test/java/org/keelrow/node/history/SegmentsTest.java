@@ -1,6 +1,5 @@
 package org.keelrow.node.history;
 
-import org.keelrow.keeper.damage.Damage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.history.Segment;
 import org.keelrow.keeper.history.SegmentCall;
 import org.keelrow.keeper.history.SegmentFiles;

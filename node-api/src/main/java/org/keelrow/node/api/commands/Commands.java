@@ -185,8 +185,11 @@ public final class Commands {
     Command asked = reader.apply(account);
     Command command =
         asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
-    if (command instanceof Command.Open open && request.getOpen().getTerms().hasForward() && !early) {
-      command = EarlierOpens.asTaken(new Views(account, host.network(), host.store()), requestId, open);
+    if (command instanceof Command.Open open
+        && request.getOpen().getTerms().hasForward()
+        && !early) {
+      command =
+          EarlierOpens.asTaken(new Views(account, host.network(), host.store()), requestId, open);
     }
     String id =
         command instanceof Command.Open open
@@ -194,15 +197,7 @@ public final class Commands {
             : "";
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-      return new Accepted(
-          caller,
-          request,
-          account,
-          command,
-          id,
-          null,
-          early,
-          new Waits.Wait());
+      return new Accepted(caller, request, account, command, id, null, early, new Waits.Wait());
     }
     audit.requireRoom(caller, request);
     long key = Audit.keyOf(account, request);
@@ -212,15 +207,7 @@ public final class Commands {
     entry.setContract(
         command instanceof Command.OnContract on ? on.contract().toString() : early ? "" : id);
     Accepted accepted =
-        new Accepted(
-            caller,
-            request,
-            account,
-            command,
-            id,
-            entry.build(),
-            early,
-            new Waits.Wait());
+        new Accepted(caller, request, account, command, id, entry.build(), early, new Waits.Wait());
     audit.asked(entry.setRequest(request));
     return accepted;
   }
@@ -387,9 +374,7 @@ public final class Commands {
 
   public Result result(Accepted accepted, Reply reply) {
     Result.Builder result =
-        Result.newBuilder()
-            .setTag(accepted.request().getTag())
-            .setId(accepted.id());
+        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id());
     return switch (reply) {
       case Reply.Done done -> {
         try {

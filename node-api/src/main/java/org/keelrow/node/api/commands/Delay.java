@@ -28,6 +28,8 @@ record Delay(Kind kind, String words) {
 
   private static final Delay KEEPERS = new Delay(Kind.KEEPERS, "the node's keepers to save");
   private static final Delay LEDGER = new Delay(Kind.LEDGER, "the ledger");
+  private static final Delay RELEASE =
+      new Delay(Kind.LEDGER, "the release of its pot, after any offer of a thaw has run out");
 
   /** A save or a ping that has taken this long is blamed. */
   private static final Duration LATE = Duration.ofMillis(450);
@@ -105,9 +107,12 @@ record Delay(Kind kind, String words) {
           contract.asks().stream()
               .anyMatch(
                   ask -> ask.step().by() == contract.side() && ask.stage() == Ask.Stage.WAITING);
+      if (awaitsApproval) {
+        return silentOr(new Delay(Kind.APPROVAL, Reply.Pending.APPROVAL.waitingFor()), others);
+      }
       return silentOr(
-          awaitsApproval
-              ? new Delay(Kind.APPROVAL, Reply.Pending.APPROVAL.waitingFor())
+          contract.phase() == ContractView.Phase.FROZEN
+              ? RELEASE
               : new Delay(Kind.QUEUE, "its turn at this node or at " + names(others)),
           others);
     }

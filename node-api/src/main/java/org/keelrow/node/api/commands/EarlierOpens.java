@@ -1,10 +1,10 @@
 package org.keelrow.node.api.commands;
 
-import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.Views;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;

@@ -1,20 +1,20 @@
 package org.keelrow.node.api.commands;
 
-import org.keelrow.protocol.party.core.Requests;
-import org.keelrow.protocol.store.Records;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.node.api.ScriptedHost;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.keelrow.api.sheet.Period;
+import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.node.api.blotter.Trade;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StripTerms;
 

@@ -1,6 +1,5 @@
 package org.keelrow.node.api.commands;
 
-import org.keelrow.rules.ForwardTerms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,6 +21,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
 
 /** What the node does not know is never shown as if it were a value. */
 class UnclearResultsTest extends ScriptedApiTestBase {
@@ -73,5 +73,4 @@ class UnclearResultsTest extends ScriptedApiTestBase {
     assertThat(operator.calls().listEvents(all.setSubjectPrefix("0").build()).getEventsList())
         .isEmpty();
   }
-
 }

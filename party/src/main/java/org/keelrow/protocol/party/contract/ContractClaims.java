@@ -52,8 +52,7 @@ final class ContractClaims {
               + (stale ? " with the stale version " + status.shown().number() : ""));
     }
     contract.inFlight.leasesBehind = true;
-    c.requests.succeedAll(
-        contract.address, new Reply.Done(contract.address, status.shown().number(), null));
+    tellOfClaim(c, contract);
     answer(c, contract);
     if (contract.isFrozen()) {
       frozen(c, contract, status.shown());
@@ -85,6 +84,15 @@ final class ContractClaims {
             && status.window() instanceof Status.Window window
             && (!contract.isSaved(noticed.awaited())
                 || c.height() > window.opened() + c.margins.window() / 3);
+  }
+
+  /** Ends the requests to settle alone, unless a thaw that this end has signed could undo that. */
+  static void tellOfClaim(ContractContext c, ContractState contract) {
+    if (contract.dispute().status() instanceof Status.Contract status
+        && !ContractThaws.isOut(contract, c.height())) {
+      c.requests.succeedAll(
+          contract.address, new Reply.Done(contract.address, status.shown().number(), null));
+    }
   }
 
   /** Decides to freeze the contract, unless it is claimed already. */

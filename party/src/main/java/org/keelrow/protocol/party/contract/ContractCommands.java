@@ -172,6 +172,11 @@ final class ContractCommands {
     if (c.directory.edition().hasThaws() && !contract.funding.leases().isEmpty()) {
       contract.thaws.bar();
     }
+    if (ContractThaws.isOut(contract, c.height())) {
+      c.requests.follow(contract.address, id);
+      contract.markReady();
+      return null;
+    }
     Status.Contract status = contract.dispute().status();
     if (status != null) {
       done = new Reply.Done(contract.address, status.shown().number(), null);

@@ -76,7 +76,7 @@ public final class ContractRecord {
         contract.dispute().status(),
         paid ? funding.payout() : 0,
         contract.reason(),
-        contract.waits.since(),
+        contract.progressedAt(),
         HubPrices.of(contract, leases),
         contract.routing.stays(),
         contract.asks.interestById(contract.side.other()));

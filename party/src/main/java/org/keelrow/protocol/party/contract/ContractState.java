@@ -287,16 +287,28 @@ final class ContractState extends Defended {
   /** Decides to claim it. That is saved before the claim leaves, and ends all signing. */
   void claim(long height) {
     require(!isDisputed(), "it is claimed only once");
-    dispute = new Dispute.Claiming();
-    waits.progressed(height);
-    changed();
+    dispute(new Dispute.Claiming(), height);
   }
 
   /** Takes in what the ledger shows of a claim. */
   void onLedger(Status.Contract status, long height) {
-    dispute = Dispute.of(status, dispute.claimedHere());
+    dispute(Dispute.of(status, dispute.claimedHere()), height);
+  }
+
+  private void dispute(Dispute next, long height) {
+    if (!isDisputed() && versions.held().settled()) {
+      waits.keepSettlement();
+    }
+    dispute = next;
     waits.progressed(height);
     changed();
+  }
+
+  /** When it last made progress, or was settled if it has been claimed since. */
+  long progressedAt() {
+    return isDisputed() && versions.held().settled()
+        ? waits.settlingSince().orElse(waits.since())
+        : waits.since();
   }
 
   /** It goes on from this floor, and does not thaw again before that later height. */

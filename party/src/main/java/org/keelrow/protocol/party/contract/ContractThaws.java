@@ -24,6 +24,8 @@ final class ContractThaws {
     Thaws thaws = contract.thaws;
     if (isOut(contract, c.height())) {
       contract.wakeBy(thaws.expiry() + 1);
+    } else if (thaws.isBarred() && thaws.expiry() > 0) {
+      ContractClaims.tellOfClaim(c, contract);
     }
     if (contract.isFrozen()
         && contract.phase() instanceof Phase.Live

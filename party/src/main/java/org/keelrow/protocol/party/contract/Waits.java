@@ -32,7 +32,9 @@ final class Waits extends Stored.Part {
     return signedAt;
   }
 
-  /** When this end first offered to settle it at maturity. */
+  /**
+   * When this end first offered to settle it at maturity, or {@link #keepSettlement settled} it.
+   */
   OptionalLong settlingSince() {
     return settlingSince;
   }
@@ -76,6 +78,12 @@ final class Waits extends Stored.Part {
       settlingSince = Heights.of(height);
       save();
     }
+  }
+
+  /** Its last progress was its settlement, whose height a claim must not hide. */
+  void keepSettlement() {
+    settlingSince = Heights.of(since);
+    save();
   }
 
   void passPart() {
