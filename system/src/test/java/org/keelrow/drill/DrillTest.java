@@ -91,6 +91,46 @@ class DrillTest {
   }
 
   @Test
+  void aHubsKeepersDefeatStaleClaimsWithNoHelpFromTheCheats() throws IOException {
+    JsonNode disputes = cheatAHubWithout("hub:0", 0);
+
+    assertThat(disputes.path("answered_in_window").asInt()).as("%s", output).isPositive();
+    assertThat(disputes.path("stale_won").asInt(-1)).as("%s", output).isZero();
+  }
+
+  @Test
+  void withoutThoseKeepersTheClaimsStandAndTheDrillFails() throws IOException {
+    JsonNode disputes = cheatAHubWithout("camp:0", 1);
+
+    assertThat(disputes.path("answered_in_window").asInt(-1)).as("%s", output).isZero();
+    assertThat(disputes.path("stale_won").asInt()).as("%s", output).isPositive();
+  }
+
+  private JsonNode cheatAHubWithout(String paused, int exitCode) throws IOException {
+    Path scenario =
+        Files.writeString(
+            folder.resolve("unaided.toml"),
+            """
+            ledger = { block_ms = 500, window_blocks = 20 }
+            network = { hubs = 2, traders = 2, hubs_per_path = [2] }
+            book = { contracts = 10 }
+            phase = [{ seconds = 25 }]
+            fault = [
+              { at_s = 0, do = "pause", target = "%s" },
+              { at_s = 0, do = "pause", target = "rest:0" },
+            ]
+            act = [{ at_s = 2, do = "stale_channels", hub = 0 }]
+            """
+                .formatted(paused));
+    Path file = folder.resolve("report.json");
+
+    assertThat(drill("" + scenario, "--cores", "2", "--report", "" + file))
+        .as("%s", output)
+        .isEqualTo(exitCode);
+    return new ObjectMapper().readTree(file.toFile()).path("disputes");
+  }
+
+  @Test
   void aSilentHubIsLeftAndItsPotsAreAuditedUntilTheLastIsJudged() throws IOException {
     Path scenario =
         Files.writeString(

@@ -48,7 +48,7 @@ final class Blueprints {
             IntStream.range(0, scenario.replicas())
                 .mapToObj(i -> server(replica(i), replica(i), hosting.replica()))
                 .toList(),
-            IntStream.range(0, scenario.network().keepers())
+            IntStream.range(0, scenario.allKeepers())
                 .mapToObj(
                     i ->
                         server(
@@ -103,13 +103,18 @@ final class Blueprints {
       case KEEPER_ALL -> roleOf(process) == Role.KEEPER;
       case LEDGER_ALL -> roleOf(process) == Role.LEDGER;
       case ALL -> true;
-      case LEDGER_LEADER, ANY -> throw new IllegalArgumentException(target + " has no machine");
+      case LEDGER_LEADER, ANY, CAMP, REST -> throw new IllegalArgumentException(target + " has no machine");
     };
   }
 
   private List<Integer> keepersOf(int node) {
     if (sites != null) {
       return sites.keepersOf(hosting.nodes().get(node));
+    }
+    for (int hub : market.scenario().hubsApart()) {
+      if (hosting.hosts().get(hub).equals(hosting.nodes().get(node))) {
+        return market.scenario().ownKeepersOf(hub);
+      }
     }
     Scenario.Parties network = market.scenario().network();
     int each = network.keepersPerNode();

@@ -3,6 +3,7 @@ package org.keelrow.drill.local;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -259,7 +260,7 @@ public final class Faults implements Hooks {
         yield List.of(candidates.get(leader().orElse(0)));
       }
       case HUB -> candidates.size() == 1 ? candidates : List.of(serving(pairOf(target.number())));
-      case TRADER, TRADER_ALL, KEEPER, KEEPER_ALL, LEDGER, LEDGER_ALL, SITE, ALL -> candidates;
+      case TRADER, TRADER_ALL, KEEPER, KEEPER_ALL, LEDGER, LEDGER_ALL, SITE, CAMP, REST, ALL -> candidates;
     };
   }
 
@@ -277,7 +278,7 @@ public final class Faults implements Hooks {
               .toList();
       case KEEPER -> List.of(network.rig().member(Blueprints.keeper(number)));
       case KEEPER_ALL ->
-          IntStream.range(0, run.scenario().network().keepers())
+          IntStream.range(0, run.scenario().allKeepers())
               .mapToObj(i -> network.rig().member(Blueprints.keeper(i)))
               .toList();
       case LEDGER -> List.of(network.rig().member(Blueprints.replica(number)));
@@ -285,8 +286,22 @@ public final class Faults implements Hooks {
           replicas().mapToObj(i -> network.rig().member(Blueprints.replica(i))).toList();
       case SITE ->
           network.rig().members().stream().filter(member -> member.site() == number).toList();
+      case CAMP -> campOf(number);
+      case REST -> {
+        List<Member> rest = new ArrayList<>(network.rig().members());
+        rest.removeAll(campOf(number));
+        rest.removeAll(candidates(new Target(Target.Kind.LEDGER_ALL, 0)));
+        yield rest;
+      }
       case ANY, ALL -> network.rig().members();
     };
+  }
+
+  private List<Member> campOf(int hub) {
+    return Stream.concat(
+            network.copiesOf(run.nodeOf(hub).name()).stream(),
+            run.scenario().ownKeepersOf(hub).stream().map(Blueprints::keeper).map(network.rig()::member))
+        .toList();
   }
 
   /** While other faults leave a hub with no copy that serves, either is as good a target. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
@@ -125,7 +126,29 @@ public record Scenario(
         .filter(target -> target.kind() == Target.Kind.HUB)
         .forEach(target -> named.add(target.number()));
     acts.stream().map(Act::hub).filter(Objects::nonNull).forEach(named::add);
+    named.addAll(hubsApart());
     return named;
+  }
+
+  /** The hubs that share no keeper with another process. */
+  public List<Integer> hubsApart() {
+    return faults.stream()
+        .map(Fault::target)
+        .filter(Target::setsAHubApart)
+        .map(Target::number)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The numbers of such a hub's keepers, which follow those of the shared ones. */
+  public List<Integer> ownKeepersOf(int hub) {
+    int first = network.keepers() + network.keepersPerNode() * hubsApart().indexOf(hub);
+    return IntStream.range(first, first + network.keepersPerNode()).boxed().toList();
+  }
+
+  public int allKeepers() {
+    return network.keepers() + network.keepersPerNode() * hubsApart().size();
   }
 
   /** The traders that a machine names. Each has a process of its own. */

@@ -259,6 +259,7 @@ public final class ScenarioFile {
         target.kind() != Target.Kind.ANY && target.kind() != Target.Kind.LEDGER_LEADER,
         "target",
         "cannot be " + target + " for a machine, which is given out before anything runs");
+    entry.require(!target.setsAHubApart(), "target", "can be " + target + " only for a fault");
     return new Size(
         target,
         entry.has("cores") ? entry.count("cores", 1, 1024) : null,
@@ -276,7 +277,9 @@ public final class ScenarioFile {
     }
     Target target = target(entry);
     entry.require(
-        !kind.losesData() || !hitsEveryReplica(target),
+        !target.setsAHubApart() || sites == 1, "target", "cannot be " + target + " with several sites");
+    entry.require(
+        !kind.losesData() || !(hitsEveryReplica(target) || target.setsAHubApart()),
         "target",
         "cannot be " + target + " for a " + kind + ": no copy of the data would be left");
     Double lasts = entry.has("for_s") ? entry.number("for_s", 0, MOST_SECONDS) : null;
@@ -307,13 +310,14 @@ public final class ScenarioFile {
 
   private Target target(Section entry) {
     String forms =
-        "hub:N, trader:N, trader:all, keeper:N, keeper:all, ledger:N, ledger:leader, ledger:all, site:N, any or all";
+        "hub:N, trader:N, trader:all, keeper:N, keeper:all, ledger:N, ledger:leader, ledger:all, site:N,"
+ + " camp:N, rest:N, any or all";
     Target target =
         Target.parse(entry.text("target"))
             .orElseThrow(() -> entry.refusal("target", "must be " + forms));
     int there =
         switch (target.kind()) {
-          case HUB -> hubs;
+          case HUB, CAMP, REST -> hubs;
           case TRADER -> traders;
           case KEEPER -> keepers;
           case LEDGER -> replicas;
@@ -324,7 +328,7 @@ public final class ScenarioFile {
         target.number() < there,
         "target",
         "does not exist: the numbers run from 0 to " + (there - 1));
-    if (target.kind() == Target.Kind.HUB) {
+    if (target.kind() == Target.Kind.HUB || target.setsAHubApart()) {
       hubsNeeded = Math.max(hubsNeeded, target.number() + 1);
     } else if (target.kind() == Target.Kind.TRADER) {
       tradersNeeded = Math.max(tradersNeeded, target.number() + 1);

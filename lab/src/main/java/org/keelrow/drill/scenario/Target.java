@@ -13,15 +13,19 @@ import java.util.stream.Stream;
  */
 public record Target(Kind kind, int number) {
   private static final Pattern NUMBERED =
-      Pattern.compile("(hub|trader|keeper|ledger|site):(\\d{1,9})");
+      Pattern.compile("(hub|trader|keeper|ledger|site|camp|rest):(\\d{1,9})");
 
-  /** The first five come with a number. */
+  /** The first seven come with a number. */
   public enum Kind {
     HUB,
     TRADER,
     KEEPER,
     LEDGER,
     SITE,
+    /** A hub, and the keepers that it then has to itself. */
+    CAMP,
+    /** Every node and keeper outside that camp. */
+    REST,
     TRADER_ALL,
     KEEPER_ALL,
     LEDGER_LEADER,
@@ -42,11 +46,16 @@ public record Target(Kind kind, int number) {
         .findFirst();
   }
 
+  /** Whether it parts a hub and its keepers from everyone else. */
+  boolean setsAHubApart() {
+    return kind == Kind.CAMP || kind == Kind.REST;
+  }
+
   @Override
   public String toString() {
     String word = kind.name().toLowerCase(Locale.ROOT).replace('_', ':');
     return switch (kind) {
-      case HUB, TRADER, KEEPER, LEDGER, SITE -> word + ":" + number;
+      case HUB, TRADER, KEEPER, LEDGER, SITE, CAMP, REST -> word + ":" + number;
       case TRADER_ALL, KEEPER_ALL, LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
     };
   }

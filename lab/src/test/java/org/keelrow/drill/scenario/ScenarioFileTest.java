@@ -58,6 +58,8 @@ class ScenarioFileTest {
           [[phase]];[[fault]];at_s = 1;do = "slow";target = "all"  | line 4: do is slow, which needs cpu
           [[phase]];[[fault]];do = "kill";cpu = 0.5                | line 4: cpu is not a key here
           [[machine]];target = "ledger:leader"                     | line 2: target cannot be ledger:leader
+          [[machine]];target = "camp:0"                            | line 2: target can be camp:0 only for
+          [[phase]];[[fault]];do = "wipe";target = "camp:0"        | line 4: target cannot be camp:0
           [[machine]];target = "keeper:all";cores = 0              | line 3: cores must be from 1
           [[phase]];;[[act]];at_s = 1;do = "dispute_all"           | line 3: hub is missing
           [[phase]];[[act]];at_s = 1;do = "dance"                  | line 4: do must be one of
