@@ -58,6 +58,12 @@ final class Chain {
   /** The same, but they get a short hand-off as it was signed. */
   final List<Consumer<Submission>> copiers = new ArrayList<>();
 
+  /** Those who see each submission that the ledger has queued. */
+  final List<Consumer<Submission>> queueReaders = new ArrayList<>();
+
+  /** The leases that have had a pot, even if it has gone back. */
+  final Set<Hash> handedOff = new HashSet<>();
+
   /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
   int lossPercent;
 
@@ -177,6 +183,9 @@ final class Chain {
     copiers.forEach(copier -> copier.accept(submission));
     Refusal refusal = ledger.submit(In.decode(bytes, Submission::read));
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
+    if (refusal == null) {
+      queueReaders.forEach(reader -> reader.accept(meant));
+    }
     if (submission instanceof Answer answer) {
       checks.onAnswer(answer);
     } else if (refusal == null && submission instanceof Tx tx && world.plan.isHonest(tx.sender())) {
@@ -206,6 +215,9 @@ final class Chain {
       world.trace.log("ledger", "block", block.height());
       for (Status status : block.statuses()) {
         world.trace.log("ledger", "status", status);
+        if (status instanceof Status.Lease lease && lease.pot() != null) {
+          handedOff.add(lease.address());
+        }
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
         } else if (status instanceof Status.Contract contract

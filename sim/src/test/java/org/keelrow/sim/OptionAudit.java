@@ -51,7 +51,7 @@ final class OptionAudit {
   private final Map<Spare, Long> spareSince = new HashMap<>();
   private final Map<Spare, Long> idleSince = new HashMap<>();
 
-  /** When the last hand-off that an end sent for a lease expires. */
+  /** When the last hand-off that the ledger queued for an end expires. */
   private final Map<Spare, Long> queuedUntil = new HashMap<>();
 
   private final Set<Long> unapprovedMoves = new HashSet<>();
@@ -79,7 +79,7 @@ final class OptionAudit {
   void watch() {
     world.wires.gates.add(this::note);
     world.wires.readers.add(this::noteRoute);
-    world.chain.readers.add(this::noteHandOffs);
+    world.chain.queueReaders.add(this::noteHandOffs);
     world.chain.watchers.add(this::excuseIfFull);
     world.chain.watchers.add(
         block -> {

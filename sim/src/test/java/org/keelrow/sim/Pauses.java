@@ -39,9 +39,10 @@ final class Pauses {
     long from = now + dice.between(0, dice.oneOf(1, 1, 4) * (host.saveTicks + host.workTicks) + 4);
     long window = world.window() * Clock.BLOCK;
     long ticks = dice.between(1, 3 * window) + dice.oneOf(0, 4, 7) * window;
-    // Only a long pause lets a hand-off overtake the close.
+    // Only a long pause lets a hand-off overtake the close. A quarter try short ones too.
     if (letter.message() instanceof LeaseMessage.Signatures(_, var signed)
-        && signed.version() instanceof LeaseVersion.Closed) {
+        && signed.version() instanceof LeaseVersion.Closed
+        && world.plan.seed() / 10 % 4 != 3) {
       ticks = Math.max(ticks, 7 * window);
     }
     long until = Math.min(from + ticks, world.plan.blocks() * Clock.BLOCK - host.feedTicks);

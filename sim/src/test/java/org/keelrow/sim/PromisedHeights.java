@@ -33,8 +33,8 @@ final class PromisedHeights {
   private final Map<Object, Long> promised = new HashMap<>();
   private final Set<Object> standing = new HashSet<>();
 
-  /** The leases whose payouts the party sent in time. Only full blocks can make those late. */
-  private final Set<Object> sent = new HashSet<>();
+  /** When each payout that was queued in time expires. Only full blocks can make those late. */
+  private final Map<Object, Long> queuedUntil = new HashMap<>();
 
   PromisedHeights(World world, Host host) {
     this.world = world;
@@ -42,7 +42,7 @@ final class PromisedHeights {
   }
 
   void watchFrom(long height) {
-    world.chain.readers.add(this::onSubmission);
+    world.chain.queueReaders.add(this::onSubmission);
     world.chain.watchers.add(
         block -> {
           if (block.height() >= height && !host.isRetired()) {
@@ -62,8 +62,8 @@ final class PromisedHeights {
       wait += Math.max(0, patience / 2 - 3L * world.window());
     } else if (halfSigned) {
       wait = (1 + LEASES_IN_90_DAYS) * length;
-    } else if (world.chain.ledger.lease(lease) instanceof Status.Lease status
-        && status.pot() != null) {
+    } else if (world.chain.handedOff.contains(lease)) {
+      // The hub may not have read yet that a close has sent the pot back.
       wait = length;
     }
     return endOf(lease, halfSigned) + wait + (long) WINDOWS_AFTER_THE_WAIT * world.window();
@@ -104,15 +104,17 @@ final class PromisedHeights {
       for (Item item : tx.items()) {
         if (item instanceof Item.PayProxy(_, Item.Proven proven)
             && world.height() < promised.getOrDefault(proven.proxy().lease(), Long.MAX_VALUE)) {
-          sent.add(proven.proxy().lease());
+          queuedUntil.merge(proven.proxy().lease(), tx.expiry(), Math::max);
         }
       }
     }
   }
 
   private void onBlock(Block block) {
+    // The party has a window in which to queue it again.
+    queuedUntil.values().removeIf(expiry -> expiry + world.window() < block.height());
     if (block.transactions() >= world.plan.params().blockCap()) {
-      sent.forEach(lease -> promised.computeIfPresent(lease, (_, due) -> due + 1));
+      queuedUntil.keySet().forEach(lease -> promised.computeIfPresent(lease, (_, due) -> due + 1));
     }
     standing.clear();
     for (LeaseView lease : host.leases()) {
@@ -122,7 +124,7 @@ final class PromisedHeights {
     }
     host.views().channels(0, this::checkHalfSigned);
     promised.keySet().retainAll(standing);
-    sent.retainAll(standing);
+    queuedUntil.keySet().retainAll(standing);
   }
 
   private boolean checkHalfSigned(ChannelView channel) {

@@ -130,7 +130,7 @@ final class LeaseBook {
     if (status != null && status.unjudged() != null && stands.deadline() < pot.height()) {
       return null;
     }
-    long end = status == null ? pot.height() : status.earnsUntil(pot.height());
+    long end = ledger.earnsUntil(lease.address(), pot.height());
     return new Ending(0, pot.hop(), earned(lease, stands, end), end);
   }
 

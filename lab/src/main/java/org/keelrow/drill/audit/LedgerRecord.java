@@ -34,6 +34,7 @@ public final class LedgerRecord implements Observer {
   private final Map<Long, Long> times = new ConcurrentHashMap<>();
   private final Map<Hash, Long> claimedAt = new ConcurrentHashMap<>();
   private final Map<Hash, Long> decidedAt = new ConcurrentHashMap<>();
+  private final Map<Hash, Long> stops = new ConcurrentHashMap<>();
   final PotPayouts payouts = new PotPayouts();
   private final DisputeLog disputes;
   private volatile long height = -1;
@@ -82,7 +83,10 @@ public final class LedgerRecord implements Observer {
         }
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> {
-          leases.put(lease.address(), lease);
+          Status.Lease before = leases.put(lease.address(), lease);
+          if (lease.stoppedAt() > 0 && (block.snapshot() || mayStop(before, lease, block.height()))) {
+            stops.putIfAbsent(lease.address(), lease.stoppedAt());
+          }
           claimedAt.putIfAbsent(lease.address(), block.height());
           if (lease.verdict() != null) {
             decidedAt.putIfAbsent(lease.address(), block.height());
@@ -144,6 +148,22 @@ public final class LedgerRecord implements Observer {
 
   Status.Balance balance(int account) {
     return requireNonNull(balances.get(account));
+  }
+
+  /** The height up to which a lease earns. A stop that no block explains does not count. */
+  long earnsUntil(Hash lease, long handedOff) {
+    return Math.min(handedOff, stops.getOrDefault(lease, handedOff));
+  }
+
+  /** Only the end of an end's window with no pot, or a pot that was late, stops the interest. */
+  private static boolean mayStop(Status.@Nullable Lease before, Status.Lease now, long height) {
+    if (before == null || !(before.window() instanceof Status.Window window) || window.end() != height) {
+      return false;
+    }
+    List<Integer> ends = List.of(now.accounts().getFirst(), now.accounts().getLast());
+    return before.pot() instanceof Status.Pot pot
+        ? now.potReturned() && now.stoppedAt() == pot.height()
+        : ends.contains(window.sender()) && now.stoppedAt() == height;
   }
 
   public Collection<Status.Lease> leases() {
