@@ -69,6 +69,7 @@ is a measurement, investigation or review, which decides no design.
 - [changing-replicas](changing-replicas.md): Admitting and removing replicas while the ledger runs, and how members find out. **Current.**
 - [thirty-thousand-nodes](thirty-thousand-nodes.md): One connection a node, a directory in pages, and what an idle node costs. **Current.**
 - [window-feed](window-feed.md): Keepers, and nodes that are behind, follow only windows. **Current.**
+- [unaided-defence](unaided-defence.md): A drill pauses the cheats and their keepers, so that only the victim answers. **Current.**
 - [ledger-archive](ledger-archive.md): Keeping all history as one stream, in which a gap and damage are the same thing. **Current.**
 - [ledger-memory](ledger-memory.md): Moving finished leases off the heap, into segments that the state lists by hash. **Current.**
 - [ledger-in-an-exit](ledger-in-an-exit.md): The bytes and CPU of a hand-off at the replicas, and a month's end in pots. **Current.**
