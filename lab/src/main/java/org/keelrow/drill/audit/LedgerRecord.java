@@ -84,7 +84,8 @@ public final class LedgerRecord implements Observer {
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> {
           Status.Lease before = leases.put(lease.address(), lease);
-          if (lease.stoppedAt() > 0 && (block.snapshot() || mayStop(before, lease, block.height()))) {
+          if (lease.stoppedAt() > 0
+              && (block.snapshot() || mayStop(before, lease, block.height()))) {
             stops.putIfAbsent(lease.address(), lease.stoppedAt());
           }
           claimedAt.putIfAbsent(lease.address(), block.height());
@@ -157,7 +158,9 @@ public final class LedgerRecord implements Observer {
 
   /** Only the end of an end's window with no pot, or a pot that was late, stops the interest. */
   private static boolean mayStop(Status.@Nullable Lease before, Status.Lease now, long height) {
-    if (before == null || !(before.window() instanceof Status.Window window) || window.end() != height) {
+    if (before == null
+        || !(before.window() instanceof Status.Window window)
+        || window.end() != height) {
       return false;
     }
     List<Integer> ends = List.of(now.accounts().getFirst(), now.accounts().getLast());

@@ -103,7 +103,8 @@ final class Blueprints {
       case KEEPER_ALL -> roleOf(process) == Role.KEEPER;
       case LEDGER_ALL -> roleOf(process) == Role.LEDGER;
       case ALL -> true;
-      case LEDGER_LEADER, ANY, CAMP, REST -> throw new IllegalArgumentException(target + " has no machine");
+      case LEDGER_LEADER, ANY, CAMP, REST ->
+          throw new IllegalArgumentException(target + " has no machine");
     };
   }
 

@@ -260,7 +260,8 @@ public final class Faults implements Hooks {
         yield List.of(candidates.get(leader().orElse(0)));
       }
       case HUB -> candidates.size() == 1 ? candidates : List.of(serving(pairOf(target.number())));
-      case TRADER, TRADER_ALL, KEEPER, KEEPER_ALL, LEDGER, LEDGER_ALL, SITE, CAMP, REST, ALL -> candidates;
+      case TRADER, TRADER_ALL, KEEPER, KEEPER_ALL, LEDGER, LEDGER_ALL, SITE, CAMP, REST, ALL ->
+          candidates;
     };
   }
 
@@ -300,7 +301,9 @@ public final class Faults implements Hooks {
   private List<Member> campOf(int hub) {
     return Stream.concat(
             network.copiesOf(run.nodeOf(hub).name()).stream(),
-            run.scenario().ownKeepersOf(hub).stream().map(Blueprints::keeper).map(network.rig()::member))
+            run.scenario().ownKeepersOf(hub).stream()
+                .map(Blueprints::keeper)
+                .map(network.rig()::member))
         .toList();
   }
 

@@ -135,7 +135,9 @@ public final class Market {
     if (target.kind() == Target.Kind.SITE && scenario.network().sites() > 1) {
       return new SitePlan(scenario).hubsOnlyIn(target.number()).boxed();
     }
-    return target.kind() == Target.Kind.HUB || target.kind() == Target.Kind.CAMP ? Stream.of(target.number()) : Stream.empty();
+    return target.kind() == Target.Kind.HUB || target.kind() == Target.Kind.CAMP
+        ? Stream.of(target.number())
+        : Stream.empty();
   }
 
   private void plan(SplittableRandom random, Way way, boolean sharesDeadline) {

@@ -277,7 +277,9 @@ public final class ScenarioFile {
     }
     Target target = target(entry);
     entry.require(
-        !target.setsAHubApart() || sites == 1, "target", "cannot be " + target + " with several sites");
+        !target.setsAHubApart() || sites == 1,
+        "target",
+        "cannot be " + target + " with several sites");
     entry.require(
         !kind.losesData() || !(hitsEveryReplica(target) || target.setsAHubApart()),
         "target",
@@ -311,7 +313,7 @@ public final class ScenarioFile {
   private Target target(Section entry) {
     String forms =
         "hub:N, trader:N, trader:all, keeper:N, keeper:all, ledger:N, ledger:leader, ledger:all, site:N,"
- + " camp:N, rest:N, any or all";
+            + " camp:N, rest:N, any or all";
     Target target =
         Target.parse(entry.text("target"))
             .orElseThrow(() -> entry.refusal("target", "must be " + forms));
