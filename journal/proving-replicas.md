@@ -34,3 +34,9 @@ These were weighed by reading, and none was built.
 | It passes on entries that the dead leader had signed. | Snapshots, and a restart of all, would need the signatures in the log's format. |
 | It may lead, and followers check each entry. | Nobody can check that blocks leave nothing out, so a thief could run a dispute's window out. |
 | A secret on its disk is enough. | A stolen folder would forge from anywhere, which is what limit-2 showed. |
+
+## What replaced it
+
+Release 0.9.0 [removed all four grounds](bugs/limit-2.md#removing-the-feature). Each had been added to keep one promise, that a replica which cannot be dialled
+still counts, and the operator's guide had never made that promise. Keeping it had cost four bugs and about 500 lines, and left a thief a way to undo blocks.
+The second option of the table above is what runs now.

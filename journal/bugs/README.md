@@ -18,6 +18,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-strangers-noise](a-strangers-noise.md): A stranger could push a node's lines out of its log.
 - [tiny-pieces](tiny-pieces.md): A body that came a byte at a time cost a hundred times what it was charged.
 - [libs-1](libs-1.md): One API connection with no token ran a node out of memory.
+- [libs-2](libs-2.md): One failed write of its term left a replica a candidate for good.
 - [libs-3](libs-3.md): A certificate that could not be served shut the API.
 - [libs-4](libs-4.md): The Java client cut its own stream after a fall-back to HTTP/1.1.
 - [roam-1](roam-1.md): A proxy's empty 200 passed for the node's answer.

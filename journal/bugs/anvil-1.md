@@ -12,3 +12,5 @@ becoming the leader, which an unproven one may not. `StolenKeyTest` had tested t
 
 **Cost.** By reading, the probe had kept [a thief](limit-2.md#what-cannot-be-fixed) from helping to make blocks. Beside a leader that is cut off from the other
 replicas it now can, and windows then run for members who cannot reach that leader. The alternative was to give up the promise that a majority goes on.
+
+**Since 0.9.0** such a replica [counts as down](limit-2.md#removing-the-feature), so this fix and its tests are gone.

@@ -48,13 +48,19 @@ have got nowhere for three seconds. It is not believed to hold more than it was 
 **Cost.** If an unproven replica is needed, the ledger waits three seconds more when a follower dies, and six when the leader does. A thief can still
 cause an election a minute.
 
+## Removing the feature
+
+A thief could still make a majority with each side of a long cut, since a replica that could not be dialled was promised a part and had nothing but its
+key. In 0.9.0 such a replica counts as down. `DialBack` is the only proof, replies come only over connections that a replica dialled, and an unproven caller
+may only read. `Unproven`, the relay of calls, the file `passes` and the four other grounds for belief are gone. `StolenKeyTest` went with them, since no
+thief is sent a call to answer falsely.
+
+**Test.** `BehindRoutersTest.oneThatCannotBeDialledMakesNoMajorityUntilItCan`, and `OneKeyTest`, whose thief now calls from the replica's own host.
+
+**Cost.** A link on which only one of two replicas can dial is as good as cut.
+
 ## What cannot be fixed
 
-- **A copy's votes, while its owner is down and the others also have no majority.** The thief can then make one with each side of a cut, and so undo what
-  was confirmed since the cut. `StolenKeyTest.nothingConfirmedIsLostInALongCut` shows it, and is expected to fail. A replica that cannot be dialled, and
-  comes back at a new host with an empty disk, has nothing but its key, as the thief has. It is promised a part, so beside one proven replica it must
-  make a majority. Never counting an unproven replica would close the hole, and break that promise. I kept the promise, since the stated trust
-  covers no thief.
 - **A replica's own host.** Whoever runs code there is that replica, and as the leader can send any entry or snapshot. Three replicas cannot outlast one
   that lies: two majorities may share only the liar, who tells each another history. That takes four replicas and a Byzantine protocol, and is outside
   [the stated trust](../../docs/protocol.md#whom-you-must-trust).

@@ -13,3 +13,5 @@ in `data/passes`, and one that lacks it asks the other replicas.
 **Test.** `BehindRoutersTest.aFollowerThatHasLostItsDiskFollowsALeaderThatCannotBeDialled`.
 
 **Cost.** One small file, and one signature to check for each connection between replicas.
+
+**Since 0.9.0** such a replica [counts as down](limit-2.md#removing-the-feature), so this fix and its tests are gone.

@@ -15,3 +15,5 @@ the ledger, even if it could never be dialled. [The design](../proving-replicas.
 neither the folder nor the host is enough alone.
 
 **Cost.** Someone who has a replica's whole folder, and is behind the same router, can lead while that replica is down.
+
+**Since 0.9.0** such a replica [counts as down](limit-2.md#removing-the-feature), so this fix and its tests are gone.

@@ -293,18 +293,6 @@ final class Chain implements Machine<Chain.Applied> {
     return Admitted.of(submission, ledger.check(submission));
   }
 
-  /**
-   * Refuses any entry but a batch whose submissions are all signed, and leaves out its signature of
-   * a block, which might be bad. It takes no lock.
-   */
-  byte[] audited(byte[] entry) {
-    if (!(In.decode(entry, Entry::read) instanceof Entry.Batch batch)) {
-      throw Refusal.DECLINED.because(Passes.UNPROVEN);
-    }
-    batch.submissions().forEach(one -> ledger.audit(In.decode(one.bytes(), Admitted::read)));
-    return new Entry.Batch(batch.submissions(), batch.seat(), null).encode();
-  }
-
   /** Runs an action between blocks. */
   <T extends @Nullable Object> T locked(Function<Ledger, T> action) {
     lock.lock();

@@ -63,9 +63,6 @@ final class Desk implements AutoCloseable {
   private final ExecutorService reader =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reader").factory());
 
-  private final ExecutorService auditor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("auditor").factory());
-
   /** Adding up visits every object, so it is done once a block at most. */
   private @Nullable Holdings holdings;
 
@@ -159,9 +156,7 @@ final class Desk implements AutoCloseable {
           Request.ListKeepers _,
           Request.ShowPass _,
           Request.AskProcess _,
-          Request.FromReplica _,
-          Request.Collect _,
-          Request.Return _ ->
+          Request.FromReplica _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }
@@ -178,17 +173,14 @@ final class Desk implements AutoCloseable {
   }
 
   /**
-   * Serves what may be a copy of a replica's key, or a replica that cannot be dialled. It may read,
-   * and pass on what clients have signed.
+   * Serves what may be a copy of a replica's key, or a replica that cannot be dialled. It may only
+   * read.
    */
   CompletableFuture<byte[]> serveUnproven(byte[] call) {
     return switch (Call.of(call)) {
       case TERM, DIGEST, ARCHIVE, FINISHED, PROBE, TIME -> serveReplica(call);
-      case PROPOSE ->
-          CompletableFuture.supplyAsync(() -> ReplicatedLog.vetted(call, chain::audited), auditor)
-              .thenCompose(this::serveReplica);
-      case VOTE, APPEND, SNAPSHOT, CHANGE, PROGRESS ->
-          throw Refusal.OVERLOADED.because(Passes.UNPROVEN);
+      case PROPOSE, VOTE, APPEND, SNAPSHOT, CHANGE, PROGRESS ->
+          throw Refusal.OVERLOADED.because(DialBack.UNPROVEN);
     };
   }
 
@@ -259,10 +251,6 @@ final class Desk implements AutoCloseable {
     return chain.listedNodes.count();
   }
 
-  boolean isFounding() {
-    return log.isFounding();
-  }
-
   boolean leads() {
     return log.leads();
   }
@@ -318,6 +306,5 @@ final class Desk implements AutoCloseable {
   public void close() {
     snapshots.close();
     reader.shutdownNow();
-    auditor.shutdownNow();
   }
 }

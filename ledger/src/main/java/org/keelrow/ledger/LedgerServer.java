@@ -85,7 +85,7 @@ public final class LedgerServer implements AutoCloseable {
     this.membership =
         new Membership(
             config.data(), config.ledger(), transport.identity().fingerprint(), config.seat());
-    this.links = new ReplicaLinks(transport, network, membership, config.data());
+    this.links = new ReplicaLinks(transport, network, membership);
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     var attestor = new Attestor(network, transport.identity());
     var quotas = new SenderQuotas(genesis.params().fee());
@@ -138,7 +138,7 @@ public final class LedgerServer implements AutoCloseable {
         .watch(cold::problem)
         .watch(log::slowness)
         .watch(this::replicasAway)
-        .watch(links.passes::problem)
+        .watch(links.dialBack::problem)
         .watch(admission::problem)
         .watch(this::oldEdition)
         .watch(archive::problem);
@@ -159,8 +159,6 @@ public final class LedgerServer implements AutoCloseable {
     loops.repeat("deferred-answers", intake::replicateDeferred);
     var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
     loops.repeat("blocks", producer::makeNext);
-    loops.repeat("relays", () -> links.collectFromAll(desk::serveReplica));
-    loops.repeat("passes", this::savePasses);
     loops.repeat("upgrade-hold", hold::review);
     loops.repeat("health", this::checkHealth);
     loops.repeat("cold-scrub", cold::scrubNext);
@@ -210,11 +208,6 @@ public final class LedgerServer implements AutoCloseable {
                 .formatted(editions.inForce(), editions.supported()));
   }
 
-  private void savePasses() throws InterruptedException {
-    links.passes.save();
-    Thread.sleep(GLANCE);
-  }
-
   private void checkHealth() throws InterruptedException {
     Thread.sleep(GLANCE.multipliedBy(5));
     if (!log.alive()) {
@@ -251,7 +244,6 @@ public final class LedgerServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     loops.close();
-    links.passes.save();
     monitor.close();
     transport.close();
     desk.close();

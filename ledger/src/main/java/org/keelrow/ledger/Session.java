@@ -38,7 +38,6 @@ final class Session {
   private final Desk desk;
   private final Allowances allowances;
   private final Admission admission;
-  private final Relay relay = new Relay(this::isProven);
   private final AtomicInteger openRequests = new AtomicInteger();
   private volatile @Nullable Pass pass;
 
@@ -84,7 +83,7 @@ final class Session {
       } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) {
         desk.keepers.add(connection, keepers);
       } else if (request instanceof Request.ShowPass(Pass shown)) {
-        if (pass != null || !links.passes.isMeant(shown)) {
+        if (pass != null || !links.dialBack.isMeant(shown)) {
           connection.close();
           return;
         }
@@ -102,9 +101,7 @@ final class Session {
   }
 
   private boolean isProven() {
-    return connection.isOpen()
-        && pass instanceof Pass shown
-        && links.isProven(connection, shown, desk.isFounding());
+    return connection.isOpen() && pass instanceof Pass shown && links.isProven(connection, shown);
   }
 
   /** Sends the seats if they are watched and are news. Only the connection's thread calls. */
@@ -149,17 +146,7 @@ final class Session {
 
   private CompletableFuture<? extends Writable> replyTo(Request request) {
     return switch (request) {
-      case Request.Collect _ -> {
-        links.relayTo(connection.peer(), relay);
-        yield relay.collect().<Writable>thenApply(next -> out -> out.maybe(next.orElse(null)));
-      }
-      case Request.Return(long number, Blob reply) -> {
-        relay.answered(number, reply == null ? null : reply.bytes());
-        yield CompletableFuture.<Writable>completedFuture(_ -> {});
-      }
-      case Request.AskProcess(Endpoint card) ->
-          CompletableFuture.<Writable>completedFuture(
-              out -> out.maybe(links.passes.processOf(card.fingerprint())));
+      case Request.AskProcess _ -> CompletableFuture.completedFuture(links.dialBack.process());
       case Request.FromReplica(byte[] call) ->
           (isProven() ? desk.serveReplica(call) : desk.serveUnproven(call)).thenApply(Blob::new);
       default -> desk.answer(Client.on(connection), request);
@@ -232,7 +219,6 @@ final class Session {
   }
 
   void close() {
-    relay.close();
     desk.keepers.remove(connection);
     if (subscription != null) {
       subscription.close();

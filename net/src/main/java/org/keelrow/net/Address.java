@@ -54,19 +54,11 @@ public record Address(String host, int port) {
 
   /** Looks the host up, and leaves it unresolved if that takes over a second. */
   public InetSocketAddress resolve() {
-    List<InetAddress> answer = resolveAll();
+    List<InetAddress> answer =
+        Resolver.SYSTEM.lookUp(this, true).copy().completeOnTimeout(List.of(), 1, SECONDS).join();
     return answer.isEmpty()
         ? InetSocketAddress.createUnresolved(host, port)
         : new InetSocketAddress(answer.getFirst(), port);
-  }
-
-  /** Every address of the host, or none if the lookup takes over a second. */
-  public List<InetAddress> resolveAll() {
-    return Resolver.SYSTEM
-        .lookUp(this, true)
-        .copy()
-        .completeOnTimeout(List.of(), 1, SECONDS)
-        .join();
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -41,101 +43,52 @@ class BehindRoutersTest {
   }
 
   @Test
-  void aFollowerThatHasLostItsDiskFollowsALeaderThatCannotBeDialled() throws Exception {
+  void aLeaderThatCannotBeDialledIsReplacedAndNamed() throws Exception {
     start(0, 1, 2);
     int leader = net.settle();
-    int follower = (leader + 1) % 3;
+    int other = (leader + 1) % 3;
     routers.shut(leader);
-    server(follower).close();
-    Disks.wipe(net.data(follower));
-    start(follower);
-    net.settle(follower);
+    awaitBlocksAt(other);
+    Await.until("it gives up the lead", () -> !server(leader).log().leads());
+    awaitDoubtOf("127.0.1." + (leader + 1), other);
   }
 
-  @Test
-  void oneThatCannotBeDialledLeadsAfterAllHaveRestarted() throws Exception {
-    start(0, 1, 2);
-    net.settle();
-    routers.shut(0);
-    for (int seat = 0; seat < 3; seat++) {
-      server(seat).close();
-    }
-    start(0, 1, 2);
-    net.settle();
-    awaitLeadOfTheFirst();
-  }
-
-  @Test
-  void aFounderThatCouldNeverBeDialledLeads() throws Exception {
-    routers.shut(0);
-    start(0, 1, 2);
-    net.settle();
-    awaitLeadOfTheFirst();
-  }
-
-  @Test
-  void theOthersNameOneThatRestartsAtAnUnknownHost() throws Exception {
-    start(0, 1, 2);
-    net.settle();
-    routers.shut(0);
-    server(0).close();
-    routers.move(0);
-    start(0);
-    awaitDoubtOf("127.0.2.1");
-  }
-
-  @Test
-  void theKeyAloneProvesNothingBehindTheSameRouter() throws Exception {
-    start(0, 1, 2);
-    net.settle();
-    routers.shut(0);
-    server(0).close();
-    Disks.wipe(net.data(0));
-    start(0);
-    awaitDoubtOf("127.0.1.1");
-  }
-
-  @ParameterizedTest(name = "the leader: {0}")
+  /** Nothing tells such a replica from a copy of its key and data, while the true one is down. */
+  @ParameterizedTest(name = "the leader dies: {0}")
   @ValueSource(booleans = {true, false})
-  void blocksGoOnBesideAnUnprovenReplicaWhenAnotherDies(boolean leaderDies) throws Exception {
+  void oneThatCannotBeDialledMakesNoMajorityUntilItCan(boolean leaderDies) throws Exception {
     start(0, 1, 2);
-    net.settle();
-    routers.shut(0);
-    server(0).close();
-    Disks.wipe(net.data(0));
-    start(0);
     int leader = net.settle();
-    int survivor = leaderDies ? 3 - leader : leader;
-    Objects.requireNonNull(servers.remove(3 - survivor)).close();
-    long height = server(survivor).chain().height();
-    Await.until("more blocks", () -> server(survivor).chain().height() > height + 10);
+    int hidden = (leader + 1) % 3;
+    int survivor = leaderDies ? (leader + 2) % 3 : leader;
+    Chain furthest = server(leader).chain();
+    routers.shut(hidden);
+    Objects.requireNonNull(servers.remove(3 - hidden - survivor)).close();
+    long height = furthest.height();
+    Thread.sleep(10_000);
+    // One block may have been on its way.
+    assertThat(server(survivor).chain().height()).isLessThanOrEqualTo(height + 1);
+    assertThat(server(hidden).chain().height()).isLessThanOrEqualTo(height + 1);
+
+    routers.open(hidden);
+    awaitBlocksAt(survivor);
   }
 
-  private void awaitDoubtOf(String host) throws Exception {
-    net.settle(0);
+  private void awaitBlocksAt(int seat) throws Exception {
+    long height = server(seat).chain().height();
+    Await.until("more blocks", () -> server(seat).chain().height() > height + 10);
+  }
+
+  private void awaitDoubtOf(String host, int seat) throws Exception {
     Await.until(
         "a warning",
         () ->
-            Monitor.ask(net.config(1)).stream()
+            Monitor.ask(net.config(seat)).stream()
                 .flatMap(report -> report.problems().stream())
                 .anyMatch(
                     problem ->
                         problem.cause().equals("replica_unproven")
                             && problem.detail().startsWith("is called from " + host)));
-  }
-
-  /** If its log is the shorter one, another leads again after abstaining, and so gives it more. */
-  private void awaitLeadOfTheFirst() throws Exception {
-    Await.until(
-        "replica 0 leads",
-        () -> {
-          if (net.settle() == 0) {
-            return true;
-          }
-          server(1).log().resign("a test asks");
-          server(2).log().resign("a test asks");
-          return false;
-        });
   }
 
   private void start(int... seats) {

@@ -73,7 +73,7 @@ class BlockProducerTest {
       servers.get((leader + 1) % 3).reseat(seen);
       servers.get((leader + 2) % 3).reseat(seen);
       try (LedgerClient atOther = net.clientOf((leader + 1) % 3);
-          LedgerClient atLeader = net.clientOf(leader)) {
+          LedgerClient atThird = net.clientOf((leader + 2) % 3)) {
         var tx = net.tx(0, new Item.Transfer(0, 1, 10));
         Await.until(
             "a transfer in a block",
@@ -81,7 +81,7 @@ class BlockProducerTest {
               atOther.submit(tx).get();
               return TestNetwork.balance(atOther, 1).free() == TestNetwork.BALANCE + 10;
             });
-        assertThat(TestNetwork.balance(atLeader, 1).free()).isEqualTo(TestNetwork.BALANCE + 10);
+        assertThat(TestNetwork.balance(atThird, 1).free()).isEqualTo(TestNetwork.BALANCE + 10);
       }
     } finally {
       for (LedgerServer server : servers) {

@@ -25,7 +25,6 @@ import org.keelrow.ledger.raft.Call;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Pass;
 import org.keelrow.ledger.wire.Request;
-import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
@@ -36,7 +35,6 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Admitted;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -129,7 +127,6 @@ class OneKeyTest {
     int leader = net.settle();
     int owner = (leader + 1) % 3;
     if (!ownerRuns) {
-      listAtAnotherHost(owner);
       servers.remove(owner).close();
     }
     Tx unsigned =
@@ -141,7 +138,7 @@ class OneKeyTest {
             servers.getFirst().chain().rules().edition(),
             List.of(NamedIssuer.parse("party-1=1:party-1")),
             name -> servers.getFirst().chain().locked(ledger -> ledger.accountNamed(name)));
-    var pass = Pass.of(TestNetwork.key(9), Hash.ZERO, net.seats.get(leader).fingerprint());
+    var pass = Pass.of(TestNetwork.key(9), net.seats.get(leader).fingerprint());
     try (var thief = new Transport(Identity.read(net.config(owner).identity()), null, 1);
         var caller =
             new Caller(
@@ -150,25 +147,11 @@ class OneKeyTest {
                 net.network.id(),
                 false,
                 new Request.ShowPass(pass))) {
-      assertRefused(caller, proposal(new Entry.Batch(List.of(theft), 0, null)), "not signed");
+      assertRefused(caller, proposal(new Entry.Batch(List.of(theft), 0, null)), "has not vouched");
       assertRefused(caller, proposal(new Entry.Adopt(minting)), "has not vouched");
       for (Call call : List.of(Call.VOTE, Call.APPEND, Call.SNAPSHOT, Call.CHANGE)) {
         assertRefused(caller, call.with(new byte[0]), "has not vouched");
       }
-    }
-  }
-
-  @Test
-  void aReplicaThatIsNotAtItsListedHostStillServesClients() throws Exception {
-    int moved = (net.settle() + 1) % 3;
-    listAtAnotherHost(moved);
-    servers.get(moved).close();
-    servers.set(moved, new LedgerServer(net.config(moved)));
-    net.settle(moved);
-    try (LedgerClient client = net.clientOf(moved)) {
-      client.submit(net.tx(0, new Item.Transfer(0, 1, 10))).get();
-      Await.until(
-          "the transfer", () -> TestNetwork.balance(client, 1).free() == TestNetwork.BALANCE + 10);
     }
   }
 
@@ -188,16 +171,6 @@ class OneKeyTest {
         assertThat(folder.resolve("member-" + member + "/replicas")).doesNotExist();
       }
     }
-  }
-
-  private void listAtAnotherHost(int seat) {
-    List<Endpoint> listed = new ArrayList<>(net.seats);
-    listed.set(
-        seat,
-        new Endpoint(
-            new Address("127.0.0.2", net.unusedAddress().port()), listed.get(seat).fingerprint()));
-    servers.get((seat + 1) % 3).reseat(listed);
-    servers.get((seat + 2) % 3).reseat(listed);
   }
 
   private static byte[] proposal(Entry entry) {

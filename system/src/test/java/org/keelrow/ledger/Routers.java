@@ -24,7 +24,6 @@ final class Routers implements AutoCloseable {
   private final List<Closeable> listeners = new ArrayList<>();
   private final Map<Socket, Integer> dialled = new ConcurrentHashMap<>();
   private final Set<Integer> shut = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> moved = ConcurrentHashMap.newKeySet();
 
   Routers(TestNetwork net) throws IOException {
     this.net = net;
@@ -52,9 +51,8 @@ final class Routers implements AutoCloseable {
         });
   }
 
-  /** Its later calls come from yet another host. */
-  void move(int seat) {
-    moved.add(seat);
+  void open(int seat) {
+    shut.remove(seat);
   }
 
   private Endpoint route(int from, int to) throws IOException {
@@ -72,8 +70,7 @@ final class Routers implements AutoCloseable {
 
   private long join(Socket near, int from, int to) throws IOException {
     dialled.put(near, to);
-    var outside =
-        InetAddress.ofLiteral("127.0.%d.%d".formatted(moved.contains(from) ? 2 : 1, from + 1));
+    var outside = InetAddress.ofLiteral("127.0.1." + (from + 1));
     int port = net.seats.get(to).address().port();
     try (near) {
       if (shut.contains(to)) {

@@ -98,7 +98,7 @@ public final class Caller implements AutoCloseable {
   }
 
   /** How long the slowest line that a replica may have takes for so many bytes. */
-  public static Duration timeToCarry(long bytes) {
+  private static Duration timeToCarry(long bytes) {
     return Duration.ofMillis(bytes / LEAST_BYTES_A_MS);
   }
 

@@ -14,18 +14,14 @@ import org.keelrow.protocol.crypto.Signer;
  * What one replica shows another, beside its identity. It is good for that other one alone.
  *
  * @param process the public half of a key that is made at each start, and is on no disk
- * @param folder is made from a secret in the replica's data, so it stays the same across starts
  */
-public record Pass(Blob process, Signature signature, Hash folder) implements Writable {
-  public static Pass of(Signer process, Hash folderSecret, Fingerprint reader) {
-    return new Pass(
-        process.publicKey(),
-        process.sign(claim(reader)),
-        Hash.of(new Out().put(folderSecret).bytes(reader.bytes())));
+public record Pass(Blob process, Signature signature) implements Writable {
+  public static Pass of(Signer process, Fingerprint reader) {
+    return new Pass(process.publicKey(), process.sign(claim(reader)));
   }
 
   public static Pass read(In in) {
-    return new Pass(processIn(in), Signature.read(in), Hash.read(in));
+    return new Pass(processIn(in), Signature.read(in));
   }
 
   public static Blob processIn(In in) {
@@ -43,6 +39,6 @@ public record Pass(Blob process, Signature signature, Hash folder) implements Wr
 
   @Override
   public void write(Out out) {
-    out.put(process).put(signature).put(folder);
+    out.put(process).put(signature);
   }
 }

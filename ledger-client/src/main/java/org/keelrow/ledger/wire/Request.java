@@ -38,8 +38,6 @@ public sealed interface Request extends Writable {
       case 41 -> new Rehearse(in.id(), Item.read(in));
       case 11 -> new AskSizes();
       case 12 -> new AskTime();
-      case 13 -> new Collect();
-      case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
       case 16 -> Follow.read(in);
       case 17 -> new AskArchive(ArchiveQuery.read(in));
@@ -57,7 +55,7 @@ public sealed interface Request extends Writable {
       case 27 -> new LiftHold(Undefended.readNames(in));
       case 28 -> new AskAttendance();
       case 31 -> new ShowPass(Pass.read(in));
-      case 32 -> new AskProcess(Seats.readCard(in));
+      case 32 -> new AskProcess();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -292,11 +290,11 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** The {@link Pass#process} that the replica knows to hold that card's identity, if any. */
-  record AskProcess(Endpoint card) implements Request {
+  /** The {@link Pass#process} of the replica that answers. */
+  record AskProcess() implements Request {
     @Override
     public void write(Out out) {
-      out.u8(32).put(Seats.card(card));
+      out.u8(32);
     }
   }
 
@@ -361,22 +359,6 @@ public sealed interface Request extends Writable {
 
   /** Only replicas may send these. */
   sealed interface AmongReplicas extends Request {}
-
-  /** A call of the replicated log that could not be sent by dialling, if there is one. */
-  record Collect() implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(13);
-    }
-  }
-
-  /** Nothing. It carries the reply to a collected call, which is absent if the call failed. */
-  record Return(long number, @Nullable Blob reply) implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(14).count(number).maybe(reply);
-    }
-  }
 
   /** A call of the replicated log, and its reply. */
   record FromReplica(byte[] call) implements AmongReplicas {

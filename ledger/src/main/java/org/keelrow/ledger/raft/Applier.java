@@ -8,13 +8,11 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -28,8 +26,6 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.codec.Malformed;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /** Drives a {@link Machine} from Ratis's log and snapshots, and spots this replica's entries. */
@@ -92,18 +88,6 @@ final class Applier<R> extends BaseStateMachine {
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + payload.length);
     entry.put(FORMAT).putLong(incarnation).putLong(serial).putLong(checkpoints.dueAfter());
     return new Awaited<>(entry.put(payload).array(), result);
-  }
-
-  static byte[] vetted(byte[] entry, UnaryOperator<byte[]> check) {
-    Malformed.unless(
-        entry.length >= HEADER_BYTES
-            && entry.length - HEADER_BYTES <= ReplicatedLog.MAX_ENTRY_BYTES
-            && entry[0] == FORMAT,
-        "not an entry of this release");
-    return new Out()
-        .raw(Arrays.copyOf(entry, HEADER_BYTES))
-        .raw(check.apply(Arrays.copyOfRange(entry, HEADER_BYTES, entry.length)))
-        .toBytes();
   }
 
   /** The last entry that can have changed the machine, though it may still be changing it. */

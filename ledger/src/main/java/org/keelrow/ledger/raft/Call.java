@@ -27,11 +27,6 @@ public enum Call {
   /** The same, for the replica's clock. */
   TIME;
 
-  /** About the most that a reply holds. */
-  public long replyBytes() {
-    return this == ARCHIVE || this == FINISHED ? 1 << 20 : 0;
-  }
-
   public byte[] with(byte[] body) {
     return prefixed(ordinal(), body);
   }

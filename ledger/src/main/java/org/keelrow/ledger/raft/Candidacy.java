@@ -32,6 +32,21 @@ final class Candidacy {
     }
   }
 
+  /** An election that cannot write its term ends, and leaves a candidate with no timer. */
+  static void withdraw(RaftServer.Division candidate) {
+    try {
+      Method follow =
+          candidate
+              .getClass()
+              .getDeclaredMethod(
+                  "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+      follow.setAccessible(true);
+      follow.invoke(candidate, candidate.getInfo().getCurrentTerm(), false, "its election failed");
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot end a failed election", e);
+    }
+  }
+
   void followGroup() {
     synchronized (division) {
       boolean named =

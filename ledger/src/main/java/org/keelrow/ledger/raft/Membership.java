@@ -13,7 +13,6 @@ import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.codec.In;
 
 /**
  * Who the replicas are, as far as this one knows. Changes go through the log, by Raft's joint
@@ -204,18 +203,6 @@ public final class Membership {
   /** The seats of the latest change in this replica's log, which may not be committed. */
   List<Seats> inOwnLog() {
     return logged.getOrDefault(self, List.of());
-  }
-
-  /** Whether a reply to {@link Call#TERM} would teach this replica any seats. */
-  public boolean isNews(byte[] reply) {
-    Greeting greeting = In.decode(reply, Greeting::read);
-    List<Seats> groups = groups();
-    long version = groups.getFirst().version();
-    return !knowsSeats()
-        || !isSeated()
-        || (greeting.settled() != null && greeting.settled().version() > version)
-        || greeting.logged().stream()
-            .anyMatch(seats -> seats.version() > version && !groups.contains(seats));
   }
 
   Greeting greeting(long term) {

@@ -46,7 +46,6 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private final Peers peers;
   private final Standing standing;
   private final Delays delays;
-  private final Unproven unproven;
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
 
   /** By follower, the entry that its latest append reached. */
@@ -58,8 +57,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private volatile @Nullable Candidacy candidacy;
   private volatile RaftServer.@Nullable Division division;
 
-  PeerRpc(Peers peers, Standing standing, Delays delays, Membership membership, Unproven unproven) {
-    this.unproven = unproven;
+  PeerRpc(Peers peers, Standing standing, Delays delays, Membership membership) {
     this.membership = membership;
     this.delays = delays;
     this.peers = peers;
@@ -155,8 +153,6 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     standing.endorsement().checkAllows(stated);
     byte[] answer = call(voter, Call.VOTE.with(stated.toByteArray()));
     var reply = RequestVoteReplyProto.parseFrom(Call.body(answer)).toBuilder();
-    unproven.checkMayVote(voter, started.getRaftLog().getLastCommittedIndex());
-    unproven.checkTerm(voter, reply.getTerm(), request.getCandidateTerm());
     Ballot.Voter disk = Ballot.Voter.values()[answer[0]];
     boolean counts =
         disk == Ballot.Voter.DAMAGED
@@ -197,7 +193,8 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
       }
       pause(1);
     }
-    AppendEntriesReplyProto reply = append(follower, request);
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
     if (newcomer != null && reply.getResult() == AppendResult.SUCCESS) {
       newcomer.awaitApplied(reply.getFollowerCommit());
     }
@@ -221,56 +218,6 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
       appender.getLeaderState().restart(appender);
     }
     return reply;
-  }
-
-  /** An unproven follower is not believed to have stored more than it was sent. */
-  private AppendEntriesReplyProto append(int follower, AppendEntriesRequestProto request)
-      throws IOException {
-    // Before, lest its log be the longest, and after, since only the reply shows who got the call.
-    awaitTheProven(follower, request);
-    var reply =
-        AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
-    unproven.checkTerm(follower, reply.getTerm(), request.getLeaderTerm());
-    if (peers.isProven(follower) || reply.getResult() != AppendResult.SUCCESS) {
-      return reply;
-    }
-    awaitTheProven(follower, request);
-    return reply.toBuilder()
-        .setNextIndex(
-            request.getEntriesCount() == 0
-                ? requireNonNull(appenders.get(follower)).getFollower().getNextIndex()
-                : request.getEntriesList().getLast().getIndex() + 1)
-        .build();
-  }
-
-  private void awaitTheProven(int follower, AppendEntriesRequestProto request) throws IOException {
-    if (peers.isProven(follower) || request.getEntriesCount() == 0) {
-      return;
-    }
-    long last = request.getEntriesList().getLast().getIndex();
-    while (!unproven.mayStore(request.getLeaderTerm(), last, storedByTheProven(follower))) {
-      // Or Ratis would give up the lead, for want of an answer from a majority.
-      requireNonNull(appenders.get(follower)).getFollower().updateLastRpcResponseTime();
-      pause(1);
-    }
-  }
-
-  /** The last entry that a majority of each group holds, if only proven replicas are counted. */
-  private long storedByTheProven(int doubted) {
-    long stored = Long.MAX_VALUE;
-    for (List<Integer> group : Groups.votersIn(requireNonNull(division).getRaftConf())) {
-      long[] held =
-          group.stream()
-              .mapToLong(
-                  seat ->
-                      seat == peers.self()
-                          ? Long.MAX_VALUE
-                          : seat != doubted && peers.isProven(seat) ? heldBy(seat) : -1)
-              .sorted()
-              .toArray();
-      stored = Math.min(stored, held[(held.length - 1) / 2]);
-    }
-    return stored;
   }
 
   /**
@@ -329,7 +276,6 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     var reply =
         InstallSnapshotReplyProto.parseFrom(
             call(follower, Call.SNAPSHOT.with(withSeats.build().toByteArray())));
-    unproven.checkTerm(follower, reply.getTerm(), request.getLeaderTerm());
     boolean hasIt =
         reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED
             || (reply.getResult() == InstallSnapshotResult.SUCCESS

@@ -15,11 +15,6 @@ public interface Peers {
     return members().stream().filter(seat -> seat != self()).toList();
   }
 
-  /** False if a reply from that seat may be by a mere copy of its key. */
-  default boolean isProven(int peer) {
-    return true;
-  }
-
   /**
    * Hands a request to that replica's {@link ReplicatedLog#serve}. The call fails if no reply comes
    * within a few seconds.

@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -53,7 +52,6 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final SeatCount seats;
   private final LogFolder data;
   private final Standing standing;
-  private final Unproven unproven;
   private final Digests digests = new Digests();
   private final Eras eras = new Eras();
   private final Agreement<R> agreement;
@@ -97,8 +95,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (data.isBlank()) {
       standing.blank();
     }
-    this.unproven = new Unproven(peers);
-    var rpc = new PeerRpc(peers, standing, delays, membership, unproven);
+    var rpc = new PeerRpc(peers, standing, delays, membership);
     var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests, standing);
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
@@ -197,7 +194,6 @@ public final class ReplicatedLog<R> implements AutoCloseable {
               if (theirs != null
                   && seats.agrees(peer, theirs)
                   && greeting.seat() == peer
-                  && unproven.isCredible(peer, greeting.term())
                   && !membership.isOustedIn(theirs)) {
                 heard.accept(peer, greeting.term());
               }
@@ -207,11 +203,6 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   /** The seat that a replica takes for its own, by its reply to {@link Call#TERM}. */
   public static int seatClaimedIn(byte[] greeting) {
     return In.decode(greeting, Greeting::read).seat();
-  }
-
-  /** The same {@link Call#PROPOSE}, with what a check leaves of its payload. */
-  public static byte[] vetted(byte[] proposal, UnaryOperator<byte[]> check) {
-    return Call.PROPOSE.with(Applier.vetted(Call.body(proposal), check));
   }
 
   /** Asks the leader to move to these seats, and does not wait for that. A repeat does no harm. */
@@ -387,11 +378,6 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   /** Whether an {@link #append} has succeeded since this replica started. */
   public boolean caughtUp() {
     return !standing.inDoubt();
-  }
-
-  /** Whether the whole ledger was new at this replica's start, and it has yet to catch up. */
-  public boolean isFounding() {
-    return standing.isFounding();
   }
 
   /** What keeps this replica from serving, as far as it knows. */

@@ -26,21 +26,26 @@ final class SavedTerm {
     this.self = self;
   }
 
-  /** The caller holds the lock under which Ratis votes for others. */
-  void keepUpWith(long term) throws IOException {
+  /**
+   * Returns whether it wrote the term. The caller holds the lock under which Ratis votes for
+   * others.
+   */
+  boolean keepUpWith(long term) throws IOException {
     long saved = file.getMetadata().getTerm();
     looksBehind = saved < term && saved == lastSaved ? looksBehind + 1 : 0;
     lastSaved = saved;
     if (looksBehind < LOOKS_BEFORE_WRITING) {
-      return;
+      return false;
     }
     try {
       // An election may have cast this vote, and a vote that was never cast elects nobody.
       file.persist(RaftStorageMetadata.valueOf(term, self));
+      return true;
     } catch (IOException e) {
       if (looksBehind >= LOOKS_BEFORE_FAILING) {
         throw e;
       }
+      return false;
     }
   }
 }

@@ -37,7 +37,6 @@ final class Standing {
   private final Set<Integer> heardEarly = new HashSet<>();
   private boolean knowsTerms;
   private volatile boolean newcomer;
-  private volatile boolean founder;
   private volatile Endorsement endorsement = Endorsement.NONE;
   private long highestTerm;
   private boolean blank;
@@ -92,7 +91,6 @@ final class Standing {
       List<List<Integer>> all = groups.get();
       knowsTerms = all.stream().allMatch(this::hasHeard);
       newcomer = knowsTerms && all.stream().noneMatch(group -> group.contains(self));
-      founder = knowsTerms && blank && highestTerm == 0;
       damaged = damaged && !newcomer;
     }
     return knowsTerms;
@@ -216,10 +214,6 @@ final class Standing {
   void caughtUp() {
     caughtUp = true;
     damaged = false;
-  }
-
-  boolean isFounding() {
-    return founder && !caughtUp;
   }
 
   boolean inDoubt() {

@@ -94,7 +94,10 @@ final class Watch {
       file.getFD().sync();
       delays.synced(started);
       synchronized (division) {
-        term.keepUpWith(division.getInfo().getCurrentTerm());
+        if (term.keepUpWith(division.getInfo().getCurrentTerm())
+            && division.getInfo().isCandidate()) {
+          Candidacy.withdraw(division);
+        }
       }
     } catch (IOException e) {
       standing.diskFailed(e);

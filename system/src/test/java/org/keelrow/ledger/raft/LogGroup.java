@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.keelrow.ledger.Await;
@@ -34,9 +33,6 @@ final class LogGroup implements AutoCloseable {
   private final int entriesPerSnapshot;
   private final Map<Integer, ReplicatedLog<List<String>>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> doubted = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> thieves =
-      new ConcurrentHashMap<>();
   private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
@@ -149,19 +145,6 @@ final class LogGroup implements AutoCloseable {
     muted.add(replica);
   }
 
-  /** The others cannot tell it from a copy of its key. */
-  void doubt(int replica) {
-    doubted.add(replica);
-  }
-
-  /** Stops a replica, and has a copy of its key answer the others' calls. */
-  void impersonate(int replica, Function<byte[], CompletableFuture<byte[]>> thief)
-      throws IOException {
-    stop(replica);
-    doubt(replica);
-    thieves.put(replica, thief);
-  }
-
   void heal() {
     muted.clear();
     cutOff.clear();
@@ -265,11 +248,6 @@ final class LogGroup implements AutoCloseable {
     }
 
     @Override
-    public boolean isProven(int peer) {
-      return !doubted.contains(peer);
-    }
-
-    @Override
     public List<Integer> members() {
       return membership.settled().numbers();
     }
@@ -285,7 +263,7 @@ final class LogGroup implements AutoCloseable {
           .thenCompose(
               arrived -> {
                 tap.accept(peer, arrived);
-                return thieves.getOrDefault(peer, call -> log(peer).serve(call)).apply(arrived);
+                return log(peer).serve(arrived);
               })
           .thenCompose(reply -> carry(peer, self, reply))
           .orTimeout(5, TimeUnit.SECONDS);

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
+import org.keelrow.protocol.codec.In;
 
 /** What a replica does about its files while it runs. */
 @Execution(CONCURRENT)
@@ -115,6 +116,32 @@ class RunningDiskTest {
 
       Await.until("it stops", () -> !group.alive(bad));
     }
+  }
+
+  @Test
+  void aCandidateThatOnceFailedToWriteItsTermStandsAgain() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      int leader = group.settle();
+      int ahead = (leader + 1) % 3;
+      group.cut((leader + 2) % 3);
+      group.write(ahead, "a");
+      Path inTheWay = group.storage(ahead).resolve("current/raft-meta.tmp/in-the-way");
+      Files.createDirectories(inTheWay);
+      long before = termAt(group, ahead);
+      group.stop(leader);
+      group.heal();
+      Await.until("it stands", () -> termAt(group, ahead) > before);
+      // The term rises just before it is written.
+      Thread.sleep(300);
+      Files.move(inTheWay.getParent(), folder.resolve("out-of-the-way"));
+
+      assertThat(group.write(ahead, "b")).contains("a", "b");
+    }
+  }
+
+  private static long termAt(LogGroup group, int replica) throws Exception {
+    byte[] greeting = group.log(replica).serve(Call.TERM.with(new byte[0])).get();
+    return In.decode(greeting, Greeting::read).term();
   }
 
   @Test
