@@ -12,5 +12,5 @@ ended up in daily scripts.
 
 **Test.** `BlotterImportTest.aRowThatLooksLikeASlipIsBadUntilItsIdIsConfirmed`, and a step of the browser check.
 
-**Found with it.** Notices between blotters filled the list of contracts, and are now listed only by name. A cancelled row that was imported again counted as
+**Found with it.** Notices between blotters filled the list of contracts, and are now listed only by name, or to one who asks for failed contracts. A cancelled row that was imported again counted as
 unchanged, and has its own count. A reference in use was `ALREADY_DONE`, which a program could take for success, and is `WRONG_STATE`.

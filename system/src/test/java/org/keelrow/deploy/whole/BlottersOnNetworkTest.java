@@ -448,8 +448,7 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
 
   private static long notices(String id) {
     return calls("bob")
-        .listContracts(
-            ContractQuery.newBuilder().addPhases(Phase.FAILED).setSearch("notice").build())
+        .listContracts(ContractQuery.newBuilder().addPhases(Phase.FAILED).build())
         .getContractsList()
         .stream()
         .filter(contract -> contract.getReference().endsWith("of the sale " + id))

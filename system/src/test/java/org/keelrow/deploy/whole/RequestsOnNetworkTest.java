@@ -64,7 +64,7 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
-  void aBlottersNoticeIsListedOnlyByName() throws Exception {
+  void aBlottersNoticeIsListedOnlyByNameOrAmongTheFailed() throws Exception {
     done("bob", "set_policy { trust_anyone: false }");
     String notice = offer("notice at 7 of the sale T-1");
     String trade = offer("T-1");
@@ -82,10 +82,8 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
     done("bob", "set_policy { trust_anyone: true }");
     await(
         "both to fail",
-        () ->
-            listed("alice", Contract.Phase.FAILED).contains(trade)
-                && notices("alice", Contract.Phase.FAILED) == 1);
-    assertThat(listed("alice", Contract.Phase.FAILED)).doesNotContain(notice);
+        () -> listed("alice", Contract.Phase.FAILED).containsAll(List.of(notice, trade)));
+    assertThat(listed("alice")).contains(trade).doesNotContain(notice);
   }
 
   private static int notices(String desk, Contract.Phase phase) {

@@ -149,9 +149,10 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
     Predicate<Enum<?>> phases = among(query.getPhasesList());
     return view ->
         phases.test(view.phase())
-            // A notice is a message between blotters, so it is listed only for one who names it.
+            // A notice is a message between blotters, so it is listed only for one who asks.
             && (!query.getReference().isEmpty()
                 || !query.getSearch().isEmpty()
+                || (view.phase() == ContractView.Phase.FAILED && query.getPhasesCount() > 0)
                 || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
