@@ -40,6 +40,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [roam-2](roam-2.md): Dates that were written as instants landed a day early.
 - [roam-3](roam-3.md): No option let a clean export in.
 - [roam-4](roam-4.md): April's price settled a quarter, and March.
+- [roam-5](roam-5.md): A disk with no inodes raised no problem, and one that hung was blamed on the ledger.
 
 ## Bugs of 0.7.0
 

@@ -8,3 +8,5 @@ transferred $100,000.
 **Fix.** A backup has that file. An old backup's list names only tokens that a later log has revoked, so it overrules nothing there. It cost nothing.
 
 **Test.** `BackupTest.aRestoredFolderKnowsWhichOperatorsTokensItHadReplaced` failed without the fix. The script and its control hold.
+
+Since 0.9.0 [a restore makes a new token](ferry-1.md), so a backup has neither file, and a test of that has replaced this one.

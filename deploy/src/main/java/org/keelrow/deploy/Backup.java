@@ -28,7 +28,6 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.node.NodeSettingsCheck;
 import org.keelrow.node.PartyKeys;
-import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -61,12 +60,7 @@ public record Backup(
     NodeSettings settings = config.nodeSettings();
     List<Path> files =
         new ArrayList<>(List.of(home.configFile(), home.resourcesFile(), config.identity()));
-    Stream.of(
-            settings.tokens(),
-            settings.tokens().resolveSibling(home.operatorTokenFile().getFileName()),
-            settings.tokens().resolveSibling(Tokens.REPLACED_FILE),
-            home.logIdFile(),
-            home.partiesFile())
+    Stream.of(settings.tokens(), home.logIdFile(), home.partiesFile())
         .filter(Files::exists)
         .forEach(files::add);
     if (settings.tls() instanceof ProcessConfig.ApiTls tls) {

@@ -14,6 +14,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.api.access.Tokens;
 
 /**
  * Lets a node go on from the best disk that is left, when its keepers cannot vouch for that.
@@ -33,8 +34,7 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     byte[] believed = (config.standby() == null ? note : note.besideAnotherCopy()).encode();
     var named = Membership.union(config.keepers(), data.formerKeepers());
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
-      Recovery found =
-          Recovery.survey(transport, node.logId(), named, believed, watermark.apply(data));
+      Recovery found = Recovery.survey(transport, node.logId(), named, believed, watermark.apply(data));
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }
@@ -62,8 +62,11 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public void accept(Recovery shown) {
     ProcessConfig config = node.config();
     try (var _ = DataFolder.claim(config.data())) {
-      new NodeData(config.data())
-          .replaceLastSave(covered(survey(NodeData::watermark), shown).decision());
+      Recovery now = covered(survey(NodeData::watermark), shown);
+      if (now.givesUpSaves()) {
+        Tokens.renewOperator(config.nodeSettings().tokens());
+      }
+      new NodeData(config.data()).replaceLastSave(now.decision());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock " + config.data(), e);
     }

@@ -65,7 +65,7 @@ public record Restoration(Backup backup) {
               });
       NodeData data = new NodeData(made.data());
       data.noteRestored();
-      Tokens.noteCopied(made.config().nodeSettings().tokens());
+      Tokens.renewOperator(made.config().nodeSettings().tokens());
       if (made.config().standby() != null) {
         data.notePaired();
       }

@@ -28,10 +28,12 @@ import org.keelrow.deploy.Standbys;
 import org.keelrow.keeper.client.Recovery;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.chain.Genesis;
 
 /** A network's processes on this machine. Closing it kills them and deletes their data. */
@@ -142,7 +144,16 @@ public final class Rig implements AutoCloseable {
     var recovery = new NodeRecovery(node.child().home(), List.of());
     Recovery found = recovery.survey();
     if (found.absent().isEmpty() && found.isNeeded()) {
+      String token = recovery.node().operatorToken();
       recovery.accept(found);
+      if (found.givesUpSaves()) {
+        // Its clients outlive the node, so it makes their token the new one at each copy.
+        for (Member copy : pair(node.name()).map(Pair::copies).orElse(List.of(node))) {
+          Home home = copy.child().home();
+          Tokens.renewOperator(home.config().nodeSettings().tokens());
+          PrivateFiles.write(home.operatorTokenFile(), token + "\n");
+        }
+      }
     }
     return found.absent().isEmpty();
   }

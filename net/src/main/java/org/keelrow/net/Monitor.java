@@ -17,6 +17,9 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +32,7 @@ public final class Monitor implements AutoCloseable {
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String ADDRESS_FILE = "monitor.url";
   private static final int PATIENCE_MS = 2000;
+  private static final int DISK_WATCH_S = 5;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   static {
@@ -48,6 +52,11 @@ public final class Monitor implements AutoCloseable {
   private final Problems problems;
   private final Consumer<Scrape> metrics;
   private final HttpServer server;
+
+  /** Keeps trying the disk, so that the first to ask hears of a stall. */
+  private final ScheduledExecutorService diskWatch =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("disk-watch").daemon().factory());
 
   private Monitor(
       ProcessConfig config, Problems problems, Consumer<Scrape> metrics, HttpServer server) {
@@ -78,6 +87,9 @@ public final class Monitor implements AutoCloseable {
           PlainFiles.createFolder(config.data()).resolve(ADDRESS_FILE),
           "http://"
               + NetUtil.toSocketAddressString(own.getAddress().getHostAddress(), monitor.port()));
+      var _ =
+          monitor.diskWatch.scheduleWithFixedDelay(
+              () -> DiskSpace.problem(config), DISK_WATCH_S, DISK_WATCH_S, TimeUnit.SECONDS);
       return monitor;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot monitor at " + address + ": " + e.getMessage(), e);
@@ -108,6 +120,7 @@ public final class Monitor implements AutoCloseable {
 
   @Override
   public void close() {
+    diskWatch.shutdown();
     server.stop(0);
   }
 

@@ -38,7 +38,8 @@ final class StandbyFitness {
   /** Once it has the records and the directory. */
   @Nullable Problem obstacle() {
     if (DiskSpace.isFull(host.config())) {
-      return Problem.fault("standby", "is the standby, and is not ready while its disk is full");
+      return Problem.fault(
+          "standby", "is the standby, and is not ready while its disk is full or stalled");
     }
     return lacksKey.get()
         ? Problem.fault("key_missing", "is the standby, and lacks the key of one of its parties")

@@ -127,6 +127,7 @@ final class StartAttempts {
   private static List<String> listing(Path folder) {
     try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
       return files
+          .filter(Files::isRegularFile) // The probe of the disk changes the folder's own time.
           .map(Path::toFile)
           .map(file -> file + " " + file.length() + " " + file.lastModified())
           .toList();

@@ -91,19 +91,20 @@ class BackupTest {
         .doesNotContain("192.0.2.1", "old.invalid");
   }
 
-  /** By those it overrules an older log. But it may no longer replace any token whatever. */
   @Test
-  void aRestoredFolderKnowsWhichOperatorsTokensItHadReplaced() throws IOException {
-    Files.writeString(folder.resolve("old/alice/operator.token"), "a".repeat(64));
-    Files.writeString(folder.resolve("old/alice/operator.replaces"), "any\n0123456789abcdef\n");
-    run("backup @later --node alice --passphrase-file @words --dir @old").done();
+  void aRestoreMakesANewOperatorsTokenEvenIfTheBackupHasOne() throws Exception {
+    Backup made = Backup.of(new Site(folder.resolve("old")).home("alice"), null);
+    var files = new TreeMap<>(made.own());
+    files.put("operator.token", new Blob("a".repeat(64).getBytes(UTF_8)));
+    var earlier = new Backup(made.node(), made.genesis(), files, made.rules(), false);
+    earlier.write(folder.resolve("earlier"), Files.readString(folder.resolve("words")).strip());
 
-    run("restore @later --no-start --passphrase-file @words --dir @new").done();
+    run("restore @earlier --no-start --passphrase-file @words --dir @new").done();
 
-    assertThat(Files.readAllLines(folder.resolve("new/alice/operator.replaces")))
-        .hasSize(2)
-        .endsWith("0123456789abcdef")
-        .doesNotContain("any");
+    assertThat(Files.readString(folder.resolve("new/alice/operator.token")).strip())
+        .hasSize(64)
+        .isNotEqualTo("a".repeat(64));
+    assertThat(folder.resolve("new/alice/operator.replaces")).hasContent("any");
   }
 
   @Test

@@ -39,6 +39,26 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
+  void aRecoveryThatMayLoseSavesRevokesEveryToken() throws Exception {
+    String confirmed = save();
+    keelrow("token create --role monitor --label scraper").done();
+    assertThat(keelrow("token list").done()).contains("scraper");
+    Home node = node();
+    String operators = Files.readString(node.operatorTokenFile());
+    takeAway(node);
+    emptyTheKeepers();
+    Files.delete(node.data().resolve("last-save"));
+    bringBack(node);
+    awaitStatus(4, "start_refused");
+
+    keelrow("recover alice " + consent()).done();
+
+    awaitWholeWith(confirmed);
+    assertThat(node.operatorTokenFile()).content().isNotEqualTo(operators);
+    await("the revocation", () -> !keelrow("token list").done().contains("scraper"));
+  }
+
+  @Test
   void twoKeepersAreGoneForGood() throws Exception {
     String confirmed = save();
     takeAway(keepers(0, 1));

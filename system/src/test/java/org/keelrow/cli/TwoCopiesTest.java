@@ -93,7 +93,10 @@ class TwoCopiesTest extends OnOneNodeTestBase {
       Outcome.of("restore %s --listen %s --dir %s".formatted(files, ports.next(), machine.folder()))
           .done();
 
-      assertThat(status(machine.home("alice"), node().operatorToken()).getEpoch()).isPositive();
+      Home restored = machine.home("alice");
+      assertThat(status(restored, restored.operatorToken()).getEpoch()).isPositive();
+      assertThatThrownBy(() -> status(restored, node().operatorToken()))
+          .hasMessageContaining("UNAUTHENTICATED");
       await("the old copy to give way", () -> Condition.of(new Site(folder), node()).standsBy());
     } finally {
       Outcome.of("down --dir " + machine.folder()).done();

@@ -143,7 +143,10 @@ public final class RecoverCommand implements Runnable {
     }
     screen.say(
         "A node that has lost a save may sign from an old version, and lose money or a bond.");
-    screen.say("It may also take a revoked token again, so check 'keelrow token list' afterwards.");
+    screen.say(
+        found.givesUpSaves()
+            ? "A revocation may be lost too, so going on revokes every token and writes a new operator.token."
+            : "It may also take a revoked token again, so check 'keelrow token list' afterwards.");
   }
 
   private void requireConsent(Recovery found) {

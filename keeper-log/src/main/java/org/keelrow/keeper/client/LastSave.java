@@ -22,6 +22,8 @@ import org.keelrow.protocol.codec.Out;
  * @param sawLoss whether the node or its operator had seen that the keepers lost the log
  * @param attempt the last start that tried to go on from a final position, if any
  * @param keepers those whose disks that operator declared lost, or those that a new log is for
+ * @param givesUpSaves whether that operator accepted that confirmed saves may be lost. The start
+ *     says so in its {@link Junction}.
  */
 public record LastSave(
     Fingerprint log,
@@ -29,11 +31,12 @@ public record LastSave(
     boolean isFinal,
     boolean sawLoss,
     Junction attempt,
-    List<Fingerprint> keepers) {
+    List<Fingerprint> keepers,
+    boolean givesUpSaves) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
-  /** It is rewritten in place, within one sector. */
+  /** It is rewritten in place, within one sector. Zeros fill what its fields leave. */
   private static final int BYTES = 480;
 
   private static final Junction NO_ATTEMPT = new Junction(Position.START, 0);
@@ -48,19 +51,23 @@ public record LastSave(
         true,
         false,
         NO_ATTEMPT,
-        keepers.stream().map(Endpoint::fingerprint).toList());
+        keepers.stream().map(Endpoint::fingerprint).toList(), false);
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
-    return new LastSave(log, end, true, false, NO_ATTEMPT, List.of());
+    return new LastSave(log, end, true, false, NO_ATTEMPT, List.of(), false);
   }
 
   public static LastSave afterLoss(Fingerprint log, Position end, List<Fingerprint> lost) {
-    return new LastSave(log, end, true, true, NO_ATTEMPT, lost);
+    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, false);
+  }
+
+  static LastSave givingUpSaves(Fingerprint log, Position end, List<Fingerprint> lost) {
+    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, true);
   }
 
   public static LastSave running(Fingerprint log, Position saved) {
-    return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of());
+    return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of(), false);
   }
 
   /** Whichever log it is of. */
@@ -89,7 +96,8 @@ public record LastSave(
             in.flag(),
             in.flag(),
             new Junction(Packet.readPosition(in), in.count()),
-            in.list(MOST_LOST, Packet::readNode));
+            in.list(MOST_LOST, Packet::readNode),
+ in.flag());
   }
 
   public byte[] encode() {
@@ -98,7 +106,7 @@ public record LastSave(
         .count(attempt.epoch())
         .count(keepers.size());
     keepers.forEach(keeper -> out.raw(keeper.bytes()));
-    return Arrays.copyOf(out.toBytes(), BYTES);
+    return Arrays.copyOf(out.flag(givesUpSaves).toBytes(), BYTES);
   }
 
   /**
@@ -158,6 +166,6 @@ public record LastSave(
   }
 
   LastSave with(Junction nextAttempt) {
-    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers);
+    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves);
   }
 }

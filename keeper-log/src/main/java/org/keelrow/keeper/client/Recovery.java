@@ -207,7 +207,16 @@ public record Recovery(
   public byte[] decision() {
     List<Fingerprint> lost =
         absent().stream().map(Endpoint::fingerprint).limit(LastSave.MOST_LOST).toList();
-    return LastSave.afterLoss(note.log(), reachable(), lost).encode();
+    LastSave decided =
+        givesUpSaves()
+            ? LastSave.givingUpSaves(note.log(), reachable(), lost)
+            : LastSave.afterLoss(note.log(), reachable(), lost);
+    return decided.encode();
+  }
+
+  /** Whether this recovery may lose saves, or an earlier one did whose start has not ended. */
+  public boolean givesUpSaves() {
+    return mayLoseSaves() || note.givesUpSaves();
   }
 
   private boolean isIntact() {

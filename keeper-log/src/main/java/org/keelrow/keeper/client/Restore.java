@@ -152,9 +152,9 @@ public final class Restore {
    * Moves the cache to the log's second key. That is like an epoch's first entry which rewrites
    * every record, so keepers can take it only as a full copy.
    */
-  void reseal(Junction junction) {
+  void reseal(Junction junction, boolean afterALoss) {
     LOG.info("Sealing this node's records under its second key, which is done once");
-    List<Write> writes = List.of(junction.write());
+    List<Write> writes = List.of(junction.write(afterALoss));
     Sealer sealer = new Sealer(key, cache);
     StateDigest digest = sealer.digestOfStore().add(sealer.seal(writes).change());
     Position next = new Position(junction.epoch(), junction.from().seq() + 1);

@@ -224,11 +224,12 @@ public final class Start {
     if (draft.position().isRekeyed()
         && draft.previous().isSealed()
         && !draft.previous().isRekeyed()) {
-      restore.reseal(junction); // The next step fences again, and refills the keepers with that.
+      // The next step fences again, and refills the keepers with that.
+      restore.reseal(junction, note.givesUpSaves());
       return;
     }
     List<Write> writes =
-        draft.previous().equals(Position.START) ? List.of() : List.of(junction.write());
+        draft.previous().equals(Position.START) && !note.givesUpSaves() ? List.of() : List.of(junction.write(note.givesUpSaves()));
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
     Appender.Signed first = appender.sign(draft, List.of(new Sealer(key, cache).seal(writes)));
     opening = new Opening(appender, writes, first.after());

@@ -2,9 +2,11 @@ package org.keelrow.keeper.seal;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -13,6 +15,9 @@ import org.keelrow.protocol.store.Write;
  */
 public record Junction(Position from, long epoch) {
   private static final byte FORMAT = 1;
+
+  /** The value of one whose start went on without saves that may have been confirmed. */
+  private static final byte[] AFTER_A_LOSS = {FORMAT, 1};
 
   /** In place of a record's kind. */
   private static final byte KIND = 0x7E;
@@ -36,10 +41,26 @@ public record Junction(Position from, long epoch) {
     return new Junction(new Position(in.getLong(), in.getLong()), in.getLong());
   }
 
-  public Write write() {
+  /** The last epoch of these records that began by giving up saves, or 0. */
+  public static long lastLossIn(Store records) {
+    LongAccumulator last = new LongAccumulator(Math::max, 0);
+    records.scan(
+        prefix(),
+        prefix(),
+        (key, value) -> {
+          if (Arrays.equals(value, AFTER_A_LOSS) && of(key) instanceof Junction junction) {
+            last.accumulate(junction.epoch);
+          }
+          return true;
+        });
+    return last.get();
+  }
+
+  public Write write(boolean afterALoss) {
     ByteBuffer key = ByteBuffer.allocate(KEY_BYTES).put(PREFIX);
     return new Write(
-        key.putLong(from.epoch()).putLong(from.seq()).putLong(epoch).array(), new byte[] {FORMAT});
+        key.putLong(from.epoch()).putLong(from.seq()).putLong(epoch).array(),
+        afterALoss ? AFTER_A_LOSS.clone() : new byte[] {FORMAT});
   }
 
   /** Whether it shows that its log lacks this position. */

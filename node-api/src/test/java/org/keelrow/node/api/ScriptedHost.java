@@ -274,10 +274,10 @@ public final class ScriptedHost implements Host {
         byte[] key = Records.key(ALICE, Records.Kind.EVENTS, lastEvent(ALICE));
         if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
           var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
-        } else if (Arrays.equals(
-            prefix, Records.prefix(Records.LOG_ACCOUNT, Records.Kind.TOKEN_USE))) {
+        } else if (prefix.length > Integer.BYTES && Records.account(prefix) == Records.LOG_ACCOUNT) {
           var _ =
               ownRecords.entrySet().stream()
+                  .filter(one -> Arrays.mismatch(one.getKey(), prefix) == prefix.length)
                   .allMatch(one -> visitor.test(one.getKey(), one.getValue()));
         } else if (prefix.length == 0) {
           var _ =

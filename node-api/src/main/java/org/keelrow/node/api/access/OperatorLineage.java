@@ -56,15 +56,19 @@ final class OperatorLineage {
     note(own);
   }
 
-  /** Nobody can tell which token a damaged file had. */
-  void onUnreadable() {
+  /** This copy's token is to replace whichever the log has in force. */
+  void replaceAny() {
     note(ANY);
+  }
+
+  boolean replacesAny() {
+    return replaced.contains(ANY);
   }
 
   /** Whether this copy's token, which the log lacks, is later than these, which it has in force. */
   boolean supersedes(Set<String> inForce) {
     return inForce.isEmpty()
-        || replaced.contains(ANY)
+        || replacesAny()
         || replaced.stream().anyMatch(inForce::contains);
   }
 

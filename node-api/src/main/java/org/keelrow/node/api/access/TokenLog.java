@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.protocol.codec.Blob;
@@ -33,6 +36,15 @@ record TokenLog(Host host) {
                   Arrays.copyOfRange(value, start, value.length));
               return true;
             });
+  }
+
+  /**
+   * Names the last recovery that gave up saves, if any did. The name is like a token's id, and is
+   * itself revoked once every token from before that recovery is.
+   */
+  @Nullable String lastLoss() {
+    long epoch = Junction.lastLossIn(host.store());
+    return epoch == 0 ? null : HexFormat.of().toHexDigits(epoch);
   }
 
   /**

@@ -6,6 +6,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
@@ -75,6 +77,9 @@ public final class TokenRecords implements AutoCloseable {
 
   /** The operator's token that this copy gave itself, since the one in its file was revoked. */
   private volatile String ownSuccessor = "";
+
+  /** The {@link TokenLog#lastLoss}, until the revocations that it calls for are saved. */
+  private volatile @Nullable String unsettledLoss;
 
   private volatile boolean caughtUp;
   private volatile boolean closed;
@@ -182,6 +187,35 @@ public final class TokenRecords implements AutoCloseable {
     if (!caughtUp) {
       throw new ApiError(ErrorCode.NOT_READY, "the node cannot save this until it has started");
     }
+    settleLoss();
+  }
+
+  /** After a loss of saves, any token may be one whose revocation was lost. */
+  private void settleLoss() {
+    String loss = unsettledLoss;
+    if (loss == null) {
+      return;
+    }
+    distrustOperator();
+    Set<String> earlier = new TreeSet<>(tokens.byId().keySet());
+    earlier.addAll(Maps.filterValues(latest, change -> !change.token.equals(REVOKED)).keySet());
+    earlier.remove(tokens.operatorId());
+    for (String id : earlier) {
+      save(id, REVOKED);
+      tokens.remove(id);
+    }
+    save(tokens.operatorId(), OPERATORS);
+    save(loss, REVOKED);
+    unsettledLoss = null;
+  }
+
+  /** Only a token that a command has just written outlasts a loss. A standby has none such. */
+  private synchronized void distrustOperator() {
+    if (!closed && (!tokens.lineage().replacesAny() || isOperatorOutdated())) {
+      tokens.replaceOperator();
+      tokens.lineage().replaceAny();
+      LOG.warn("A recovery has revoked every token, and {} has a new one", Tokens.OPERATOR_FILE);
+    }
   }
 
   /** Until the records are read, the operator's token that asks for this may be a revoked one. */
@@ -216,6 +250,29 @@ public final class TokenRecords implements AutoCloseable {
                 id,
                 In.decode(change, Change::read),
                 (one, other) -> one.number > other.number ? one : other));
+    String loss = log.lastLoss();
+    boolean isSettled = loss == null || latest.containsKey(loss);
+    if (loss != null) { // This copy's file may have a token that only the lost saves had.
+      tokens.byId().keySet().stream().filter(id -> !latest.containsKey(id)).forEach(tokens::remove);
+    }
+    if (isSettled) {
+      applyLatest();
+    } else {
+      unsettledLoss = loss;
+      tokens.byId().keySet().forEach(id -> tokens.stop(id, Caller.STOPPED));
+    }
+    try {
+      if (isSettled) {
+        succeedRevokedOperator();
+      } else {
+        distrustOperator();
+      }
+    } finally {
+      caughtUp = true;
+    }
+  }
+
+  private void applyLatest() {
     settleSuspensions();
     boolean replacesOperators = !latest.containsKey(tokens.operatorId()) && !isOperatorOutdated();
     latest.forEach(
@@ -224,11 +281,6 @@ public final class TokenRecords implements AutoCloseable {
             apply(id, change);
           }
         });
-    try {
-      succeedRevokedOperator();
-    } finally {
-      caughtUp = true;
-    }
   }
 
   private boolean isOperatorOutdated() {
@@ -281,6 +333,7 @@ public final class TokenRecords implements AutoCloseable {
             throw unwritten;
           }
         }
+        settleLoss();
         succeedRevokedOperator();
         String present = tokens.operatorId();
         Change known = latest.get(present);

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Tokens {
   public static final String OPERATOR_FILE = "operator.token";
-  public static final String REPLACED_FILE = "operator.replaces";
+  static final String REPLACED_FILE = "operator.replaces";
 
   private static final String HEADER = "keelrow-tokens 2";
   private static final String FIRST_HEADER = "keelrow-tokens 1";
@@ -55,13 +55,13 @@ public final class Tokens {
   private static final int MAX_LABEL = 100;
   private static final int SHORTEST_SECRET = 32;
   private static final int ID_DIGITS = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final AccessToken OPERATOR =
       AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR).build();
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Tokens.class));
 
   private final Path file;
   private final OperatorLineage lineage;
-  private final SecureRandom random = new SecureRandom();
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable onUnknown = () -> {};
   private final Map<Hash, Caller> operators = new ConcurrentHashMap<>();
@@ -112,9 +112,16 @@ public final class Tokens {
       try {
         new OperatorLineage(file).onInForce(idOf(hashOf(readSecret(operatorFile))));
       } catch (ConfigException damaged) {
-        new OperatorLineage(file).onUnreadable();
+        new OperatorLineage(file).replaceAny(); // Nobody can tell which token it had.
       }
     }
+  }
+
+  /** Gives a node that is down a new operator's token, which revokes every earlier one. */
+  public static void renewOperator(Path file) {
+    // In the other order, a crash would let the old token overrule the log.
+    PrivateFiles.write(file.resolveSibling(OPERATOR_FILE), newSecret() + "\n");
+    new OperatorLineage(file).replaceAny();
   }
 
   private static String readSecret(Path operatorFile) {
@@ -398,9 +405,9 @@ public final class Tokens {
     return role == Role.TRADING ? token.setDailyLimit(USUAL_LIMIT).setAnyPrice(false) : token;
   }
 
-  private String newSecret() {
+  private static String newSecret() {
     byte[] bits = new byte[32];
-    random.nextBytes(bits);
+    RANDOM.nextBytes(bits);
     return HexFormat.of().formatHex(bits);
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +23,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
@@ -190,7 +192,6 @@ class StoppedTokensTest {
   }
 
   @Test
-  @ExpectedToFail("ferry-1: only the lost part of the log knew of the revocation")
   void anOlderLogBringsBackNoIssuedTokenThatWasRevoked(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
     ScriptedHost older = new ScriptedHost(folder);
@@ -203,7 +204,62 @@ class StoppedTokensTest {
       records.revoke(id);
     }
 
+    recover(older, file);
+
     assertThat(caughtUp(older, file).all()).isEmpty();
+    serve(older, new Tokens(file));
+    assertThat(caughtUp(older, file).all()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryRevokesEarlierTokensAtBothCopiesAndNoLaterOne(
+      boolean standbyServesFirst, @TempDir Path folder) throws IOException {
+    Path file = folder.resolve("tokens");
+    Path standby = Files.createDirectory(folder.resolve("standby")).resolve("tokens");
+    ScriptedHost host = new ScriptedHost(folder);
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.MONITOR).build();
+    List<String> earlier = new ArrayList<>();
+    try (TokenRecords records = new TokenRecords(host, new Tokens(file, true))) {
+      records.keepOperator();
+      earlier.addAll(List.of(host.operatorToken(), records.create(wanted).getSecret()));
+    }
+    for (String name : List.of("tokens", Tokens.OPERATOR_FILE)) {
+      Files.copy(folder.resolve(name), standby.resolveSibling(name));
+    }
+    for (Path copy : List.of(file, standby)) { // Only its own file has each of these.
+      earlier.add(new Tokens(copy, true).create(wanted).getSecret());
+    }
+
+    recover(host, file);
+
+    Path first = standbyServesFirst ? standby : file;
+    assertRefuses(caughtUp(host, first), earlier);
+    String later;
+    try (TokenRecords records = new TokenRecords(host, new Tokens(first, true))) {
+      later = records.create(wanted).getSecret();
+      records.keepOperator();
+    }
+    for (Path copy : List.of(file, standby)) {
+      Tokens tokens = caughtUp(host, copy);
+      String own = Files.readString(copy.resolveSibling(Tokens.OPERATOR_FILE));
+      assertRefuses(tokens, earlier);
+      assertThat(tokens.authenticate("Bearer " + later).isStopped()).isFalse();
+      assertThat(tokens.authenticate("Bearer " + own).isStopped()).isFalse();
+    }
+  }
+
+  /** Does as the command, and as the start that follows it. */
+  private static void recover(ScriptedHost host, Path file) {
+    Tokens.renewOperator(file);
+    host.save(new Junction(Position.START, Position.FIRST_SEALED_EPOCH).write(true)).join();
+  }
+
+  private static void assertRefuses(Tokens tokens, List<String> secrets) {
+    for (String secret : secrets) {
+      assertThatThrownBy(() -> tokens.authenticate("Bearer " + secret))
+          .isInstanceOf(ApiError.class);
+    }
   }
 
   private static void serve(Host host, Tokens tokens) {
