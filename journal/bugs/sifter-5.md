@@ -14,9 +14,32 @@ leave takes the leave away, and so waits as on an empty disk. `BegunLog` has bot
 
 **Cost.** The first start makes one more synced write. If the mark cannot be written, the node logs that and serves, since it may have money to defend.
 
-**What is left.** If the volume covers the node's whole folder, with its config and keys, the mark goes with it. Beside four blank keepers, nothing on any disk
-then tells that start from the first.
+**What that left.** If the volume covers the node's whole folder, with its config and keys, the mark goes with it. Beside four blank keepers, nothing on any
+disk then tells that start from the first.
 
 **Not taken.** A mark next to `data` would be on the volume too if `data` is a folder within it.
 
-**Expected to fail.** `RecoverTest.aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog` shows what is left.
+## The leave runs out, in 0.9.0
+
+The aim was that only a command creates a log, and never a start. But a planned machine is first started with `keelrow run`, which is also what a boot runs.
+A folder that has gone back is the same byte for byte, so what differs must be off the disk.
+
+| option | why it won or lost |
+|---|---|
+| `plan` gives no leave, and `up` always does. | Every script that runs `plan` and then `run` would stop. And `up` is what many run after a boot, so it would begin the second log itself. |
+| The ledger's accounts are the witness. | A founder can sign thousands of versions on the channels of the genesis, and leave no trace there. |
+| Each node sends a transaction before it first serves. | It costs a fee, and a block for each few hundred nodes. Where the replicas share the keepers' volumes, the ledger goes back too. |
+| The replicas note each node that has served. | It needs a new message and a new stored form, and fails in the same way. |
+| The leave must be newer than the machine's boot. | A container or an image always has its folder before its boot. |
+| **The leave lasts for an hour.** | It needs one field, and the clock is the one witness that no volume covers. |
+
+The note has the time of the command. A process that starts more than an hour from then takes the leave away, and its status says what to do. One that started in
+time keeps it for as long as it waits. `up --begin` gives a new one. Plain `up` does so for a node that has joined, which may wait days for its sponsor, and
+whose keepers do not share its owner's mistakes.
+
+**Tests.** `RecoverTest.aWholeFolderFromOverAnHourAgoBeginsNoSecondLogAtABootOrAnUp` and `LateFirstStartTest`.
+
+**Cost.** A network that is started over an hour after its plan needs one more command on each host with a node. So does a planned folder of 0.8.0 that has never run.
+
+**What is left.** Everything can still go back within that hour, which `RecoverTest.norDoesOneThatWasJustPlanned` shows, and is expected to fail. So can a
+joined node whose owner runs `up` on its first folder when all its keepers have lost their disks.

@@ -163,6 +163,11 @@ public record Home(Path folder) {
         keys.stream().map(key -> key.fingerprint().toString()).collect(Collectors.joining("/")));
   }
 
+  /** Only a node that {@code join} made has one. */
+  public Path registrationFile() {
+    return folder.resolve("registration.txt");
+  }
+
   /** What a node's keepers must be told. */
   public Served asServed() {
     return Served.withKeys(endpoint().fingerprint(), logKeys(), config().keepers());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -189,7 +190,7 @@ public final class Layout {
             + PartyKeys.lineOf(logKey)
             + "\n");
     home.noteLogKeys(List.of(logKey));
-    new NodeData(home.data()).beginLog(logKey.fingerprint(), keepers);
+    new NodeData(home.data()).beginLog(logKey.fingerprint(), keepers, Instant.now());
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");

@@ -73,7 +73,7 @@ public record Newcomers(Site site, Invitation invitation) {
     Rewiring.checkKeepers(keepers);
     // A name that the ledger would refuse is found before anything is written.
     var _ = new Profile(server.name(), "", Hash.ZERO, offer);
-    Path noted = site.home(server.name()).folder().resolve("registration.txt");
+    Path noted = site.home(server.name()).registrationFile();
     if (Files.exists(noted)) {
       throw new DeployException(
           "%s already has a process called %s. Its registration is in %s, and 'keelrow up' starts it."

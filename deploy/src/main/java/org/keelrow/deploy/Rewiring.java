@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.NameProof;
 import org.keelrow.keeper.admission.OfferSettings;
-import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -114,14 +113,10 @@ public record Rewiring(Site site) {
   private void moveNewLog(Home node) {
     ProcessConfig config = node.config();
     NodeData data = new NodeData(config.data());
-    if (data.lastSave() instanceof byte[] stored) {
-      LastSave note = LastSave.decode(stored);
-      if (note.isOfNewLog()
-          && !note.equals(LastSave.ofNewLog(note.log(), config.keepers()))
-          && haveNeverRun(note.keepers())) {
-        data.beginLog(note.log(), config.keepers());
-      }
-    }
+    data.unbegunLog()
+        .filter(note -> !note.equals(note.movedTo(config.keepers())))
+        .filter(note -> haveNeverRun(note.keepers()))
+        .ifPresent(note -> data.replaceLastSave(note.movedTo(config.keepers()).encode()));
   }
 
   private boolean haveNeverRun(List<Fingerprint> planned) {

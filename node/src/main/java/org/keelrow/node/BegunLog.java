@@ -3,6 +3,7 @@ package org.keelrow.node;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.net.Fingerprint;
@@ -22,11 +23,18 @@ record BegunLog(Fingerprint log, Path mark) {
     return new BegunLog(log, node.nodeSettings().tokens().resolveSibling("begun-" + log.brief()));
   }
 
-  /** Takes from this disk a leave that has been used already. */
+  /**
+   * Takes from this disk a leave that has been used already, or has run out. The second is all that
+   * shows a folder which has gone back as a whole, with the mark.
+   */
   void voidLeaveIn(Cache disk) {
     LastSave note = LastSave.decode(log, disk.lastSave());
-    if (note.isOfNewLog() && Files.exists(mark)) {
-      disk.noteLastSave(LastSave.running(log, note.position()).encode());
+    LastSave left =
+        note.isOfUnbegunLog() && Files.exists(mark)
+            ? LastSave.running(log, note.position())
+            : note.asOf(Instant.now());
+    if (!left.equals(note)) {
+      disk.noteLastSave(left.encode());
     }
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.quorum.Membership;
@@ -21,9 +22,23 @@ import org.keelrow.protocol.codec.Malformed;
 
 /** A node's data folder, as an operator's commands use it. They may read while the node runs. */
 public record NodeData(Path folder) {
-  /** Lets the node's first start begin a log on these empty keepers. No start does so unasked. */
-  public void beginLog(Fingerprint log, List<Endpoint> keepers) {
-    replaceLastSave(LastSave.ofNewLog(log, keepers).encode());
+  /** Lets a start that comes soon begin a log on these empty keepers. None does so unasked. */
+  public void beginLog(Fingerprint log, List<Endpoint> keepers, Instant now) {
+    replaceLastSave(LastSave.ofNewLog(log, keepers).withLeave(now).encode());
+  }
+
+  /** Its note, if that is from before the log began. */
+  public Optional<LastSave> unbegunLog() {
+    return Optional.ofNullable(lastSave()).map(LastSave::decode).filter(LastSave::isOfUnbegunLog);
+  }
+
+  /** Lets its log begin once more, if it has not. The node must be down. */
+  public void renewLeave(Instant now) {
+    try (var _ = DataFolder.claim(folder)) {
+      unbegunLog().ifPresent(note -> replaceLastSave(note.withLeave(now).encode()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unlock " + folder, e);
+    }
   }
 
   public byte @Nullable [] lastSave() {

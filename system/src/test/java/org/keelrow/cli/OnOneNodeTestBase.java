@@ -34,10 +34,14 @@ abstract class OnOneNodeTestBase extends OnAMachineTestBase {
             List.of()),
         folder);
     beforeTheFirstStart();
-    keelrow("up").done();
+    startForTheFirstTime();
   }
 
   void beforeTheFirstStart() {}
+
+  void startForTheFirstTime() {
+    keelrow("up").done();
+  }
 
   Home node() {
     return new Site(folder).home("alice");

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -14,6 +16,7 @@ import org.keelrow.cli.network.Background;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.node.NodeData;
 import org.opentest4j.MultipleFailuresError;
 
 /** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
@@ -113,27 +116,62 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
+  void aWholeFolderFromOverAnHourAgoBeginsNoSecondLogAtABootOrAnUp() throws Exception {
+    String confirmed = save();
+    Home node = node();
+    keelrow("down").done();
+    Home[] all = keepers(0, 1, 2, 3);
+    for (Home keeper : all) {
+      Files.move(keeper.data(), keeper.folder().resolve("unmounted"));
+    }
+    Path disk = goBackToThePlan(node);
+    var data = new NodeData(node.data());
+    data.renewLeave(Instant.now().minus(Duration.ofMinutes(61)));
+
+    var _ = Background.detach(folder.resolve("run.log"), "run", folder.toString());
+    awaitStatus(4, "keelrow up --begin");
+    keelrow("down").done();
+    assertThat(keelrow("up").out()).contains("[start_refused]");
+
+    keelrow("down").done();
+    for (Home keeper : all) {
+      Folders.delete(keeper.data());
+      Files.move(keeper.folder().resolve("unmounted"), keeper.data());
+    }
+    Folders.delete(node.data());
+    Files.move(disk, node.data());
+    keelrow("up --begin").done();
+    awaitWholeWith(confirmed);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "sifter-5: nothing on any disk tells that start from the first",
+      value = "sifter-5: within an hour of the plan, nothing tells that start from the first",
       withExceptions = MultipleFailuresError.class)
-  void aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLog() throws Exception {
+  void norDoesOneThatWasJustPlanned() throws Exception {
     String confirmed = save();
     Home node = node();
     takeAway(node);
     emptyTheKeepers();
-    Folders.delete(node.data());
-    Files.move(folder.resolve("planned"), node.data());
-    try (var marks = Files.newDirectoryStream(node.folder(), "begun-*")) {
-      for (Path mark : marks) {
-        Files.delete(mark);
-      }
-    }
+    var _ = goBackToThePlan(node);
     bringBack(node);
 
     // A fix would have it refuse to start, and this would then wait for [start_refused].
     awaitOutput("policy --as alice", 0, "");
     String served = keelrow("policy --as alice").done();
     assertAll(() -> assertThat(served).isEqualTo(confirmed));
+  }
+
+  /** Returns where its data now is. */
+  private Path goBackToThePlan(Home node) throws IOException {
+    Path disk = Files.move(node.data(), folder.resolve("unmounted"));
+    Files.move(folder.resolve("planned"), node.data());
+    try (var marks = Files.newDirectoryStream(node.folder(), "begun-*")) {
+      for (Path mark : marks) {
+        Files.delete(mark);
+      }
+    }
+    return disk;
   }
 
   private String consent() {

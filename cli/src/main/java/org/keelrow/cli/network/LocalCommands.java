@@ -72,6 +72,12 @@ public final class LocalCommands {
               names = "--fast",
               description = "As --new, with a fast clock: terms of 5 minutes, not 48 hours")
           boolean fast,
+      @Option(
+              names = "--begin",
+              description =
+                  "Let nodes that were planned over an hour ago, and have never run, begin with no"
+                      + " records")
+          boolean begin,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Site site = folder.any();
@@ -94,6 +100,7 @@ public final class LocalCommands {
               ? "Starting the network in " + site.folder()
               : site.folder()
                   + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
+      NewLogs.letBegin(site, begin, screen);
       Background.start(site);
     }
     List<State> states = settled(() -> states(site), Background.START_PATIENCE);

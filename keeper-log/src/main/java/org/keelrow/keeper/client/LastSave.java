@@ -1,5 +1,7 @@
 package org.keelrow.keeper.client;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.keelrow.protocol.codec.Out;
  * @param keepers those whose disks that operator declared lost, or those that a new log is for
  * @param givesUpSaves whether that operator accepted that confirmed saves may be lost. The start
  *     says so in its {@link Junction}.
+ * @param leaveGiven when a command last let a new log begin, in seconds since 1970
  */
 public record LastSave(
     Fingerprint log,
@@ -32,7 +35,7 @@ public record LastSave(
     boolean sawLoss,
     Junction attempt,
     List<Fingerprint> keepers,
-    boolean givesUpSaves) {
+    boolean givesUpSaves, long leaveGiven) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
@@ -40,6 +43,9 @@ public record LastSave(
   private static final int BYTES = 480;
 
   private static final Junction NO_ATTEMPT = new Junction(Position.START, 0);
+
+  /** Time for a planned folder to reach its host. A copy from before then lasts much longer. */
+  private static final Duration LEAVE_LASTS = Duration.ofHours(1);
 
   static final int MOST_LOST = 2 * Membership.MOST;
 
@@ -51,23 +57,23 @@ public record LastSave(
         true,
         false,
         NO_ATTEMPT,
-        keepers.stream().map(Endpoint::fingerprint).toList(), false);
+        keepers.stream().map(Endpoint::fingerprint).toList(), false, 0);
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
-    return new LastSave(log, end, true, false, NO_ATTEMPT, List.of(), false);
+    return new LastSave(log, end, true, false, NO_ATTEMPT, List.of(), false, 0);
   }
 
   public static LastSave afterLoss(Fingerprint log, Position end, List<Fingerprint> lost) {
-    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, false);
+    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, false, 0);
   }
 
   static LastSave givingUpSaves(Fingerprint log, Position end, List<Fingerprint> lost) {
-    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, true);
+    return new LastSave(log, end, true, true, NO_ATTEMPT, lost, true, 0);
   }
 
   public static LastSave running(Fingerprint log, Position saved) {
-    return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of(), false);
+    return new LastSave(log, saved, false, false, NO_ATTEMPT, List.of(), false, 0);
   }
 
   /** Whichever log it is of. */
@@ -97,7 +103,7 @@ public record LastSave(
             in.flag(),
             new Junction(Packet.readPosition(in), in.count()),
             in.list(MOST_LOST, Packet::readNode),
- in.flag());
+ in.flag(), in.count());
   }
 
   public byte[] encode() {
@@ -106,7 +112,7 @@ public record LastSave(
         .count(attempt.epoch())
         .count(keepers.size());
     keepers.forEach(keeper -> out.raw(keeper.bytes()));
-    return Arrays.copyOf(out.flag(givesUpSaves).toBytes(), BYTES);
+    return Arrays.copyOf(out.flag(givesUpSaves).count(leaveGiven).toBytes(), BYTES);
   }
 
   /**
@@ -141,9 +147,32 @@ public record LastSave(
     return isFinal && !sawLoss && position.equals(Position.START);
   }
 
+  /** Whether it is that of a new log, or would be if its leave had not run out. */
+  public boolean isOfUnbegunLog() {
+    return isOfNewLog() || (!isFinal && !keepers.isEmpty());
+  }
+
+  /** That of an {@link #isOfUnbegunLog unbegun log}, once a command has let it begin. */
+  public LastSave withLeave(Instant now) {
+    return new LastSave(log, position, true, false, attempt, keepers, false, now.getEpochSecond());
+  }
+
+  /** The same, for other keepers. Its leave lasts no longer for that. */
+  public LastSave movedTo(List<Endpoint> others) {
+    List<Fingerprint> next = others.stream().map(Endpoint::fingerprint).toList();
+    return new LastSave(log, position, isFinal, false, attempt, next, false, leaveGiven);
+  }
+
+  /** What it says to a process that starts now. The command's clock may have been ahead. */
+  public LastSave asOf(Instant now) {
+    return isOfNewLog() && Math.abs(now.getEpochSecond() - leaveGiven) > LEAVE_LASTS.toSeconds()
+        ? new LastSave(log, position, false, false, attempt, keepers, false, leaveGiven)
+        : this;
+  }
+
   /** A loss that was seen still counts, until it has {@link #lapsed}. */
   private LastSave notTheLastWord() {
-    return sawLoss ? this : running(log, position);
+    return sawLoss || !isFinal ? this : running(log, position);
   }
 
   /** The keepers whose disks an operator has declared lost. */
@@ -166,6 +195,6 @@ public record LastSave(
   }
 
   LastSave with(Junction nextAttempt) {
-    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves);
+    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves, leaveGiven);
   }
 }

@@ -45,6 +45,16 @@ public final class Start {
       ". Keepers that have restarted together wait for all the rest. If a keeper is gone for good,"
           + " run keelrow recover";
 
+  private static final String KEEPERS_LOST =
+      "this node's keepers have lost records, and its own disk may lack its last confirmed saves."
+          + " Nothing was changed. Restore the keepers' disks, or run keelrow recover to see what"
+          + " each holds and go on from that";
+
+  private static final String NOT_BEGUN =
+      "this node's folder is from before its first start, over an hour ago, and its keepers have no"
+          + " records of it. If it has ever run, mount or restore its disk and theirs. If it never"
+          + " has, run keelrow up --begin";
+
   /** The network, the clock and the threads. */
   public interface Host extends Writer.Network {
     /** A connection of its own, for bulk data. */
@@ -207,10 +217,7 @@ public final class Start {
         yield true;
       }
       case REFUSE ->
-          throw new StartRefused(
-              "this node's keepers have lost records, and its own disk may lack its last confirmed"
-                  + " saves. Nothing was changed. Restore the keepers' disks, or run keelrow recover"
-                  + " to see what each holds and go on from that");
+          throw new StartRefused(note.isOfUnbegunLog() && !note.isFinal() ? NOT_BEGUN : KEEPERS_LOST);
     };
   }
 
