@@ -1,28 +1,21 @@
 package org.keelrow.deploy;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.keeper.admission.OfferSettings;
-import org.keelrow.ledger.client.GenesisFile;
-import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
-import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.TomlFiles;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -30,8 +23,6 @@ import org.keelrow.protocol.crypto.Hash;
 public record Newcomers(Site site, Invitation invitation) {
   /** A member's node is idle most of the time, and shares a laptop with other work. */
   private static final List<String> MEMBER_FLAGS = List.of("-Xmn24m");
-
-  private static final int DIRECTORY_SECONDS = 10;
 
   /** A keeper with the default offer. */
   public Endpoint addKeeper(Server server) {
@@ -105,16 +96,8 @@ public record Newcomers(Site site, Invitation invitation) {
 
   /** If the ledger does not say in time, it is left to the sponsor to find out. */
   private boolean isTaken(String name) {
-    var directory = new CompletableFuture<List<Status>>();
-    var network = GenesisFile.read(invitation.genesis()).network();
-    try (var transport = new Transport(Identity.generate(), null, 1);
-        var ledger = new LedgerClient(transport, invitation.ledger(), network);
-        var _ = ledger.follow(List.of(), block -> directory.complete(block.statuses()))) {
-      return directory.completeOnTimeout(List.of(), DIRECTORY_SECONDS, SECONDS).join().stream()
-          .anyMatch(
-              status ->
-                  status instanceof Status.Listing party && party.profile().name().equals(name));
-    }
+    return Listings.ask(invitation, null).orElse(List.of()).stream()
+        .anyMatch(party -> party.name().equals(name));
   }
 
   private Endpoint admit(Server server) {

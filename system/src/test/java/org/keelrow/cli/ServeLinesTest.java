@@ -2,7 +2,6 @@ package org.keelrow.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
@@ -30,7 +28,6 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
-import org.opentest4j.MultipleFailuresError;
 
 /** A keeper's owner may run any {@code keeper serve} line that is sent. No process is started. */
 class ServeLinesTest {
@@ -277,16 +274,6 @@ class ServeLinesTest {
         .map(Served::fingerprint)
         .contains(other)
         .doesNotContain(old.fingerprint());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "tally-3: only the ledger knows which identity is the later",
-      withExceptions = MultipleFailuresError.class)
-  void norAtAKeeperThatNeverHadThatIdentity() {
-    Served old = name(other, logKey);
-    serve(old, signed(old, others, logKey));
-    assertAll(() -> assertThat(keeper.config().serves()).doesNotContain(old));
   }
 
   @Test

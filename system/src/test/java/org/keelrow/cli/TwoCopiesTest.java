@@ -22,6 +22,7 @@ import org.keelrow.deploy.Home;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.node.NodeData;
 
@@ -47,6 +48,27 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     switchTo(node());
     assertThatThrownBy(() -> status(node(), later)).hasMessageContaining("UNAUTHENTICATED");
     assertThat(status(node(), latest).getReady()).isTrue();
+  }
+
+  @Test
+  void aStandbyWithAReplacedIdentityNamesItToNoKeeper() throws Exception {
+    Home standby = addStandby();
+    String old = standby.endpoint().fingerprint().toString();
+    keelrow("keys new-identity alice").done();
+    addKeepers(4);
+
+    assertThat(keelrow("keeper use alice-standby --keepers " + cards(1, 2, 3, 4)).failed(1))
+        .contains("an identity that was replaced");
+    takeAway(node());
+    String elsewhere = Identity.generate().fingerprint() + "@" + ports.next();
+    assertThat(keelrow("keeper replace %s %s".formatted(cards(0), elsewhere)).done())
+        .doesNotContain("keeper serve " + old);
+    keelrow("keeper replace %s %s".formatted(elsewhere, cards(4))).done();
+    assertThat(keepers(4)[0].config().serves()).isEmpty();
+
+    bringBack(node());
+    keelrow("keeper use alice --keepers " + cards(1, 2, 3, 4)).done();
+    assertThat(keepers(4)[0].config().serves()).hasSize(1);
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
+import org.keelrow.deploy.Listings;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.admission.Guest;
@@ -149,6 +150,10 @@ public final class KeeperCommands {
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Home home = folder.node(node);
+    Optional<String> doubt = Listings.doubtAboutIdentityOf(home);
+    if (doubt.isPresent()) {
+      throw Failure.refused(doubt.get());
+    }
     if (new Rewiring(folder.existing()).use(home, keepers).size() < keepers.size()) {
       screen.say("Run on the machine of each of those keepers:");
       screen.say("  " + ServeLine.of(home, screen));
@@ -196,6 +201,8 @@ public final class KeeperCommands {
           screen.note(
               home.name()
                   + " has an identity that was shut out. Copy its latest identity.pem here, or run 'keelrow keys new-identity', and repeat this.");
+        } else if (Listings.doubtAboutIdentityOf(home).orElse(null) instanceof String doubt) {
+          screen.note(doubt);
         } else if (rewiring.serve(node).stream()
             .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");

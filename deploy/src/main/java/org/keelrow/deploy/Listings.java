@@ -1,0 +1,78 @@
+package org.keelrow.deploy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.KnownSeats;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Address;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+
+/** What a command needs to know from the ledger's directory. */
+public final class Listings {
+  private static final int PATIENCE_SECONDS = 10;
+
+  private Listings() {}
+
+  /** Every party's profile, or nothing if the ledger does not say in time. */
+  static Optional<List<Profile>> ask(Invitation network, @Nullable Address proxy) {
+    var first = new CompletableFuture<Optional<List<Status>>>();
+    try (var transport = new Transport(Identity.generate(), proxy, 1);
+        var ledger =
+            new LedgerClient(
+                transport, network.ledger(), GenesisFile.read(network.genesis()).network());
+        var _ = ledger.follow(List.of(), block -> first.complete(Optional.of(block.statuses())))) {
+      return first
+          .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, SECONDS)
+          .join()
+          .map(Listings::profilesIn);
+    }
+  }
+
+  /**
+   * Why this copy must not name its identity to a keeper, if it must not. A node's other copy may
+   * have changed that identity, and only the ledger knows which of two is the later.
+   */
+  public static Optional<String> doubtAboutIdentityOf(Home copy) {
+    ProcessConfig config = copy.config();
+    if (config.standby() == null) {
+      return Optional.empty();
+    }
+    var network = new Invitation(config.genesis(), KnownSeats.of(config).seats().replicas());
+    Optional<List<Profile>> all = ask(network, config.proxy());
+    if (all.isEmpty()) {
+      return Optional.of(
+          copy.name()
+              + " has another copy, and the ledger did not say whether its identity is the latest."
+              + " Check that the ledger runs, and repeat this.");
+    }
+    Set<String> parties = Set.copyOf(copy.parties());
+    List<Hash> listedAt =
+        all.get().stream().filter(one -> parties.contains(one.name())).map(Profile::node).toList();
+    Hash own = In.decode(copy.endpoint().fingerprint().bytes(), Hash::read);
+    return listedAt.isEmpty() || listedAt.contains(own)
+        ? Optional.empty()
+        : Optional.of(
+            copy.name()
+                + " has an identity that was replaced. Copy identity.pem, party.keys and log.id here"
+                + " from its other copy, and repeat this.");
+  }
+
+  private static List<Profile> profilesIn(List<Status> statuses) {
+    return statuses.stream()
+        .filter(Status.Listing.class::isInstance)
+        .map(listing -> ((Status.Listing) listing).profile())
+        .toList();
+  }
+}
