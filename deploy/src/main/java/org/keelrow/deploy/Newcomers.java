@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

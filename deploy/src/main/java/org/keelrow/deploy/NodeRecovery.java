@@ -34,7 +34,8 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     byte[] believed = (config.standby() == null ? note : note.besideAnotherCopy()).encode();
     var named = Membership.union(config.keepers(), data.formerKeepers());
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
-      Recovery found = Recovery.survey(transport, node.logId(), named, believed, watermark.apply(data));
+      Recovery found =
+          Recovery.survey(transport, node.logId(), named, believed, watermark.apply(data));
       for (Fingerprint keeper : distrusted) {
         found = found.without(keeper);
       }

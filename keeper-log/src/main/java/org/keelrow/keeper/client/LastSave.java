@@ -35,7 +35,8 @@ public record LastSave(
     boolean sawLoss,
     Junction attempt,
     List<Fingerprint> keepers,
-    boolean givesUpSaves, long leaveGiven) {
+    boolean givesUpSaves,
+    long leaveGiven) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
@@ -57,7 +58,9 @@ public record LastSave(
         true,
         false,
         NO_ATTEMPT,
-        keepers.stream().map(Endpoint::fingerprint).toList(), false, 0);
+        keepers.stream().map(Endpoint::fingerprint).toList(),
+        false,
+        0);
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
@@ -103,7 +106,8 @@ public record LastSave(
             in.flag(),
             new Junction(Packet.readPosition(in), in.count()),
             in.list(MOST_LOST, Packet::readNode),
- in.flag(), in.count());
+            in.flag(),
+            in.count());
   }
 
   public byte[] encode() {
@@ -195,6 +199,7 @@ public record LastSave(
   }
 
   LastSave with(Junction nextAttempt) {
-    return new LastSave(log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves, leaveGiven);
+    return new LastSave(
+        log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves, leaveGiven);
   }
 }

@@ -217,7 +217,8 @@ public final class Start {
         yield true;
       }
       case REFUSE ->
-          throw new StartRefused(note.isOfUnbegunLog() && !note.isFinal() ? NOT_BEGUN : KEEPERS_LOST);
+          throw new StartRefused(
+              note.isOfUnbegunLog() && !note.isFinal() ? NOT_BEGUN : KEEPERS_LOST);
     };
   }
 
@@ -236,7 +237,9 @@ public final class Start {
       return;
     }
     List<Write> writes =
-        draft.previous().equals(Position.START) && !note.givesUpSaves() ? List.of() : List.of(junction.write(note.givesUpSaves()));
+        draft.previous().equals(Position.START) && !note.givesUpSaves()
+            ? List.of()
+            : List.of(junction.write(note.givesUpSaves()));
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
     Appender.Signed first = appender.sign(draft, List.of(new Sealer(key, cache).seal(writes)));
     opening = new Opening(appender, writes, first.after());

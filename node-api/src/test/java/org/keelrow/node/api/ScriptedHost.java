@@ -274,7 +274,8 @@ public final class ScriptedHost implements Host {
         byte[] key = Records.key(ALICE, Records.Kind.EVENTS, lastEvent(ALICE));
         if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
           var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
-        } else if (prefix.length > Integer.BYTES && Records.account(prefix) == Records.LOG_ACCOUNT) {
+        } else if (prefix.length > Integer.BYTES
+            && Records.account(prefix) == Records.LOG_ACCOUNT) {
           var _ =
               ownRecords.entrySet().stream()
                   .filter(one -> Arrays.mismatch(one.getKey(), prefix) == prefix.length)

@@ -67,9 +67,7 @@ final class OperatorLineage {
 
   /** Whether this copy's token, which the log lacks, is later than these, which it has in force. */
   boolean supersedes(Set<String> inForce) {
-    return inForce.isEmpty()
-        || replacesAny()
-        || replaced.stream().anyMatch(inForce::contains);
+    return inForce.isEmpty() || replacesAny() || replaced.stream().anyMatch(inForce::contains);
   }
 
   private void note(String id) {
