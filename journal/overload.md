@@ -29,25 +29,59 @@ wait had run out left the stream's count, stayed in the party, and came back as 
 ## Admission and classes in 0.9.0
 
 **Problem.** That constant let in 4,096 commands a second, whatever a node could do. On a fifth of a core, at five times its capacity, a node completed 20
-versions a second in place of 569, and did not recover (swamp-2). Repayments waited behind its marks (swamp-1), and it closed honest channels (swamp-4).
+versions a second in place of 569, and [did not recover](bugs/swamp-2.md). [Repayments waited](bugs/swamp-1.md) behind its marks, and it [closed honest channels](bugs/swamp-4.md).
 
-**Choice.** The constant is gone. New work waits outside its party, in a queue for each party and peer's node, until this node has room and the peer has
-granted credit. A queue refuses only after five seconds of growth while work was done, so a burst or an outage is not refused. Mail has four classes, with
-shares of 8, 4, 2 and 1, and equal parts for senders. Repeats take a bounded part of a flush. Old unread answers count as being behind.
+**Choice.** The constant is gone.
+
+- A client's new work waits outside its party, in a queue for each party and peer's node, until this node has room and the peer has granted credit.
+- A queue refuses only after five seconds of growth while work was done, so a burst, a client with a window or an outage is not refused. It then holds two seconds of work.
+- Mail has four classes, with shares of 8, 4, 2 and 1, and equal parts for senders. Repeats take a bounded part of a flush.
+- No neighbour is late while old answers lie unread.
+
+A model that tested 0.8.0 tried four patches, each alone and once. The busiest hub was left with 12,543 leases while one trader had twice its capacity.
+
+| option | all repaid, s | versions a second, late in the overload | recovers |
+|---|---|---|---|
+| 0.8.0 | 163 | 5 | no |
+| Mail before commands | 43.5 | 307 | no |
+| Input about channels and leases first | 17.1 | 20 | no |
+| Credit for marks, with no expiry | 15.8 | 420 | no |
+| Credit, and a mark fails after two blocks without it | 11.9 | 597 | yes |
+
+The last refused 137 marks of an innocent burst of 15,038, and 14% of a light load on a short clock. That is why a queue's growth decides, and not its age.
 
 | option, none of them built | why not |
 |---|---|
 | A final refusal | It must be saved, so it costs a write. A refusal of one try costs none. |
-| Expire whatever has waited two blocks | It refuses part of an innocent burst. |
 | Only slow the stream | One slow peer would hold up the stream's other requests. |
 | A window from the time to a reply, with no credit | It takes distant keepers for a queue. Only opens have one, since their hubs are not yet chosen. |
 
-**Measured,** in one run with admission and bounded repeats but no classes, on 20,000 contracts and a fifth of a core.
+**Measured,** once each, on a machine with a load of 70 to 270. [The manual](../docs/performance.md) has the curve.
 
-| load, as a part of capacity | 0.5 | 1 | 5 | 0.5 again |
-|---|---|---|---|---|
-| Versions a second | 315 | 621 | 489 | 314 |
-| Refused | 0 | 0 | 103,160 | 608 in the first 30 s, then 0 |
+| trial | 0.8.0 | now |
+|---|---|---|
+| That exit, with the trader at three times its capacity | 8,841 repaid in 45 s | All in 12.2 s, and 13.7 s in a second layout |
+| 40 s of too many marks, on 1,500 leases of 150 s | All handed off, and 86 channels closed | None, and none |
 
-No request was late. The 489 are 79% of capacity, against a goal of 90%. We guess that the rest goes on reading refused requests and their contracts, but
-took no profile. No change was measured by itself. The queue at a sender still has no classes.
+**What a refusal costs.** The first runs did 79% and 86% of capacity at five times the load, and we blamed the reading of refused requests' contracts. A profile gave that 3% of the
+node, and the API's thread 19%. Most of that went on HTTP/2 messages, which a client sends each millisecond however few requests they hold. The book also grew dearer
+during those runs, since a contract files its marks once it has had eight. On a book that is past that point, the same code did 603 a second at five times the load, and 561 at once the load.
+
+| change | at five times the load | kept |
+|---|---|---|
+| Refusals wait for the stream's next result or tick, and the client [gathers its requests](alternatives/gathered-stream.patch) for 20 ms while it is refused | 640 against 603, in one pair of runs | The first only. The gain is within the noise, and the second needs a timer. |
+| A request asks for the node's state, and not its whole health | 6% of the API thread's samples. It was in both runs of that pair. | Yes |
+
+**Mistakes that a review and the simulator found.**
+
+- Every open went through admission, the node's own too. A blotter takes the reply to its next command as proof that its offers are saved, so it could have offered a trade twice.
+- A mark's age left out its wait in the queue. A repeat that waited for minutes could have passed for a new mark.
+- The simulator's flood did 61% of capacity. A queue held a second of work, and a block there is ten minutes, so a beat is now half a block if that is longer. That gave 82%. The
+  rest was the test's own error. It timed a burst, whose replies come before the other end's last writes, and so took 651 a block for a capacity of 500.
+
+**What is left.**
+
+- Each queue finds its own overload, and needs five finished commands for that. With fifty traders on the slow node, 297 of 5,000 updates a second were done, with a p99 of 23 s. Thousands of small queues would take minutes.
+- A node that has just started is slow until it is compiled, and refuses a load that it could bear a minute later.
+- The queue at a sender has no classes. Keepers and replicas are unchanged.
+- A node that is behind still gives up a renewal when the others on its path do, unless it is an end with mandates.

@@ -76,6 +76,11 @@ public interface Host {
 
   Health health();
 
+  /** The same as in {@link #health}, and cheap enough to ask for each request. */
+  default State state() {
+    return health().state();
+  }
+
   /** Whether its keepers say that it has stored too much. */
   boolean isOverQuota();
 

@@ -561,8 +561,13 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
+  public State state() {
+    return Objects.requireNonNull(state.get());
+  }
+
+  @Override
   public Health health() {
-    State now = Objects.requireNonNull(state.get());
+    State now = state();
     Duration lag = feed.lag();
     boolean fresh = now == State.SERVING && lag.compareTo(staleAfter) < 0;
     var kept = new Keepers(keepers.size(), saver.keepersInStep(), saver.hasQuorum());

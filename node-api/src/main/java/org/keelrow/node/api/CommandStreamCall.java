@@ -71,6 +71,9 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     public void accept(Reply answer) {
       reply = answer;
       replied.add(this);
+      if (answer instanceof Reply.Failed failed && failed.retryAfterMs() > 0) {
+        return; // A message costs far more than a refusal, so it goes with the next result or tick.
+      }
       if (!drainDue.get() && drainDue.compareAndSet(false, true) && !loop.isShuttingDown()) {
         loop.execute(CommandStreamCall.this::drain);
       }
@@ -156,9 +159,9 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       fail(revoked);
       return;
     }
+    drain();
     long now = System.nanoTime();
     if (now - nextExpiryNanos < 0) {
-      readMore();
       return;
     }
     nextExpiryNanos = now + TimeUnit.HOURS.toNanos(1);

@@ -81,7 +81,7 @@ public record Access(Host host, Names names) {
   }
 
   public boolean isServing() {
-    return host.health().state() == Host.State.SERVING;
+    return host.state() == Host.State.SERVING;
   }
 
   public void requireServing() {

@@ -73,6 +73,28 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aRefusalReachesAStreamThatHasNoOtherResult() throws Exception {
+    host.script = _ -> Reply.Failed.untaken("full", 700);
+    Collector stream = new Collector();
+    try (CommandStream commands = operator.stream(stream)) {
+      commands.send(List.of(mark("bob").build()));
+      Result refused = stream.results.take();
+      assertThat(refused.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+      assertThat(refused.getRetryAfterMs()).isEqualTo(700);
+    }
+  }
+
+  @Test
+  void theClientWaitsAsLongAsARefusalSaysAndThenLonger() {
+    int[] tries = {0};
+    host.script = _ -> ++tries[0] < 3 ? Reply.Failed.untaken("full", 400) : Reply.Done.with(1);
+    long began = System.nanoTime();
+    assertThat(operator.execute(open().build(), Duration.ofMinutes(1)).getOutcome())
+        .isEqualTo(Result.Outcome.DONE);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(1200));
+  }
+
+  @Test
   void aNodeThatMayHaveBeenReplacedAnswersNoQueryAboutAParty() {
     LeaseQuery query = LeaseQuery.newBuilder().setParty("bob").build();
     assertThat(operator.calls().listLeases(query).getLeasesList()).isEmpty();
