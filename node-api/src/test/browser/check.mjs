@@ -437,7 +437,7 @@ await check(async () => {
     resume();
     await page.waitForFunction(() => !document.querySelector('.stale'), null, { timeout: 15_000 });
     // Two more readings show that no long rest follows the slow one.
-    for (const _ of [1, 2]) await page.waitForResponse('**/GetPositions', { timeout: 15_000 });
+    for (const _ of [1, 2]) await page.waitForResponse('**/GetBook', { timeout: 15_000 });
     await page.close();
   });
 
@@ -727,15 +727,50 @@ await check(async () => {
     const before = await lastEvent('charterer');
     await post(2_190_000);
     await seeEvent(page, 'charterer', before, 'COLLATERAL_LOW', "over three quarters of this end's collateral");
-    await see(page, 'The fixings use over three quarters of your collateral');
-    await see(card(page, 'Positions'), 'up to 79% used');
+    await see(page, 'The published prices use over three quarters of your collateral');
+    await see(card(page, 'Positions'), '79%');
+    await page.close();
+  });
+
+  await step('a trade at the curve shows no gain; the next curve gives the result, which is drawn, grouped and saved', async () => {
+    const index = `FWD-${run}`;
+    const year = new Date().getUTCFullYear() + 1;
+    const date = new Date().toISOString().slice(0, 10);
+    const post = (rise) => execute('publisher', `${index}-${rise}`, {
+      post_curve: { date, prices: [['Q1', 2_200_000], ['Q2', 2_455_000], ['Q3', 2_700_000], ['Q4', 2_600_000]]
+        .map(([quarter, price]) => ({ index, month: `${year}-${quarter}`, price: price + rise, unit: 'TONNE' })) },
+    });
+    await execute('publisher', index, { post_fixings: { confirm: true, values: [{ index, date, value: 1_500_000, unit: 'TONNE' }] } });
+    await post(0);
+    const page = await signIn('charterer');
+    await act(page, 'New trade', { ...trade('shipowner', index), index, month: `${year}-05`, own: '110,000' }, 'Open');
+    const row = card(page, 'Positions').getByRole('row').filter({ hasText: index });
+    await see(row, `curve of ${date}`);
+    assert.doesNotMatch(await row.innerText(), /[+-]\$|marks/);
+    await post(45_000);
+    await see(row, '+$13,500.00');
+    const curve = card(page, 'Forward curves').getByRole('img', { name: `The curve of ${index}` });
+    await curve.locator('title', { hasText: `${year}-05: $25.00` }).waitFor({ state: 'attached' });
+    assert.equal(await curve.locator('circle').count(), 12);
+    assert.equal(await card(page, 'Result over time').locator('circle').count(), 30);
+    await look(page, 'curves');
+
+    const [saved] = await Promise.all([page.waitForEvent('download'), press(card(page, 'Positions'), 'CSV')]);
+    assert.match(await readFile(await saved.path(), 'utf8'), new RegExp(`${index},publisher,tonne,${year}-05,,,1,30,24.55,0,,30,25.00,curve,`));
+    await page.getByLabel('Rows').selectOption('counterparty');
+    await see(card(page, 'Positions').getByRole('row'), 'shipowner');
+    await page.getByLabel('As of').fill('2020-01-31');
+    await see(card(page, 'Positions'), 'No open forwards.');
+    await openContract(page, index);
+    await see(page.locator('.tiles'), '+$13,500.00');
+    await see(page.locator('.tiles'), 'at the curve');
     await page.close();
   });
 
   await step('every column of the positions fits a screen of 1280 pixels', async () => {
     const page = await signIn('charterer');
     await page.setViewportSize({ width: 1280, height: 800 });
-    await see(card(page, 'Positions'), 'up to 79% used');
+    await see(card(page, 'Positions'), '79%');
     await look(page, 'positions');
     assert.equal(await card(page, 'Positions').locator('.scroll').evaluate((box) => box.scrollWidth - box.clientWidth), 0);
     await page.close();

@@ -64,8 +64,9 @@ async function headline(party, contract) {
   ];
 }
 
-const valuedBy = ({ state, phase, outcome }) =>
-  state.settled ? 'as settled'
+const valuedBy = ({ state, phase, outcome, at_curve: atCurve }) =>
+  atCurve ? 'at the curve'
+  : state.settled ? 'as settled'
   : phase === 'ENDED' ? (!outcome ? 'as paid' : outcome.by_index ? 'as paid at maturity' : 'as settled')
   : state.forward.months.some((each) => each.outcome) ? 'at the marks, and ended months by the index'
   : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'at the mark';
@@ -73,7 +74,7 @@ const valuedBy = ({ state, phase, outcome }) =>
 function figures(contract, { unit }) {
   const now = positionOf(contract);
   const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
-  const value = ['Value to you', gain(contract.value), valuedBy(contract)];
+  const value = ['Value to you', gain(contract.at_curve?.value ?? contract.value), valuedBy(contract)];
   if (isOver(contract)) {
     const { outcome } = contract;
     return tiles(...[
@@ -83,7 +84,8 @@ function figures(contract, { unit }) {
     ].filter(Boolean));
   }
   return tiles(
-    ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
+    contract.at_curve ? ['Worth', price(contract.at_curve.price, unit), `a ${unitOf(unit)}, by the curve of ${contract.at_curve.date}`]
+    : ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
     value,
     ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],
     ['Their collateral', dollars(now.theirs), `runs out ${runsOut(caps.theirs, unit)}`],
@@ -118,7 +120,7 @@ function describeMonths(contract) {
   const { cut_off, later_cut_offs, unit } = contract.terms.forward;
   if (!hasOpened(contract)) return [cut_off, ...later_cut_offs].map((at, n) => `Month ${n + 1} matures ${clock.when(at)}`);
   return positionOf(contract).months.map(({ month, position, maturity, outcome }) => [
-    `${month}: ${position.lots === '0' ? 'closed' : `${size(position.lots, unit)} lots, marked at ${price(position.mark, unit)}`}`,
+    `${month}: ${position.lots === '0' ? 'closed' : `${size(position.lots, unit)} lots${contract.at_curve ? '' : `, marked at ${price(position.mark, unit)}`}`}`,
     position.realised !== '0' && `${change(BigInt(position.realised) * (isBuyer(contract) ? 1n : -1n))} realised`,
     outcome ? `the index gave ${price(outcome.price, unit)}, from ${plural(outcome.fixings.length, 'fixing')}` : `matures ${clock.when(maturity)}`,
   ].filter(Boolean).join('; '));

@@ -2,9 +2,10 @@
 
 import { call, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
+import { capMeter, curvesPanel, positionsPanel, resultPanel, today } from './book.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent, size, unitOf } from './format.js';
+import { clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent } from './format.js';
 import { action, ask } from './forms.js';
 import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
@@ -12,25 +13,19 @@ import { complain } from './notices.js';
 import { panel } from './panels.js';
 import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
-import { badge, gain, link, meter, paged, searchBox, table, tiles, warning } from './widgets.js';
+import { badge, gain, link, paged, searchBox, table, tiles, warning } from './widgets.js';
 
 const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
-const NEAR_CAP = 0.8;
-
-const capMeter = (share) =>
-  meter(share, `${Math.floor(share * 100)}%`, share >= 1 ? 'bad' : share >= NEAR_CAP ? 'warn' : '');
 
 export const deskView = (party, place) => [
   panel({ width: 'bare', content: () => totals(party) }),
   approvals(party),
-  panel({
-    title: 'Positions',
-    tools: [
-      action('ADMIN', 'Policy', () => policy(party).catch(complain)),
-      action('READ_ONLY', 'New trade', () => newTrade(party).catch(complain), 'primary'),
-    ],
-    content: () => positions(party),
-  }),
+  positionsPanel(party, place, [
+    action('ADMIN', 'Policy', () => policy(party).catch(complain)),
+    action('READ_ONLY', 'New trade', () => newTrade(party).catch(complain), 'primary'),
+  ]),
+  resultPanel(party),
+  curvesPanel(party),
   contracts(party, place),
   risesPanel(party),
   blotterPanel(party),
@@ -38,22 +33,18 @@ export const deskView = (party, place) => [
 ];
 
 async function totals(party) {
-  const [summary, { positions: all, closed_unknown: unknown }] = await Promise.all([
-    shared('GetSummary', { party }),
-    shared('GetPositions', { party }),
-  ]);
-  const sum = (field) => all.reduce((total, each) => total + BigInt(each[field]), 0n);
-  const [own, theirs] = [sum('low_on_own_collateral'), sum('low_on_their_collateral')];
-  const low = own + theirs > 0n &&
-    warning(`The fixings use over three quarters of your collateral in ${plural(own, 'forward')}, and of the other end's in ${count(theirs)}.`);
+  const [summary, { total, result_unknown: unknown }] = await Promise.all([shared('GetSummary', { party }), today(party)]);
+  const [own, theirs] = [total.low_on_own_collateral, total.low_on_their_collateral];
+  const low = own + theirs > 0 &&
+    warning(`The published prices use over three quarters of your collateral in ${plural(own, 'forward')}, and of the other end's in ${count(theirs)}.`);
+  const ifKnown = (cents) => (unknown ? 'not known' : gain(cents));
   return [feeWarning(summary), low, tiles(
     ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
-    ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
-    ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
-    ['By the fixings', gain(sum('published_unrealised')), 'unrealised, at the latest values'],
-    ['Realised', gain(sum('realised')), 'on unwound or matured lots of open forwards'],
-    ['Closed today', unknown ? 'not known' : gain(sum('closed_today')), 'the whole gain of forwards that ended today, in UTC'],
-    ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`])];
+    ['Collateral', dollars(total.own_collateral), `behind ${plural(total.contracts, 'forward')}`],
+    ["Today's result", ifKnown(total.result), 'since midnight in UTC, before interest and fees'],
+    ['Unrealised', gain(total.unrealised), 'at the published prices'],
+    ['Realised', gain(total.realised), 'on unwound or matured lots of open forwards'],
+    ['Closed today', ifKnown(total.closed), `the whole gain of ${plural(total.contracts_closed, 'forward')}`])];
 }
 
 function approvals(party) {
@@ -64,30 +55,6 @@ function approvals(party) {
     title: 'Waiting for your approval',
     content: paged('ListContracts', 'contracts', { party, needs_decision: true }, draw),
   });
-}
-
-/** Half a day's price in whole cents could be a cent off for the day. */
-const priceIn = (row, field) => (row.by_day ? price(row.by_day[field], 'DAY') : price(row[field], row.unit));
-
-const lotsAt = (row, lots, average) => [size(row[lots], row.unit), row[average] && html('small', {}, `at ${priceIn(row, average)}`)];
-
-async function positions(party) {
-  return table((await shared('GetPositions', { party })).positions, {
-    Index: ({ index, month, unit }) => [link(index, 'desk', party, { index, month }), html('small', {}, `${month}, by the ${unitOf(unit)}`)],
-    '>Bought': (row) => lotsAt(row, 'lots_bought', 'average_bought'),
-    '>Sold': (row) => lotsAt(row, 'lots_sold', 'average_sold'),
-    '>Net': (row) => size(row.net_lots, row.unit),
-    '>Average mark': (row) => row.contracts > 0 && priceIn(row, 'average_mark'),
-    '>Latest fixing': (row) => (row.latest_fixing ? priceIn(row, 'latest_fixing') : 'none'),
-    '>Unrealised': (row) => gain(row.unrealised),
-    '>By the fixings': (row) => row.latest_fixing && [gain(row.published_unrealised), row.published_nearest_cap &&
-      html('small', {}, link(`up to ${Math.floor(row.published_nearest_cap_ppm / 1e4)}% used`, 'contract', party, { id: row.published_nearest_cap }))],
-    '>Realised': (row) => [gain(BigInt(row.realised) + BigInt(row.closed_today)),
-      row.contracts_closed_today > 0 && html('small', {}, `with ${count(row.contracts_closed_today)} closed today`)],
-    '>Collateral': (row) => dollars(row.own_collateral),
-    'Nearest its cap': (row) =>
-      row.contracts > 0 && link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
-  }, 'No open forwards.');
 }
 
 function contracts(party, { index = '', month = '', search = '', ended }) {
@@ -105,8 +72,8 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
         Reference: (row) => link(nameOf(row), 'contract', party, { id: row.id }),
         With: peerOf,
         Trade: describe,
-        '>Mark': ifRunning((row) => price(positionOf(row).mark, row.terms.forward.unit)),
-        '>Value': (row) => hasOpened(row) && (row.value ? gain(row.value) : 'not known'),
+        '>Worth': ifRunning((row) => price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit)),
+        '>Value': (row) => hasOpened(row) && (row.value ? gain(row.at_curve?.value ?? row.value) : 'not known'),
         'Cap used': ifRunning((row) => capMeter(capUsed(row))),
         Matures: (row) => !isOver(row) && (row.maturity ? clock.relative(row.maturity) : 'not known'),
         Phase: (row) => [badge(row.phase), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
@@ -127,7 +94,7 @@ async function policy(party) {
       { name: 'limit', label: 'Limit on all that trust approves', echo: echoDollars, value: dollars(now.trust_limit) },
       { name: 'publishers', label: 'Publishers that trust may open on', value: now.trust_publishers.parties.join(', '), optional: true },
       { name: 'days', label: 'Most days to maturity', value: count(now.trust_days) },
-      { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },
+      { name: 'band', label: 'Accept marks this near the market', value: percent(now.mark_band_ppm) },
       { name: 'rate', label: 'Highest rate to pay a hub', value: percent(now.max_rate_ppm) },
       { name: 'rise', label: "Let a contract's price rise by", value: percent(now.rate_rise_ppm) },
       { name: 'reroute', label: 'Find other hubs when a renewal fails', type: 'checkbox', value: now.reroute },

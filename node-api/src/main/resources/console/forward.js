@@ -47,8 +47,9 @@ export function unwindGainAt(contract, lots, at) {
   return isBuyer(contract) ? buyers : -buyers;
 }
 
-/** How much of the losing side's collateral the mark has used, from 0 to 1. */
+/** How much of the losing side's collateral the curve, or else the mark, has used, from 0 to 1. */
 export function capUsed(contract) {
+  if (contract.at_curve) return contract.at_curve.cap_used_ppm / 1e6;
   const now = positionOf(contract);
   const open = Number(buyersOpenGain(contract, now.mark));
   return open === 0 ? 0 : open < 0 ? -open / now.buyer_collateral : open / now.seller_collateral;
@@ -118,7 +119,7 @@ export function effectOf(contract, { kind, operation, effect }) {
   if (!effect) return [];
   const [own, theirs] = contract.end === 'FIRST' ? ['first', 'second'] : ['second', 'first'];
   const against = contract.terms.forward
-    ? "if the index stays at its latest value, or with none at the forward's price" : 'against the contract as it stands';
+    ? "at the published prices, or with none at the forward's own" : 'against the contract as it stands';
   return [
     operation?.unwind && ['Your gain on those lots', change(effect.gain)],
     kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own, 'gained')],

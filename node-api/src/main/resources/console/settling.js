@@ -10,7 +10,7 @@ export function settlementPreview(contract, { lots, at, gain, earlier = 0n }) {
   const cut = (at - BigInt(traded)) * lots * (isBuyer(contract) ? 1n : -1n) - gain;
   return facts(
     ['Settles', `${size(lots, unit)} lots at ${price(at, unit)} a ${unitOf(unit)}`],
-    ['Against', `traded at ${price(traded, unit)}, marked at ${price(positionOf(contract).mark, unit)}${index ? `, index at ${price(index, unit)}` : ''}`],
+    ['Against', `traded at ${price(traded, unit)}, ${contract.at_curve ? 'curve' : 'marked'} at ${price(contract.at_curve?.price ?? positionOf(contract).mark, unit)}${index ? `, index at ${price(index, unit)}` : ''}`],
     ['For you', `${change(gain)} on these lots`],
     cut !== 0n && ['The cap', `cuts your ${cut > 0n ? `gain by ${dollars(cut)}` : `loss by ${dollars(-cut)}`}`],
     earlier !== 0n && ['Already realised', change(earlier)],

@@ -112,6 +112,7 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
   return [
     quote.warning && warning(quote.warning),
     facts(
+      quote.curve && ['Curve', `${price(quote.curve, forward.unit)} a ${unitOf(forward.unit)}`],
       ['Index', quote.index ? `${price(quote.index, forward.unit)} a ${unitOf(forward.unit)}` : 'no value yet'],
       ['Path', [party, ...quote.path.map((each) => each.hub.name), peer].join(' → ')],
       ['Interest you pay', `${dollars(quote.interest_per_term)} a term of ${clock.length(quote.term_blocks)}`],

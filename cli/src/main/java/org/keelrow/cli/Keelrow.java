@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.keelrow.check.CheckCommand;
 import org.keelrow.cli.client.BlotterCommands;
+import org.keelrow.cli.client.BookCommands;
 import org.keelrow.cli.client.BulkCommands;
 import org.keelrow.cli.client.ChannelCommands;
 import org.keelrow.cli.client.ContractCommands;
@@ -73,6 +74,7 @@ public final class Keelrow implements Effects.Owner {
           new Group(
               "For desks and hubs",
               DeskCommands.class,
+              BookCommands.class,
               ContractCommands.class,
               BulkCommands.class,
               BlotterCommands.class,

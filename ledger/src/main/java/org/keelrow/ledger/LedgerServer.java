@@ -38,7 +38,7 @@ public final class LedgerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
 
   /** These replay in seconds. */
-  private static final int ENTRIES_PER_SNAPSHOT = 20_000;
+  static final int ENTRIES_PER_SNAPSHOT = 20_000;
 
   /** Longer than an election takes. */
   private static final Duration OVERDUE = Duration.ofSeconds(5);

@@ -150,13 +150,13 @@ public final class ForwardRules implements ContractRules {
   /**
    * Short waits would leave out late values, and long ones would hold the collateral. A coarse
    * step, chosen dates or a month that is over would let the asker pick the settlement price. With
-   * no value posted, there is nothing to weigh its price against.
+   * no value or curve posted, there is nothing to weigh its price against.
    */
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     ForwardTerms terms = terms(params);
     return Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())
-        && terms.newestFixing(fixings).isPresent()
+        && terms.isPriced(fixings)
         && terms.step() == 1
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
         && OpenDoubts.of(alone(params), fixings).isEmpty();
@@ -189,14 +189,15 @@ public final class ForwardRules implements ContractRules {
   @Override
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    return isAcceptable(alone(params), ForwardOperation.of(operation), fixings, bandPpm);
+    var asked = new StripOperation(ForwardOperation.of(operation), null);
+    return isAcceptable(alone(params), asked, fixings, bandPpm);
   }
 
   static boolean isAcceptable(
-      StripTerms terms, ForwardOperation operation, Fixings fixings, long bandPpm) {
-    return operation instanceof ForwardOperation.Mark(long price)
+      StripTerms terms, StripOperation asked, Fixings fixings, long bandPpm) {
+    return asked.operation() instanceof ForwardOperation.Mark(long price)
         && !marksCouldPay(terms.first(), fixings)
-        && new Market(terms, fixings, bandPpm).hasMark(price);
+        && new Market(terms, fixings, bandPpm).hasMark(price, asked.month());
   }
 
   @Override
@@ -209,7 +210,7 @@ public final class ForwardRules implements ContractRules {
       StripTerms terms, StripState now, StripOperation asked, Fixings fixings, long bandPpm) {
     Market market = new Market(terms, fixings, bandPpm);
     return switch (asked.operation()) {
-      case ForwardOperation.Mark mark -> isAcceptable(terms, mark, fixings, bandPpm);
+      case ForwardOperation.Mark _ -> isAcceptable(terms, asked, fixings, bandPpm);
       case ForwardOperation.Unwind _ -> market.has(now, asked);
       case ForwardOperation.Collateral(long buyer, long seller) ->
           buyer >= now.buyerCollateral()

@@ -108,4 +108,13 @@ public record ForwardState(
   public static long payoff(long move, long lots, long buyers, long sellers) {
     return Math.clamp(Math.clamp(move, -buyers, sellers) * lots, -buyers, sellers);
   }
+
+  /** The share of the loser's collateral that the same move uses, in millionths. */
+  public static long usedPpm(long move, long lots, long buyers, long sellers) {
+    long behindLoss = move < 0 ? buyers : sellers;
+    if (move == 0 || behindLoss == 0) {
+      return move == 0 ? 0 : 1_000_000;
+    }
+    return Math.abs(payoff(move, lots, buyers, sellers)) * 1_000_000 / behindLoss;
+  }
 }

@@ -145,6 +145,25 @@ public record ForwardTerms(
         waiting);
   }
 
+  /**
+   * The same month as an exchange lists it: whole lots on its weekdays, with a step of one cent.
+   */
+  public ForwardTerms usual() {
+    return new ForwardTerms(
+        buyer,
+        index,
+        publisher,
+        PricingDates.weekdaysOf(dates.month()),
+        cutOff,
+        lots,
+        unit == LotUnit.HALF_DAY ? LotUnit.DAY : unit,
+        price,
+        1,
+        buyerCollateral,
+        sellerCollateral,
+        waits);
+  }
+
   /** The same terms with a step of one cent. */
   ForwardTerms unrounded() {
     return new ForwardTerms(
@@ -193,6 +212,15 @@ public record ForwardTerms(
   /** The publisher's value for the latest date that has one, even if it may still be corrected. */
   public OptionalLong newestFixing(Fixings fixings) {
     return new Pricing(this, fixings).newest();
+  }
+
+  boolean isPriced(Fixings fixings) {
+    return newestFixing(fixings).isPresent() || curvePrice(fixings).isPresent();
+  }
+
+  /** What its publisher's newest curve makes a lot worth, if that prices it. */
+  public OptionalLong curvePrice(Fixings fixings) {
+    return new Pricing(this, fixings).atTheCurve();
   }
 
   @Override

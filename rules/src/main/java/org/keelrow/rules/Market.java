@@ -1,14 +1,19 @@
 package org.keelrow.rules;
 
+import java.time.YearMonth;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 
 /**
  * The one judge of a forward's prices, for trust, for tokens and for people, who differ only in how
- * wide a band they allow. It goes by the publisher's values or, with none, by the price that both
- * ends signed at the open. So neither end can move it.
+ * wide a band they allow. It goes by the publisher's curve and values or, with none, by the price
+ * that both ends signed at the open. So neither end can move it.
  */
 public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
   /** A price that is off by over a fifth is far from the market, and a person is asked about it. */
@@ -61,7 +66,7 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
   /** Throws as the rules do, if they refuse the operation. */
   public boolean has(StripState now, StripOperation asked) {
     return switch (asked.operation()) {
-      case ForwardOperation.Mark(long price) -> hasMark(price);
+      case ForwardOperation.Mark(long price) -> hasMark(price, asked.month());
       case ForwardOperation.Unwind unwind ->
           now.named(terms, asked).stream()
               .map(now.holdings(terms)::get)
@@ -72,16 +77,19 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
     };
   }
 
-  boolean hasMark(long price) {
-    return marks().has(price);
+  /**
+   * @param month the one that is marked, or null for all
+   */
+  boolean hasMark(long price, @Nullable YearMonth month) {
+    return marks(month).has(price);
   }
 
   public long lowestMark() {
-    return marks().low();
+    return marks(null).low();
   }
 
   public long highestMark() {
-    return marks().high();
+    return marks(null).high();
   }
 
   /** Each price at which the lots that are left may be expected to settle, the lowest first. */
@@ -94,8 +102,25 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
         .toList();
   }
 
-  private Band marks() {
+  /** The curve's average for the months that it prices, or its price for the one that is named. */
+  public OptionalLong curvePrice(@Nullable YearMonth named) {
+    if (new Curves(fixings, terms.first().publisher()).newest() == null) {
+      return OptionalLong.empty();
+    }
+    LongSummaryStatistics prices =
+        terms.months().stream()
+            .filter(month -> named == null || month.dates().month().equals(named))
+            .flatMapToLong(month -> month.curvePrice(fixings).stream())
+            .summaryStatistics();
+    return prices.getCount() == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(prices.getSum() / prices.getCount());
+  }
+
+  private Band marks(@Nullable YearMonth month) {
     ForwardTerms first = terms.first();
-    return Band.around(first.newestFixing(fixings).orElse(first.price()), bandPpm);
+    return Band.around(
+        curvePrice(month).orElseGet(() -> first.newestFixing(fixings).orElse(first.price())),
+        bandPpm);
   }
 }

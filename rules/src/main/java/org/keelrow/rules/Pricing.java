@@ -2,6 +2,7 @@ package org.keelrow.rules;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,8 +11,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Fixings.Posting;
+import org.keelrow.rules.MonthValue.Basis;
 
 /**
  * Which of a publisher's values count for a forward, and when. Whether it matures at a height, and
@@ -80,26 +83,59 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
   }
 
   /**
-   * The price at which it would settle if the index stayed where it is: the values that count by
-   * now, with the latest of them for each date that has none.
+   * The price at which it is expected to settle, by the values and the curve that count by now.
+   * With no curve, the latest value stands in for each date that has none. A month's first curve is
+   * taken at once, as an index's first value is.
    */
   long expected() {
     Waits waits = terms.waits();
+    Function<List<Posting>, @Nullable Posting> choice =
+        all -> waits == null ? last(all) : counted(all, waits, fixings.height());
+    CurveValues curve =
+        waits == null
+            ? CurveValues.NONE
+            : CurveValues.of(terms, fixings, curves().counted(waits.correction()), choice);
     return expected(
-            latest(),
-            all -> waits == null ? null : counted(all, waits, fixings.height()),
-            _ -> true)
+            latest(), curve.date().isEmpty() ? newestCurve(choice) : curve, choice, _ -> true)
         .orElse(terms.price());
   }
 
-  /** The same, by values that may still be corrected. */
+  /** The same, by values and a curve that may still be corrected. */
   long expectedByNewest() {
-    return averageByNewest().orElse(terms.price());
+    return expected(newest(), newestCurve(Pricing::last), Pricing::last, _ -> true)
+        .orElse(terms.price());
   }
 
-  /** Empty if every date is a holiday. */
-  OptionalLong averageByNewest() {
-    return expected(newest(), Pricing::last, _ -> true);
+  /** It has no price if nothing is published, or if every date is a holiday. */
+  MonthValue value() {
+    OptionalLong newest = newest();
+    CurveValues curve = newestCurve(Pricing::last);
+    List<Integer> dates = curve.date().isEmpty() ? List.of() : terms.dates().all();
+    boolean byCurve =
+        dates.stream()
+                .anyMatch(date -> curve.byDate().containsKey(date) && postings(date).isEmpty())
+            && (newest.isPresent() || curve.byDate().keySet().containsAll(dates));
+    if (!byCurve && newest.isEmpty()) {
+      return new MonthValue(Basis.NONE, OptionalLong.empty(), OptionalInt.empty());
+    }
+    OptionalLong price = expected(newest, curve, Pricing::last, _ -> true);
+    return byCurve
+        ? new MonthValue(Basis.CURVE, price, curve.date())
+        : new MonthValue(Basis.INDEX, price, OptionalInt.empty());
+  }
+
+  /** What the newest curve makes it worth, if that prices it. */
+  OptionalLong atTheCurve() {
+    MonthValue value = curves().newest() == null ? null : value();
+    return value != null && value.basis() == Basis.CURVE ? value.price() : OptionalLong.empty();
+  }
+
+  private CurveValues newestCurve(Function<List<Posting>, @Nullable Posting> choice) {
+    return CurveValues.of(terms, fixings, curves().newest(), choice);
+  }
+
+  private Curves curves() {
+    return new Curves(fixings, terms.publisher());
   }
 
   /**
@@ -110,9 +146,12 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     Waits waits = terms.waits();
     long last = waits == null ? terms.cutOff() - 1 : waits.longStop() - waits.correction();
     int reached = reached();
+    Function<List<Posting>, @Nullable Posting> choice =
+        all -> waits == null ? last(all) : counted(all, waits, waits.longStop());
     return expected(
             newest(),
-            all -> waits == null ? null : counted(all, waits, waits.longStop()),
+            newestCurve(choice),
+            choice,
             date -> date > reached && Math.max(fixings.height(), fixings.startOf(date)) <= last)
         .orElse(unpriced(mark));
   }
@@ -145,11 +184,17 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
   }
 
   private OptionalLong expected(
-      OptionalLong ofALot, Function<List<Posting>, @Nullable Posting> choice, IntPredicate isDue) {
+      OptionalLong ofALot,
+      CurveValues curve,
+      Function<List<Posting>, @Nullable Posting> choice,
+      IntPredicate isDue) {
     long standIn = ofALot.orElse(terms.price()) * terms.unit().parts();
     SortedMap<Integer, Long> values = new TreeMap<>();
     for (int date : terms.dates().all()) {
-      OptionalLong ifNone = isDue.test(date) ? OptionalLong.of(standIn) : OptionalLong.empty();
+      OptionalLong ifNone =
+          isDue.test(date)
+              ? OptionalLong.of(curve.byDate().getOrDefault(date, standIn))
+              : OptionalLong.empty();
       OptionalLong value;
       if (terms.waits() == null) {
         OptionalLong posted = valueAtCutOff(date);

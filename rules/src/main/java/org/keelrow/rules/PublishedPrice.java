@@ -8,7 +8,7 @@ import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Leg;
 
 /**
- * The price at which a month would settle if its index stayed at the publisher's latest value.
+ * The price at which a month is expected to settle, by its publisher's curve and values.
  *
  * @param terms have only what that depends on, so that most contracts on a month have the same
  */
@@ -52,7 +52,6 @@ public record PublishedPrice(ForwardTerms terms) implements Leg.Source {
 
   @Override
   public OptionalLong price(Fixings fixings) {
-    Pricing pricing = new Pricing(terms, fixings);
-    return pricing.newest().isEmpty() ? OptionalLong.empty() : pricing.averageByNewest();
+    return MonthValue.expected(terms, fixings).price();
   }
 }

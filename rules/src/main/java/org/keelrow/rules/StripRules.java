@@ -160,6 +160,7 @@ public final class StripRules implements ContractRules {
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty()
         && OpenDoubts.of(terms(params), fixings).isEmpty()
+        && terms(params).months().stream().allMatch(month -> month.isPriced(fixings))
         && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
   }
 
@@ -214,8 +215,7 @@ public final class StripRules implements ContractRules {
   @Override
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    ForwardOperation asked = StripOperation.of(operation).operation();
-    return ForwardRules.isAcceptable(terms(params), asked, fixings, bandPpm);
+    return ForwardRules.isAcceptable(terms(params), StripOperation.of(operation), fixings, bandPpm);
   }
 
   @Override

@@ -57,6 +57,11 @@ public record StripState(long buyerCollateral, long sellerCollateral, List<Month
       return uncapped(price - terms.price(), lots) - openGainAt(price);
     }
 
+    /** The share of the loser's collateral that is used at a price. */
+    public long usedPpmAt(long price) {
+      return ForwardState.usedPpm(price - terms.price(), lots, buyerCollateral, sellerCollateral);
+    }
+
     /** What the buyer gains on the lots that are left, if they settle at this price. */
     public long openGainAt(long price) {
       return ForwardState.payoff(price - terms.price(), lots, buyerCollateral, sellerCollateral);

@@ -7,6 +7,7 @@ import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.time.YearMonth;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Refusal;
 
 /** A request to the ledger is done only if all of it happened, and fails only if none did. */
@@ -74,6 +76,36 @@ class LedgerOutcomesTest {
     scene.done(post);
     assertThat(values)
         .allMatch(value -> world.chain.fixings.revision(ALICE, "route", value.date()) > 0);
+  }
+
+  @Test
+  void aCurveIsSealedOnlyAfterAllItsPricesThoughItsNodeCrashesBetween() {
+    List<Command.PostCurve.Price> prices =
+        IntStream.range(0, 20)
+            .mapToObj(
+                n ->
+                    new Command.PostCurve.Price(
+                        "route", "day", YearMonth.of(2030, 1).plusMonths(n), 500))
+            .toList();
+    Curves curves = new Curves(world.chain.fixings, ALICE);
+    Clients.Request post =
+        scene.clients.ask(ALICE, new Command.PostCurve(20_000, prices, false, 20_000));
+    for (int waited = 0; world.chain.fixings.size() == 0 && waited < WINDOW; waited++) {
+      world.run(1);
+    }
+    world.host(ALICE).kill();
+    world.run(3 * WINDOW);
+    assertThat(world.chain.fixings.size()).isPositive();
+    assertThat(curves.newest()).isNull();
+    world.host(ALICE).start();
+
+    scene.done(post);
+    Curves.Seal seal = requireNonNull(curves.newest());
+    assertThat(prices)
+        .allMatch(
+            price ->
+                new Curves.Price(500, 20_000)
+                    .equals(curves.price(seal, "route", "day", price.month())));
   }
 
   private Command sponsor(long funds) {

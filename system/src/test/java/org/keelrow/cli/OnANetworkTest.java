@@ -111,7 +111,7 @@ class OnANetworkTest {
         .contains("-$7,500.00");
     assertThat(as("charterer", "contract show T1 --json").done()).contains("\"value\":\"-750000\"");
     assertThat(as("charterer", "statement").done()).contains("CLOSING_BALANCE");
-    await("profit --as charterer", "-$7,500.00");
+    await("contract show T1 --as charterer", "Paid to you");
     assertThat(as("charterer", "profit").done()).containsPattern("T1 +shipowner +-\\$7,500.00");
     assertThat(as("charterer", "statement --to 2020-01-31").done()).doesNotContain("T1");
     assertThat(as("charterer", "contract show T1").done()).contains("$14,000.00, by agreement");
@@ -155,9 +155,9 @@ class OnANetworkTest {
     assertThat(as("charterer", "bulk mark " + values).done()).contains("S1 2099-03: marked");
     assertThat(as("charterer", "bulk settle " + values).failed(1)).contains("only a part");
     assertThat(as("charterer", "positions").done())
-        .containsPattern("2099-03 .* -7.5 +\\$21,100.00")
-        .containsPattern("2099-01 .* -7.5 +\\$21,250.00")
-        .containsPattern("2099-02 .* -7.5 +\\$21,000.00 .*\\$1,875.00 .*\\$30,000.00");
+        .containsPattern("2099-03 .* -7.5 .* fixings +\\$21,100.00")
+        .containsPattern("2099-01 .* -7.5 .* fixings +\\$21,250.00")
+        .containsPattern("2099-02 .* -7.5 .* fixings +\\$21,000.00 .*\\$1,875.00 .*\\$30,000.00");
     as("charterer", "contract unwind S1 --lots 7.5 --price 21,150 --month 2099-01 --wait 1ms")
         .failed(3);
     approve("athens", "S1", "unwind 7.5 lots at $21,150.00 in 2099-01");

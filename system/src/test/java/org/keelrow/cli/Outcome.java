@@ -10,9 +10,9 @@ import java.io.StringWriter;
 import org.keelrow.cli.text.Output;
 
 /** What a command printed, and how it ended. */
-record Outcome(int exit, String out, String err) {
+public record Outcome(int exit, String out, String err) {
   /** Runs a command line whose words hold no spaces. */
-  static Outcome of(String line) {
+  public static Outcome of(String line) {
     String[] words = line.strip().split(" +");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     StringWriter err = new StringWriter();
@@ -25,13 +25,13 @@ record Outcome(int exit, String out, String err) {
   }
 
   /** The output of a command that must have succeeded. */
-  String done() {
+  public String done() {
     assertThat(exit).as("%s%s", out, err).isZero();
     return out;
   }
 
   /** The message of a command that must have ended with this code. */
-  String failed(int code) {
+  public String failed(int code) {
     assertThat(exit).as("%s%s", out, err).isEqualTo(code);
     return err;
   }

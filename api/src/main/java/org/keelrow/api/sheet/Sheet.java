@@ -177,6 +177,24 @@ public final class Sheet {
     return rows;
   }
 
+  /**
+   * For columns that may each go by several headings, those that a file uses. They are from the
+   * first of its top lines that has one for each column.
+   */
+  public static List<String> headings(byte[] file, List<List<String>> choices) {
+    Stream<String> top = Encodings.textOf(file).lines().filter(line -> !line.isBlank());
+    for (List<String> names : top.limit(MOST_TITLE_LINES).map(Sheet::namesIn).toList()) {
+      List<String> found =
+          choices.stream().flatMap(some -> some.stream().filter(names::contains).limit(1)).toList();
+      if (found.size() == choices.size()) {
+        return found;
+      }
+    }
+    throw new SheetException(
+        "the header needs a column of each of these kinds: "
+            + String.join("; ", choices.stream().map(some -> String.join(" or ", some)).toList()));
+  }
+
   /** Whether it has a word that labels a line of sums. */
   public static boolean saysTotal(String cell) {
     return TOTAL.matcher(cell).find();

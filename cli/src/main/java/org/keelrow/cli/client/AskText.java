@@ -73,7 +73,7 @@ final class AskText {
         "  Worth to you",
         Dollars.change(effect.getAgainstPublished())
             + (contract.getTerms().hasForward()
-                ? " if the index stays at its latest value, or with none at the forward's price"
+                ? " at the published prices, or with none at the forward's own"
                 : " against the contract as it stands"));
     if (effect.getInterest() > 0) {
       facts.row(

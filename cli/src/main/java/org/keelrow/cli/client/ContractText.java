@@ -66,6 +66,11 @@ final class ContractText {
             now.getSellerCollateral());
   }
 
+  /** A lot's price by the curve or, with none, by the last mark. */
+  static long worth(Contract contract) {
+    return contract.hasAtCurve() ? contract.getAtCurve().getPrice() : position(contract).getMark();
+  }
+
   static Table list(List<Contract> contracts) {
     Table table =
         Table.of(
@@ -77,7 +82,7 @@ final class ContractText {
             "index",
             "month",
             ">price",
-            ">mark",
+            ">worth",
             ">gain",
             "phase");
     for (Contract contract : contracts) {
@@ -111,7 +116,7 @@ final class ContractText {
           terms.getIndex(),
           terms.getMonth(),
           Dollars.price(terms.getPrice(), terms.getUnit()),
-          Dollars.price(now.getMark(), terms.getUnit()),
+          Dollars.price(worth(contract), terms.getUnit()),
           gain,
           phase);
     }
@@ -142,7 +147,9 @@ final class ContractText {
     facts.row(
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
             ? "Your gain"
-            : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
+            : contract.hasAtCurve()
+                ? "Gain at the curve"
+                : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         valueOf(contract));
     contract.getRemarksList().forEach(remark -> facts.row("Note", remark));
     if (contract.hasAcceptedRatePpm()) {
@@ -201,8 +208,12 @@ final class ContractText {
     facts.row(
         "Position",
         Words.lots(now.getLots(), terms.getUnit())
-            + ", marked at "
-            + Dollars.price(now.getMark(), terms.getUnit()));
+            + (contract.hasAtCurve()
+                ? ", worth %s by the curve of %s"
+                    .formatted(
+                        Dollars.price(contract.getAtCurve().getPrice(), terms.getUnit()),
+                        contract.getAtCurve().getDate())
+                : ", marked at " + Dollars.price(now.getMark(), terms.getUnit())));
     facts.row(
         "Buyer's collateral",
         Dollars.of(now.getBuyerCollateral())
@@ -329,6 +340,9 @@ final class ContractText {
 
   /** A node that knows the maturity knows the value, though one of 0.7.0 leaves out a 0. */
   private static String valueOf(Contract contract) {
+    if (contract.hasAtCurve()) {
+      return Dollars.change(contract.getAtCurve().getValue());
+    }
     return contract.hasValue() || contract.hasMaturity()
         ? Dollars.change(contract.getValue())
         : "not known";

@@ -3,8 +3,6 @@ package org.keelrow.cli.client;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
 import org.keelrow.api.v1.Forward;
-import org.keelrow.api.v1.Position;
-import org.keelrow.api.v1.Positions;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Terms;
@@ -92,6 +90,7 @@ public final class DeskCommands {
         Table.facts()
             .any("Warning", quote.getWarning())
             .row("Price", Dollars.price(asked.getPrice(), asked.getUnit()))
+            .any("Curve", quote.hasCurve() ? Dollars.price(quote.getCurve(), asked.getUnit()) : "")
             .any("Index", quote.hasIndex() ? Dollars.price(quote.getIndex(), asked.getUnit()) : "")
             .row("Maturity", times.when(quote.getMaturity()))
             .row("At the latest", times.when(quote.getLatestMaturity()))
@@ -129,95 +128,5 @@ public final class DeskCommands {
           screen.blank();
           screen.show(facts);
         });
-  }
-
-  @Command(description = "Show open forwards by index and month, and how near each is to its cap")
-  static void positions(@Mixin Session session) {
-    Positions positions = session.calls().getPositions(session.query());
-    Table table =
-        Table.of(
-            "index",
-            "month",
-            ">bought",
-            ">at",
-            ">sold",
-            ">at",
-            ">net",
-            ">mark",
-            ">fixing",
-            ">unrealised",
-            ">by fixings",
-            ">realised",
-            ">closed today",
-            ">collateral",
-            "nearest its cap");
-    for (Position position : positions.getPositionsList()) {
-      Forward.Unit unit = position.getUnit();
-      Position prices = position.hasByDay() ? byDay(position.getByDay()) : position;
-      Forward.Unit per = prices.getUnit();
-      table.row(
-          position.getIndex(),
-          position.getMonth(),
-          Words.size(position.getLotsBought(), unit),
-          prices.hasAverageBought() ? Dollars.price(prices.getAverageBought(), per) : "",
-          Words.size(position.getLotsSold(), unit),
-          prices.hasAverageSold() ? Dollars.price(prices.getAverageSold(), per) : "",
-          (position.getNetLots() < 0 ? "-" : "")
-              + Words.size(Math.abs(position.getNetLots()), unit),
-          position.getContracts() == 0 ? "" : Dollars.price(prices.getAverageMark(), per),
-          prices.hasLatestFixing() ? Dollars.price(prices.getLatestFixing(), per) : "",
-          Dollars.change(position.getUnrealised()),
-          position.hasLatestFixing() ? Dollars.change(position.getPublishedUnrealised()) : "",
-          Dollars.change(position.getRealised()),
-          positions.getClosedUnknown()
-              ? "not known"
-              : position.getContractsClosedToday() == 0
-                  ? ""
-                  : Dollars.change(position.getClosedToday()),
-          Dollars.of(position.getOwnCollateral()),
-          position.getContracts() == 0 ? "" : nearestCap(position));
-    }
-    session.print(
-        positions,
-        screen -> {
-          screen.show(table, "No open forwards.");
-          positions.getPositionsList().stream()
-              .filter(one -> one.getLowOnOwnCollateral() + one.getLowOnTheirCollateral() > 0)
-              .forEach(one -> screen.say(lowCollateral(one)));
-        });
-  }
-
-  private static String lowCollateral(Position position) {
-    return "Warning: on %s %s, the fixings use over three quarters of your collateral in %s, and of the other end's in %d. The most is %d%%, in %s."
-        .formatted(
-            position.getIndex(),
-            position.getMonth(),
-            Words.count(position.getLowOnOwnCollateral(), "contract"),
-            position.getLowOnTheirCollateral(),
-            position.getPublishedNearestCapPpm() / 10_000,
-            Words.id(position.getPublishedNearestCap()));
-  }
-
-  private static Position byDay(Position.DayPrices day) {
-    var prices = Position.newBuilder().setUnit(Forward.Unit.DAY);
-    if (day.hasAverageBought()) {
-      prices.setAverageBought(day.getAverageBought());
-    }
-    if (day.hasAverageSold()) {
-      prices.setAverageSold(day.getAverageSold());
-    }
-    if (day.hasLatestFixing()) {
-      prices.setLatestFixing(day.getLatestFixing());
-    }
-    return prices.setAverageMark(day.getAverageMark()).build();
-  }
-
-  private static String nearestCap(Position position) {
-    String nearest =
-        position.getNearestCapPpm() / 10_000 + "% " + Words.id(position.getNearestCap());
-    return position.getNearCap() == 0
-        ? nearest
-        : "%s; %d past 80%%, %d at the cap"
-            .formatted(nearest, position.getNearCap(), position.getAtCap());
   }
 }

@@ -2,12 +2,20 @@ package org.keelrow.cli.client;
 
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Curve;
+import org.keelrow.api.v1.CurveList;
+import org.keelrow.api.v1.CurvePrice;
+import org.keelrow.api.v1.CurveQuery;
 import org.keelrow.api.v1.FixingPage;
 import org.keelrow.api.v1.FixingQuery;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.PostCurve;
 import org.keelrow.api.v1.Request;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Table;
@@ -18,8 +26,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Index values on the ledger. */
-@Command(name = "fixings", description = "Post and list index values")
+/** Index values and forward curves on the ledger. */
+@Command(name = "fixings", description = "Post and show index values and forward curves")
 public final class FixingCommands {
   @Command(
       description = "Post a CSV file's values. A new value for a date revises the old one",
@@ -142,6 +150,122 @@ public final class FixingCommands {
           session.times().when(value.getHeight()));
     }
     session.print(page, screen -> screen.show(table, "No values."));
+  }
+
+  @Command(
+      name = "post-curve",
+      description =
+          "Post and seal one day's forward prices, from a CSV file as exchanges list them",
+      footer = {
+        "%nA row may be for a month, a quarter or a year. The months of a longer period that no"
+            + " shorter one gives share one price, at which the whole has its own on average. A"
+            + " second curve of the same date corrects the first."
+      })
+  void postCurve(
+      @Parameters(
+              paramLabel = "FILE",
+              description = "With the columns index, month, price and perhaps unit and date")
+          Path file,
+      @Option(
+              names = "--date",
+              paramLabel = "YYYY-MM-DD",
+              description = "The day whose prices these are, if the file does not say")
+          Optional<LocalDate> date,
+      @Option(
+              names = "--unit",
+              paramLabel = "UNIT",
+              description = "For rows with none: day, tonne or container")
+          Optional<Forward.Unit> unit,
+      @Option(
+              names = "--index",
+              paramLabel = "NAME",
+              split = ",",
+              description = "Take only these indexes from the file")
+          @Nullable Set<String> only,
+      @Option(names = "--dry-run", description = "Show how the file reads, and post nothing")
+          boolean dryRun,
+      @Option(
+              names = "--confirm",
+              description =
+                  "Even a price that doubles or halves, or an index or unit that is not posted")
+          boolean confirm,
+      @Mixin NotationOptions.WithDates written,
+      @Mixin Order order) {
+    if (!dryRun) {
+      order.resume();
+    }
+    PostCurve.Builder curve =
+        CurveFile.read(file, written.notation(), unit, date, only == null ? Set.of() : only);
+    Session session = order.session();
+    if (dryRun) {
+      Table table = Table.of("index", "month", ">price", "for one", "of");
+      curve.getPricesList().forEach(price -> addPrice(table, price, curve.getDate()));
+      session.print(curve, screen -> screen.show(table));
+      return;
+    }
+    order.execute(Request.newBuilder().setPostCurve(curve.setConfirm(confirm)), "/0");
+    if (!session.json()) {
+      session
+          .screen()
+          .say(
+              "The curve of %s is sealed, with the file's %s."
+                  .formatted(curve.getDate(), Words.count(curve.getPricesCount(), "price")));
+    }
+  }
+
+  @Command(description = "Show the forward curves: the newest, or those of an earlier day")
+  void curve(
+      @Option(
+              names = "--index",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Only this index")
+          String index,
+      @Option(
+              names = "--publisher",
+              paramLabel = "PARTY",
+              defaultValue = "",
+              description = "Only this publisher")
+          String publisher,
+      @Option(
+              names = "--as-of",
+              paramLabel = "YYYY-MM-DD",
+              description = "The latest curve of this date or before")
+          Optional<LocalDate> date,
+      @Mixin Session session) {
+    var query = CurveQuery.newBuilder().setIndex(index).setPublisher(publisher);
+    date.ifPresent(day -> query.setDate(day.toString()));
+    CurveList curves = session.ofAnyNode().calls().getCurves(query.build());
+    session.print(
+        curves,
+        screen -> {
+          if (curves.getCurvesCount() == 0) {
+            screen.say("No curve.");
+          }
+          for (Curve curve : curves.getCurvesList()) {
+            Table table = Table.of("index", "month", ">price", "for one", "of");
+            curve.getPricesList().forEach(price -> addPrice(table, price, price.getDate()));
+            screen.say(
+                "The curve of %s by %s, sealed %s%s."
+                    .formatted(
+                        curve.getDate(),
+                        curve.getPublisher().getName(),
+                        session.times().when(curve.getHeight()),
+                        curve.getCounts() ? "" : "; it may still be corrected"));
+            screen.show(table);
+            screen.blank();
+          }
+        });
+  }
+
+  private static void addPrice(Table table, CurvePrice price, String date) {
+    Forward.Unit unit = price.getUnit();
+    table.row(
+        price.getIndex(),
+        price.getMonth(),
+        Dollars.price(price.getPrice(), unit),
+        Words.of(unit),
+        date);
   }
 
   private static String unitOf(IndexValue value) {

@@ -101,7 +101,12 @@ final class FixingsFile {
     if (row.text("value").equalsIgnoreCase("holiday")) {
       return value.setHoliday(true).build();
     }
-    // A tonne's price posted as a lot's would be out by a thousand, so no unit is assumed.
+    Forward.Unit unit = unitOf(row, usualUnit);
+    return value.setUnit(unit).setValue(row.cents("value", Dollars.unitsPerLot(unit))).build();
+  }
+
+  /** A tonne's price posted as a lot's would be out by a thousand, so no unit is assumed. */
+  static Forward.Unit unitOf(Row row, Optional<Forward.Unit> usualUnit) {
     if (row.optional("unit").isEmpty() && usualUnit.isEmpty()) {
       throw Failure.usage(
           "Line "
@@ -111,6 +116,6 @@ final class FixingsFile {
     Forward.Unit unit =
         row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
     Units.check(row, unit);
-    return value.setUnit(unit).setValue(row.cents("value", Dollars.unitsPerLot(unit))).build();
+    return unit;
   }
 }

@@ -14,6 +14,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.api.Errors;
+import org.keelrow.api.v1.Book;
+import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.LedgerAccount;
@@ -22,7 +24,6 @@ import org.keelrow.api.v1.MoneyPage;
 import org.keelrow.api.v1.MoneyQuery;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
-import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Profit;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
@@ -161,8 +162,22 @@ public final class MoneyCommands {
             session.json() ? body -> showChunks(body, screen) : screen::copy);
   }
 
-  @Command(description = "Show profit and loss by trade, and by the month in which it was booked")
-  static void profit(@Mixin Days days, @Mixin Pages pages, @Mixin Session session) {
+  @Command(
+      description = "Show profit and loss: as it was booked, or with --by at the curve",
+      footer = {
+        "%nWith --by or --csv it gives what the forwards have gained at the published prices, for"
+            + " today unless days are named. Without them it gives the cash that was booked, by"
+            + " trade and by month, since the first day."
+      })
+  static void profit(
+      @Mixin Days days,
+      @Mixin BookCommands.Shape shape,
+      @Mixin Pages pages,
+      @Mixin Session session) {
+    if (shape.isGiven()) {
+      BookCommands.result(days, shape, session);
+      return;
+    }
     var query =
         ProfitQuery.newBuilder().setParty(session.party()).setFrom(days.from()).setTo(days.to());
     ProfitPage page = pages.fetch(query.build(), session.calls()::listProfit);
@@ -181,12 +196,11 @@ public final class MoneyCommands {
     Table months = Table.of("booked in", ">gain", ">interest", ">fees", ">bonds lost", ">net");
     totals.getMonthsList().forEach(month -> addProfit(months, month.getMonth(), month.getProfit()));
     addProfit(months, "In all", totals.getProfit());
-    long unbooked =
+    Book today =
         session.json()
-            ? 0
-            : session.calls().getPositions(session.query()).getPositionsList().stream()
-                .mapToLong(Position::getRealised)
-                .sum();
+            ? Book.getDefaultInstance()
+            : session.calls().getBook(BookQuery.newBuilder().setParty(session.party()).build());
+    long unbooked = today.getTotal().getRealised();
     session.print(
         page,
         screen -> {
@@ -198,6 +212,10 @@ public final class MoneyCommands {
                 ("This leaves out %s that open contracts have realised, which is booked when they"
                         + " end. 'keelrow positions' gives it for each month.")
                     .formatted(Dollars.change(unbooked)));
+          }
+          if (today.getRowsCount() > 0 && !today.getResultUnknown() && days.to().isEmpty()) {
+            screen.say(
+                BookCommands.summary(today) + " 'keelrow profit --by index' gives its parts.");
           }
           if (totals.getContractsLeftOut() > 0) {
             screen.say(

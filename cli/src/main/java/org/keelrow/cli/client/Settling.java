@@ -87,7 +87,7 @@ final class Settling {
   static Table table(List<Line> lines) {
     Table table =
         Table.of(
-            "contract", ">lots", ">traded at", ">mark", ">index", ">settles at", ">your gain", "");
+            "contract", ">lots", ">traded at", ">worth", ">index", ">settles at", ">your gain", "");
     for (Line line : lines) {
       Contract contract = line.contract;
       Forward terms = contract.getTerms().getForward();
@@ -96,7 +96,7 @@ final class Settling {
           ContractText.label(contract),
           Words.size(line.lots, unit),
           Dollars.price(terms.getPrice(), unit),
-          Dollars.price(ContractText.position(contract).getMark(), unit),
+          Dollars.price(ContractText.worth(contract), unit),
           contract.getMarket().hasIndex()
               ? Dollars.price(contract.getMarket().getIndex(), unit)
               : "",

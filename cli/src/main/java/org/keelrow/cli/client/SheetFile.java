@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Row;
@@ -46,8 +47,12 @@ record SheetFile(Path file, Layout layout, Notation notation) {
   }
 
   private List<Row> rows() {
+    return parse(file, bytes -> Sheet.read(bytes, layout, notation));
+  }
+
+  static <T> T parse(Path file, Function<byte[], T> parser) {
     try (InputStream in = Files.newInputStream(file)) {
-      return Sheet.read(in.readNBytes(Sheet.MAX_BYTES + 1), layout, notation);
+      return parser.apply(in.readNBytes(Sheet.MAX_BYTES + 1));
     } catch (SheetException e) {
       throw Failure.refused(file + ": " + Words.plain(String.valueOf(e.getMessage())));
     } catch (IOException e) {

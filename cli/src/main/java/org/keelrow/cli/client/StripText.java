@@ -64,7 +64,10 @@ final class StripText {
     String lots =
         now.getLots() == 0
             ? "closed"
-            : Words.lots(now.getLots(), unit) + ", marked at " + Dollars.price(now.getMark(), unit);
+            : Words.lots(now.getLots(), unit)
+                + (contract.hasAtCurve()
+                    ? ""
+                    : ", marked at " + Dollars.price(now.getMark(), unit));
     String index =
         month.hasOutcome()
             ? "the index gave %s, from %s"

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.PostCurve;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -36,6 +37,8 @@ final class Traffic {
           new Product("CAPE-DEMO", Forward.Unit.DAY, 2_000_00, 100),
           new Product("BOXES-DEMO", Forward.Unit.CONTAINER, 2_400_00, 150));
 
+  private static final List<Product> WITH_CURVES = List.of(PRODUCTS.get(1), PRODUCTS.getLast());
+
   private record Product(String index, Forward.Unit unit, long price, int mostLots) {}
 
   private record Trade(Actor opener, Product product, String contract, long settleAt) {}
@@ -54,7 +57,7 @@ final class Traffic {
     this.publisher = Actor.of(site, "publisher");
   }
 
-  /** Lets the desks trade unasked, and gives each index a value. */
+  /** Lets the desks trade unasked, and gives each index a value and two of them a curve. */
   void begin() {
     trust(west, east);
     trust(east, west);
@@ -68,6 +71,26 @@ final class Traffic {
           .setValue(product.price);
     }
     publisher.run(Request.newBuilder().setPostFixings(fixings));
+    postCurve(1);
+    postCurve(0);
+  }
+
+  /** A year of seasons, within 3% of the usual prices so that trust still takes the trades. */
+  private void postCurve(int daysAgo) {
+    LocalDate date = LocalDate.now(ZoneOffset.UTC).minusDays(daysAgo);
+    var curve = PostCurve.newBuilder().setDate(date.toString());
+    for (Product product : WITH_CURVES) {
+      for (int ahead = 1; ahead <= 12; ahead++) {
+        YearMonth month = YearMonth.from(date).plusMonths(ahead);
+        double level = 1 - 0.025 * Math.sin(month.getMonthValue() * Math.PI / 6) - 0.005 * daysAgo;
+        curve
+            .addPricesBuilder()
+            .setIndex(product.index)
+            .setMonth(month.toString())
+            .setPrice(Math.round(product.price * level / 10_00) * 10_00);
+      }
+    }
+    publisher.run(Request.newBuilder().setPostCurve(curve));
   }
 
   /** Goes on until the network is stopped. A step that is refused is simply left out. */

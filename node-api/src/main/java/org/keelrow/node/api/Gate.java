@@ -60,11 +60,12 @@ final class Gate implements DecoratingHttpServiceFunction {
           CALLS + "GetCutOff",
           CALLS + "ListParties",
           CALLS + "ListFixings",
+          CALLS + "GetCurves",
           CALLS + "RevokeToken");
 
   /** These tell what the ledger holds now, which an old view cannot. */
   private static final Set<String> FROM_A_FRESH_VIEW =
-      Set.of(CALLS + "ListFixings", CALLS + "GetDoubts", CALLS + "GetQuote");
+      Set.of(CALLS + "ListFixings", CALLS + "GetCurves", CALLS + "GetDoubts", CALLS + "GetQuote");
 
   private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
   private final Access access;

@@ -22,6 +22,8 @@ import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Book;
+import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.Calendar;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
@@ -30,6 +32,8 @@ import org.keelrow.api.v1.Choices;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.CurveList;
+import org.keelrow.api.v1.CurveQuery;
 import org.keelrow.api.v1.CutOff;
 import org.keelrow.api.v1.CutOffQuery;
 import org.keelrow.api.v1.DirectoryPage;
@@ -76,6 +80,7 @@ import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TokenCalls;
 import org.keelrow.node.api.blotter.Blotters;
+import org.keelrow.node.api.books.CurveReport;
 import org.keelrow.node.api.books.DeadlineCalendar;
 import org.keelrow.node.api.books.EndedToday;
 import org.keelrow.node.api.books.InterestBook;
@@ -97,6 +102,7 @@ import org.keelrow.node.api.common.ContractNames;
 import org.keelrow.node.api.common.CutOffs;
 import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.results.DeskBook;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
@@ -115,6 +121,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final LedgerReport ledger;
   private final NodeReport node;
   private final Map<Integer, EndedToday> closed = new ConcurrentHashMap<>();
+  private final Map<Integer, DeskBook> desks = new ConcurrentHashMap<>();
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
 
   KeelrowService(Access access, Commands commands, Blotters blotters, TokenCalls tokens) {
@@ -292,6 +299,19 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   }
 
   @Override
+  public void getBook(BookQuery query, StreamObserver<Book> out) {
+    untimed();
+    read(
+        out,
+        query.getParty(),
+        false,
+        id ->
+            desks
+                .computeIfAbsent(id, _ -> new DeskBook(host, id, names))
+                .report(query, () -> blotters.books(id)));
+  }
+
+  @Override
   public void getCalendar(PartyQuery query, StreamObserver<Calendar> out) {
     Params params = host.network().params();
     read(out, query.getParty(), false, id -> DeadlineCalendar.of(summary(id), params));
@@ -403,6 +423,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void listFixings(FixingQuery query, StreamObserver<FixingPage> out) {
     readPublic(out, _ -> ledger.fixings(query));
+  }
+
+  @Override
+  public void getCurves(CurveQuery query, StreamObserver<CurveList> out) {
+    readPublic(out, _ -> new CurveReport(names, host.network().params().lease()).of(query));
   }
 
   @Override

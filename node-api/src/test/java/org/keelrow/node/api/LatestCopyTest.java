@@ -30,6 +30,7 @@ class LatestCopyTest extends ScriptedApiTestBase {
           "GetCutOff",
           "ListParties",
           "ListFixings",
+          "GetCurves",
           "Execute",
           "ExecuteStream");
 
@@ -49,7 +50,7 @@ class LatestCopyTest extends ScriptedApiTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ListFixings", "GetDoubts"})
+  @ValueSource(strings = {"ListFixings", "GetCurves", "GetDoubts"})
   void anOldViewOfTheLedgerGivesNoAnswer(String call) throws Exception {
     host.lag = Duration.ofMinutes(1);
     assertThat(http("/keelrow.v1.Keelrow/" + call, host.operatorToken(), "{}").body())

@@ -61,6 +61,7 @@ final class EventColumns {
         event.text(),
         event.booking(),
         event.orEarlier(),
-        event.payment());
+        event.payment(),
+        event.former());
   }
 }

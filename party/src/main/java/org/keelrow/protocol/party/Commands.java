@@ -84,6 +84,7 @@ final class Commands {
                       id, transfer.to(), positive(transfer.amount()), transfer.reference()));
       case Command.ToIssuer ask -> onLedger(id, ask, () -> account.onIssuerCommand(id, ask));
       case Command.PostFixings post -> onLedger(id, post, () -> account.onPostFixings(id, post));
+      case Command.PostCurve post -> onLedger(id, post, () -> account.onPostCurve(id, post));
       case Command.CheckFixings check ->
           c.requests.atOnce(id, check, () -> Reply.Done.with(account.onCheckFixings(check)));
       case Command.Sponsor sponsor ->

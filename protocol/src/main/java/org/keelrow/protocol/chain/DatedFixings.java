@@ -20,6 +20,11 @@ public record DatedFixings(Fixings book, BlockTimes times, int blockMs) implemen
   }
 
   @Override
+  public Iterable<Posting> latestFirst(int publisher, String index, String unit, int date) {
+    return book.latestFirst(publisher, index, unit, date);
+  }
+
+  @Override
   public Iterable<Integer> dates(int publisher, String index) {
     return book.dates(publisher, index);
   }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 
@@ -191,13 +192,28 @@ public final class FixingBook implements Fixings {
   public List<Posting> postings(int publisher, String index, String unit, int date) {
     List<Posting> postings = new ArrayList<>(1);
     for (Status.Fixing fixing : byKey.revisions(publisher, IndexNames.key(index), date).values()) {
-      if (fixing.holiday()) {
-        postings.add(new Posting(fixing.height(), OptionalLong.empty()));
-      } else if (fixing.unit().equals(unit)) {
-        postings.add(new Posting(fixing.height(), OptionalLong.of(fixing.value())));
+      if (fixing.holiday() || fixing.unit().equals(unit)) {
+        postings.add(postingOf(fixing));
       }
     }
     return postings;
+  }
+
+  @Override
+  public Iterable<Posting> latestFirst(int publisher, String index, String unit, int date) {
+    var revisions = byKey.revisions(publisher, IndexNames.key(index), date);
+    return revisions.isEmpty()
+        ? List.of()
+        : () ->
+            revisions.reversed().values().stream()
+                .filter(fixing -> fixing.holiday() || fixing.unit().equals(unit))
+                .map(FixingBook::postingOf)
+                .iterator();
+  }
+
+  private static Posting postingOf(Status.Fixing fixing) {
+    return new Posting(
+        fixing.height(), fixing.holiday() ? OptionalLong.empty() : OptionalLong.of(fixing.value()));
   }
 
   @Override
@@ -212,10 +228,25 @@ public final class FixingBook implements Fixings {
 
   /** Bare fixings give a series with an empty unit. */
   public List<Series> seriesOfAnyForm(int publisher) {
+    return asPosted(publisher).filter(series -> !Curves.hasUnit(series.unit())).toList();
+  }
+
+  /** The indexes for whose months the publisher has posted prices, sealed or not. */
+  public List<Series> curveSeries(int publisher) {
+    return asPosted(publisher)
+        .filter(series -> Curves.hasUnit(series.unit()) && series.index().endsWith(Curves.FORWARD))
+        .map(series -> new Series(unmarked(series.index()), unmarked(series.unit())))
+        .toList();
+  }
+
+  private static String unmarked(String name) {
+    return name.substring(0, name.length() - Curves.FORWARD.length());
+  }
+
+  private Stream<Series> asPosted(int publisher) {
     unpack(publisher);
     return firsts.getOrDefault(publisher, Collections.emptyNavigableMap()).values().stream()
-        .map(first -> new Series(first.index(), first.unit()))
-        .toList();
+        .map(first -> new Series(first.index(), first.unit()));
   }
 
   /**
@@ -283,12 +314,17 @@ public final class FixingBook implements Fixings {
 
   @Override
   public OptionalInt latestDate(int publisher, String index) {
-    for (int date : asSpelt.dates(publisher, index).descendingKeySet()) {
+    for (int date : datesAsSpelt(publisher, index)) {
       if (valueBefore(publisher, index, date, Long.MAX_VALUE).isPresent()) {
         return OptionalInt.of(date);
       }
     }
     return OptionalInt.empty();
+  }
+
+  /** The dates that have a fixing under exactly this name, the latest first. */
+  Set<Integer> datesAsSpelt(int publisher, String index) {
+    return asSpelt.dates(publisher, index).descendingKeySet();
   }
 
   /** The accounts that have posted anything, in order. */

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -13,6 +14,7 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.store.Write;
@@ -378,6 +380,34 @@ public sealed interface Command {
     @Override
     public void write(Out out) {
       out.u8(18).put(post);
+    }
+  }
+
+  /**
+   * Posts a forward curve as this party, and then seals it. Done when the seal is in a block. The
+   * last two fields are as for {@link PostFixings}.
+   *
+   * @param prices each index's in order of month
+   */
+  record PostCurve(int date, List<Price> prices, boolean confirmed, int today) implements Once {
+    public static final int MAX_PRICES = 2000;
+
+    /**
+     * A month's price, in cents a lot.
+     *
+     * @param unit empty for the one in which the index is posted
+     */
+    public record Price(String index, String unit, YearMonth month, long value)
+        implements Writable {
+      @Override
+      public void write(Out out) {
+        out.text(index).text(unit).count(Curves.dateOf(month)).count(value);
+      }
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(60).count(date).list(prices);
     }
   }
 

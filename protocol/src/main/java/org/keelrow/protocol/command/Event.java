@@ -20,6 +20,8 @@ import org.keelrow.protocol.crypto.Hash;
  * @param orEarlier whether the ledger may have moved its money before that height, at one that
  *     could not be learnt
  * @param payment the transfer, issue or step of a redemption that it books
+ * @param former what a contract on published prices was before this step or its end; null in events
+ *     from 0.8.0 and before
  */
 public record Event(
     long number,
@@ -33,7 +35,8 @@ public record Event(
     String text,
     @Nullable Booking booking,
     boolean orEarlier,
-    @Nullable Payment payment)
+    @Nullable Payment payment,
+    @Nullable Former former)
     implements Writable {
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
@@ -66,6 +69,7 @@ public record Event(
   private static final int HAS_BOOKING = 2;
   private static final int OR_EARLIER = 4;
   private static final int HAS_PAYMENT = 8;
+  private static final int HAS_FORMER = 16;
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -173,14 +177,14 @@ public record Event(
       boolean orEarlier) {
     this(
         number, height, kind, subject, channel, change, interest, amount, text, booking, orEarlier,
-        null);
+        null, null);
   }
 
   public static Event read(In in) {
     long number = in.count();
     long height = in.count();
     Kind kind = in.choice(KINDS);
-    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER | HAS_PAYMENT);
+    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER | HAS_PAYMENT | HAS_FORMER);
     return new Event(
         number,
         height,
@@ -193,7 +197,8 @@ public record Event(
         in.text(MAX_TEXT),
         (has & HAS_BOOKING) != 0 ? Booking.read(in) : null,
         (has & OR_EARLIER) != 0,
-        (has & HAS_PAYMENT) != 0 ? Payment.read(in) : null);
+        (has & HAS_PAYMENT) != 0 ? Payment.read(in) : null,
+        (has & HAS_FORMER) != 0 ? Former.read(in) : null);
   }
 
   @Override
@@ -203,7 +208,8 @@ public record Event(
         (subject.isZero() ? 0 : HAS_SUBJECT)
             | (booking == null ? 0 : HAS_BOOKING)
             | (orEarlier ? OR_EARLIER : 0)
-            | (payment == null ? 0 : HAS_PAYMENT));
+            | (payment == null ? 0 : HAS_PAYMENT)
+            | (former == null ? 0 : HAS_FORMER));
     if (!subject.isZero()) {
       out.put(subject);
     }
@@ -213,6 +219,9 @@ public record Event(
     }
     if (payment != null) {
       out.put(payment);
+    }
+    if (former != null) {
+      out.put(former);
     }
   }
 }

@@ -18,10 +18,13 @@ public interface Fixings {
    */
   List<Posting> postings(int publisher, String index, String unit, int date);
 
+  /** The same, the latest first. A curve's prices have a revision for each day, so it is lazy. */
+  Iterable<Posting> latestFirst(int publisher, String index, String unit, int date);
+
   /** The dates that have postings in any unit, the latest first. */
   Iterable<Integer> dates(int publisher, String index);
 
-  /** All that the publisher has posted with a unit, ordered by name. */
+  /** The indexes that the publisher has posted with a unit, ordered by name. */
   List<Series> series(int publisher);
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,6 +25,7 @@ import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.KeeperMain;
 import org.keelrow.ledger.LedgerServer;
+import org.keelrow.ledger.Replicas;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Node;
 import org.keelrow.node.NodeFiles;
@@ -56,6 +58,9 @@ final class OneJvmNetwork implements AutoCloseable {
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
   private final Map<String, Node> nodes = new HashMap<>();
 
+  /** How far the replicas' clocks are behind this machine's. */
+  volatile Duration ledgerLag = Duration.ZERO;
+
   OneJvmNetwork(Path folder) {
     this(folder, PARAMS);
   }
@@ -71,7 +76,7 @@ final class OneJvmNetwork implements AutoCloseable {
   void startWith(String... someNodes) throws Exception {
     for (Home home : site.homes()) {
       switch (home.config().role()) {
-        case LEDGER -> servers.push(new LedgerServer(home.config()));
+        case LEDGER -> servers.push(Replicas.withClock(home.config(), this::ledgerTime));
         case KEEPER -> servers.push(new KeeperMain(home.configFile(), home.config()));
         case NODE -> {}
       }
@@ -79,6 +84,10 @@ final class OneJvmNetwork implements AutoCloseable {
     for (String name : someNodes) {
       start(name);
     }
+  }
+
+  private Instant ledgerTime() {
+    return Instant.now().minus(ledgerLag);
   }
 
   Home home(String process) {
@@ -138,7 +147,7 @@ final class OneJvmNetwork implements AutoCloseable {
   }
 
   void startReplicas() {
-    replicas().forEach(config -> servers.push(new LedgerServer(config)));
+    replicas().forEach(config -> servers.push(Replicas.withClock(config, this::ledgerTime)));
   }
 
   List<ProcessConfig> replicas() {

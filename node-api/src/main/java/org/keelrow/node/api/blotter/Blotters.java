@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import org.keelrow.node.api.common.Notes;
 import org.keelrow.node.api.common.Page;
 import org.keelrow.node.api.common.QueryThreads;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
@@ -174,6 +176,21 @@ public final class Blotters implements AutoCloseable {
     String from = Inputs.text("page_token", query.getPageToken(), TradeNote.MAX_LABEL);
     TradeNote.visit(new Notes(host, account), from, visitor);
     return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  /** By contract, the book of each row that names one. */
+  public Map<Hash, String> books(int account) {
+    Map<Hash, String> books = new HashMap<>();
+    TradeNote.visit(
+        new Notes(host, account),
+        "",
+        note -> {
+          if (!note.book().isEmpty() && !note.contract().isZero()) {
+            books.put(note.contract(), note.book());
+          }
+          return true;
+        });
+    return books;
   }
 
   public BlotterTotals totals(int account) {

@@ -88,7 +88,7 @@ public record EventRange(long after, long last, List<EventRange> gaps) {
    *
    * @throws MissingEvents on coming to any that are lost
    */
-  void read(Views views, Predicate<Event> visitor) {
+  public void read(Views views, Predicate<Event> visitor) {
     if (after < last) {
       readOn(views, event -> visitor.test(event) && event.number() < last);
     }

@@ -15,10 +15,12 @@ import org.keelrow.node.api.common.ForwardMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Market;
+import org.keelrow.rules.MonthValue;
 import org.keelrow.rules.Settlement;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripState;
@@ -93,6 +95,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             state,
             month ->
                 strip.isStrip() ? finalPrice(month, state).orElse(month.mark()) : month.mark()));
+    addCurve(shown, view, state);
     if (strip.isStrip()) {
       long gain = state.gainAt(strip, month -> finalPrice(month, state).orElse(month.mark()));
       shown.setValue(view.side().pick(gain, -gain));
@@ -106,6 +109,46 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
             .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
       }
     }
+  }
+
+  private void addCurve(Contract.Builder shown, ContractView view, StripState state) {
+    if (new Curves(fixings, strip.first().publisher()).newest() == null) {
+      return;
+    }
+    long buyers = 0;
+    long lots = 0;
+    double worth = 0;
+    long usedPpm = 0;
+    int date = Integer.MAX_VALUE;
+    for (StripState.Holding month : state.holdings(strip)) {
+      buyers += month.realised();
+      if (month.lots() > 0) {
+        MonthValue value = MonthValue.of(month.terms(), fixings);
+        long price = value.priceOf(month.terms(), month.terms().price(), month.mark());
+        buyers += month.openGainAt(price);
+        lots += month.lots();
+        worth += (double) price * month.lots();
+        usedPpm = Math.max(usedPpm, month.usedPpmAt(price));
+        date = Math.min(date, value.curveDate().orElse(date));
+      }
+    }
+    if (date < Integer.MAX_VALUE) {
+      shown
+          .getAtCurveBuilder()
+          .setPrice(Math.round(worth / lots))
+          .setValue(view.side() == strip.first().buyer() ? buyers : -buyers)
+          .setDate(LocalDate.ofEpochDay(date).toString())
+          .setCapUsedPpm(usedPpm);
+    }
+  }
+
+  long cutAtCurve(ContractView view) {
+    return cut(
+        view,
+        StripState.of(view.version().state()),
+        month ->
+            MonthValue.of(month.terms(), fixings)
+                .priceOf(month.terms(), month.terms().price(), month.mark()));
   }
 
   /** What the caps take from this end's gain on the lots that are left, at each month's price. */

@@ -27,6 +27,7 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.LotUnit;
 
@@ -71,7 +72,7 @@ public record LedgerReport(Host host, Names names, ViewMapping mapping) {
                         query.getIndex().isEmpty()
                             || IndexNames.match(query.getIndex(), one.index()))
                 .filter(one -> one.date() >= from && one.date() <= to)
-                .filter(book::isLatest)
+                .filter(one -> !Curves.hasUnit(one.unit()) && book.isLatest(one))
                 .filter(one -> !start.isAfter(FixingPlace.of(one)))
                 .limit(size + 1L)
                 .toList();

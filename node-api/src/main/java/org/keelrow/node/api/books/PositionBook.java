@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
@@ -21,10 +20,12 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Leg;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.MissingEvents;
+import org.keelrow.rules.ClosedGains;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PublishedPrice;
@@ -90,34 +91,17 @@ public final class PositionBook {
     return true;
   }
 
-  /**
-   * Shares a closed contract's whole gain among its months. Each keeps what was final for it, and
-   * the rest goes by the lots that were still open.
-   */
   void addClosed(ContractView view) {
     StripTerms terms = TermsMapping.forwardOf(view.terms());
     if (terms == null || !view.isOpened()) {
       return;
     }
+    Fixings fixings = names.directory().fixings();
     StripState state = StripState.of(view.version().state());
-    ForwardReport report = new ForwardReport(terms, names.directory().fixings());
-    List<StripState.Holding> months = state.holdings(terms);
-    long[] gains = new long[months.size()];
-    long[] open = new long[months.size()];
+    long gain = ViewMapping.valueOf(view, null);
+    long[] gains = ClosedGains.byMonth(terms, state, view.side(), gain, fixings, fixings.height());
     for (int n = 0; n < gains.length; n++) {
-      StripState.Holding month = months.get(n);
-      OptionalLong price = report.finalPrice(month, state);
-      long buyers = month.realised() + month.openGainAt(price.orElse(month.terms().price()));
-      gains[n] = view.side() == terms.first().buyer() ? buyers : -buyers;
-      open[n] = price.isPresent() ? 0 : month.lots();
-    }
-    long rest = ViewMapping.valueOf(view, null) - LongStream.of(gains).sum();
-    long lots = LongStream.of(open).sum();
-    for (int n = 0; n < gains.length; n++) {
-      long share = open[n] == lots ? rest : rest / lots * open[n];
-      rest -= share;
-      lots -= open[n];
-      sumFor(months.get(n).terms()).addClosed(1, gains[n] + share);
+      sumFor(terms.month(n)).addClosed(1, gains[n]);
     }
   }
 
@@ -135,7 +119,9 @@ public final class PositionBook {
             terms.dates().month(),
             terms.publisher(),
             terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
-    return sums.computeIfAbsent(key, _ -> new Sum(terms));
+    Sum sum = sums.computeIfAbsent(key, _ -> new Sum(terms));
+    sum.first = terms.index().compareTo(sum.first.index()) < 0 ? terms : sum.first;
+    return sum;
   }
 
   private void add(ContractView view, StripState.Holding month, OptionalLong finalPrice) {
@@ -152,8 +138,8 @@ public final class PositionBook {
     private BigInteger sold = BigInteger.ZERO;
     private BigInteger marked = BigInteger.ZERO;
 
-    /** The first of its contracts, which gives the index's spelling. */
-    private final ForwardTerms first;
+    /** The contract with the index's least spelling, so that their order does not matter. */
+    private ForwardTerms first;
 
     Sum(ForwardTerms first) {
       this.first = first;
@@ -195,7 +181,7 @@ public final class PositionBook {
       marked = marked.add(BigInteger.valueOf(state.mark() * state.lots()));
 
       addPublished(view, state, desk, publishedPrice);
-      long usedPpm = usedPpm(state, state.mark());
+      long usedPpm = state.usedPpmAt(state.mark());
       position.setNearCap(position.getNearCap() + (usedPpm >= NEAR_CAP_PPM ? 1 : 0));
       position.setAtCap(position.getAtCap() + (usedPpm == WHOLE_PPM ? 1 : 0));
       if (usedPpm > position.getNearestCapPpm()) {
@@ -219,23 +205,12 @@ public final class PositionBook {
       if (leg.isPast(view.side().other(), Leg.LOW, price)) {
         position.setLowOnTheirCollateral(position.getLowOnTheirCollateral() + 1);
       }
-      long usedPpm = usedPpm(state, price);
+      long usedPpm = state.usedPpmAt(price);
       if (usedPpm > position.getPublishedNearestCapPpm()) {
         position
             .setPublishedNearestCapPpm(usedPpm)
             .setPublishedNearestCap(view.address().toString());
       }
-    }
-
-    /** The share of the loser's collateral that is used at a price. */
-    private static long usedPpm(StripState.Holding state, long price) {
-      long agreed = state.terms().price();
-      long behindLoss = price < agreed ? state.buyerCollateral() : state.sellerCollateral();
-      return price == agreed
-          ? 0
-          : behindLoss == 0
-              ? WHOLE_PPM
-              : Math.abs(state.openGainAt(price)) * WHOLE_PPM / behindLoss;
     }
 
     Position show(Key key, Names names) {
@@ -254,7 +229,8 @@ public final class PositionBook {
         position.setAverageSold(average(sold, position.getLotsSold()));
         byDay.setAverageSold(average(sold.shiftLeft(1), position.getLotsSold()));
       }
-      inWholeLots(first, key.unit())
+      first
+          .usual()
           .newestFixing(names.directory().fixings())
           .ifPresent(
               value -> {
@@ -274,23 +250,6 @@ public final class PositionBook {
           .setAveragePrice(average(bought.add(sold), lots))
           .setAverageMark(average(marked, lots))
           .build();
-    }
-
-    /** Terms that read an index's values as they were posted, and not halved. */
-    private static ForwardTerms inWholeLots(ForwardTerms terms, LotUnit whole) {
-      return new ForwardTerms(
-          terms.buyer(),
-          terms.index(),
-          terms.publisher(),
-          terms.dates(),
-          terms.cutOff(),
-          terms.lots(),
-          whole,
-          terms.price(),
-          terms.step(),
-          terms.buyerCollateral(),
-          terms.sellerCollateral(),
-          terms.waits());
     }
 
     private static long average(BigInteger sum, long lots) {

@@ -15,7 +15,7 @@ import org.keelrow.protocol.doc.Amounts;
  * Some of a statement's lines. A hub has a million, so fields go straight into the text: only an
  * event's own text and a reference can need quotes.
  */
-final class StatementRows {
+public final class StatementRows {
   private static final String HEADER =
       "event,height,time,account,counterparty,kind,subject,change,interest,balance,text,"
           + "contract,reference,trade_counterparty,principal,gain,reserve,fees,bonds,transfer,"
@@ -161,7 +161,7 @@ final class StatementRows {
   /**
    * A spreadsheet would run a cell that starts like a formula, and the text may be a stranger's.
    */
-  private static String asText(String text) {
+  public static String asText(String text) {
     String line = text.replaceAll("\\p{Cntrl}", " ");
     String safe = line.replaceAll("(^|;)(?=[\\s\"]*[=+\\-@])", "$1'");
     return safe.contains(",") || safe.contains("\"")

@@ -157,14 +157,17 @@ public record ViewMapping(Host host, Names names) {
       }
     }
     StripTerms forward = TermsMapping.forwardOf(terms);
+    long cut = 0;
     if (forward != null) {
-      new ForwardReport(forward, fixings).addTo(shown, view);
+      ForwardReport report = new ForwardReport(forward, fixings);
+      report.addTo(shown, view);
+      cut = shown.hasAtCurve() ? report.cutAtCurve(view) : shown.getCutByCap();
     }
     if (rules != null && !version.settled() && view.leases().contains(version.lease())) {
       long needed = rules.stakes(terms.params(), version.state()).of(view.side());
       shown.setStillLocked(Math.max(0, view.stakes().of(view.side()) - needed));
     }
-    shown.addAllRemarks(StepResults.remarks(shown.getStillLocked(), shown.getCutByCap()));
+    shown.addAllRemarks(StepResults.remarks(shown.getStillLocked(), cut));
     dispute(view.status()).ifPresent(shown::setDispute);
     if (withDocuments) {
       shown.getDocumentsBuilder().setTerms(encode(terms)).setSigned(encode(view.signed()));
@@ -173,7 +176,7 @@ public record ViewMapping(Host host, Names names) {
   }
 
   /** A contract that has ended gained what it paid, whatever its last mark or settlement said. */
-  static long valueOf(ContractView view, @Nullable ContractRules rules) {
+  public static long valueOf(ContractView view, @Nullable ContractRules rules) {
     ContractVersion version = view.version();
     if (view.phase() == ContractView.Phase.ENDED) {
       return view.payout() - view.stakes().of(view.side());

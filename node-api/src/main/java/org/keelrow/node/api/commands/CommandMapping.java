@@ -60,7 +60,7 @@ final class CommandMapping {
       case FREEZE, HAND_OFF -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS, CHECK_FIXINGS -> Role.ADMIN;
-      case REDEEM, SIGN_ORDER -> Role.ADMIN;
+      case POST_CURVE, REDEEM, SIGN_ORDER -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
@@ -127,6 +127,7 @@ final class CommandMapping {
       case SIGN_ORDER -> IssuerMapping.read(request.getSignOrder(), names);
       case SPONSOR -> sponsor(request.getSponsor());
       case POST_FIXINGS -> fixings(request.getPostFixings(), Command.PostFixings.MAX_VALUES);
+      case POST_CURVE -> CurveMapping.read(request.getPostCurve(), today());
       case CHECK_FIXINGS ->
           new Command.CheckFixings(
               fixings(request.getCheckFixings().getPost(), Command.CheckFixings.MAX_VALUES),
@@ -233,8 +234,11 @@ final class CommandMapping {
           value.hasUnit() && !value.getHoliday() ? TermsMapping.unit(value.getUnit()).word() : "";
       values.add(new Command.PostFixings.Value(index, date, cents, unit, value.getHoliday()));
     }
-    int today = (int) LocalDate.now(EARLIEST_ZONE).toEpochDay();
-    return new Command.PostFixings(values, post.getConfirm(), today);
+    return new Command.PostFixings(values, post.getConfirm(), today());
+  }
+
+  private static int today() {
+    return (int) LocalDate.now(EARLIEST_ZONE).toEpochDay();
   }
 
   private static int other(String field, String party, int account, Names names) {

@@ -75,7 +75,8 @@ record Delay(Kind kind, String words) {
             Command.Transfer _,
             Command.Sponsor _,
             Command.Publish _,
-            Command.PostFixings _ ->
+            Command.PostFixings _,
+            Command.PostCurve _ ->
             LEDGER;
         case Command.OnContract on -> ofContract(on.contract(), false);
         case Command.Withdraw withdraw

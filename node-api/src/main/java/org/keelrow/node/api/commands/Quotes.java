@@ -26,6 +26,7 @@ import org.keelrow.protocol.party.contract.Paths;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.Market;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
@@ -120,6 +121,9 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
           new ForwardReport(forward, host.directory().datedFixings(params.blockMs()))
               .warning(account, open.peer()));
       forward.first().newestFixing(host.directory().fixings()).ifPresent(quote::setIndex);
+      Market.forPeople(forward, host.directory().fixings())
+          .curvePrice(null)
+          .ifPresent(quote::setCurve);
       quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
       quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
     }

@@ -60,20 +60,28 @@ public record ForwardDoubts(StripTerms terms, Fixings fixings) {
       return "";
     }
     ForwardTerms first = terms.first();
-    OptionalLong index = first.newestFixing(fixings);
+    OptionalLong curve = market().curvePrice(null);
+    OptionalLong index = curve.isPresent() ? curve : first.newestFixing(fixings);
     if (index.isEmpty()) {
       return "it is far from the market: the index has no value yet, and the contract's price is "
           + quoted(first.price());
     }
     List<Long> prices = market().settlementPrices(now);
-    return "it is far from the market: the index is at "
+    return "it is far from the market: the %s is at "
+            .formatted(curve.isPresent() ? "curve" : "index")
         + quoted(index.getAsLong())
         + (prices.equals(List.of(index.getAsLong()))
             ? ""
             : Stream.of(prices.getFirst(), prices.getLast())
                 .distinct()
                 .map(this::quoted)
-                .collect(joining(" to ", ", and the values that count so far give ", "")));
+                .collect(
+                    joining(
+                        " to ",
+                        curve.isPresent() && terms.isStrip()
+                            ? " on average, and its months are worth "
+                            : ", and the values that count so far give ",
+                        "")));
   }
 
   /** As a desk quotes a lot's price: for one day, tonne or container. */

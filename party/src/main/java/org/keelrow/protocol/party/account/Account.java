@@ -84,6 +84,10 @@ public final class Account {
     LedgerRequests.postFixings(c, id, post);
   }
 
+  public void onPostCurve(long id, Command.PostCurve post) {
+    LedgerRequests.postCurve(c, id, post);
+  }
+
   /** Returns the cost so far. */
   public long onCheckFixings(Command.CheckFixings check) {
     return LedgerRequests.checkFixings(c, check);

@@ -43,7 +43,7 @@ final class FixingPosts {
   private final Map<Series, NavigableMap<Integer, Long>> levels = new HashMap<>();
   private final Set<String> doubts = new LinkedHashSet<>();
 
-  private FixingPosts(FixingBook fixings, int publisher) {
+  FixingPosts(FixingBook fixings, int publisher) {
     this.fixings = fixings;
     this.publisher = publisher;
     for (Series series : fixings.seriesOfAnyForm(publisher)) {
@@ -65,7 +65,7 @@ final class FixingPosts {
       values.stream()
           .sorted(Comparator.comparingInt(Value::date))
           .forEach(value -> posts.look(value, post.today()));
-      posts.refuseDoubts();
+      refuse(posts.doubts);
     }
     Map<String, List<String>> forms = new HashMap<>();
     return values.stream()
@@ -85,7 +85,7 @@ final class FixingPosts {
    * forward that opened before it has that. An old one gets no such twin, which would lack earlier
    * dates.
    */
-  private List<String> formsOf(String index) {
+  List<String> formsOf(String index) {
     String composed = Labels.key(index);
     List<String> others =
         posted.getOrDefault(CheckFixings.keyOf(index), List.of()).stream()
@@ -111,12 +111,16 @@ final class FixingPosts {
     if (value.holiday() || !value.unit().isEmpty()) {
       return value;
     }
-    // A tonne's price taken for a day's would be out by a thousand, so no unit is assumed.
-    List<Series> posted = named(value.index());
+    return new Value(value.index(), value.date(), value.value(), unitOf(value.index()), false);
+  }
+
+  /** A tonne's price taken for a day's would be out by a thousand, so no unit is assumed. */
+  String unitOf(String index) {
+    List<Series> posted = named(index);
     Refusal.INVALID.unless(
         posted.size() == 1,
-        value.index() + " needs a unit; it may be left out once the index is posted in just one");
-    return new Value(value.index(), value.date(), value.value(), posted.getFirst().unit(), false);
+        index + " needs a unit; it may be left out once the index is posted in just one");
+    return posted.getFirst().unit();
   }
 
   private void look(Value value, int today) {
@@ -150,9 +154,7 @@ final class FixingPosts {
     Map.Entry<Integer, Long> near = level.lowerEntry(value.date());
     near = near == null ? level.higherEntry(value.date()) : near;
     near = near == null ? level.firstEntry() : near;
-    if (near != null
-        && Math.max(value.value(), near.getValue())
-            > JUMP * Math.min(value.value(), near.getValue())) {
+    if (near != null && isJump(value.value(), near.getValue())) {
       doubts.add(
           "%s for %s is %s a lot, but %s for %s"
               .formatted(
@@ -177,7 +179,11 @@ final class FixingPosts {
     return level;
   }
 
-  private void refuseDoubts() {
+  static boolean isJump(long one, long other) {
+    return Math.max(one, other) > JUMP * Math.min(one, other);
+  }
+
+  static void refuse(Set<String> doubts) {
     int more = doubts.size() - DOUBTS_SHOWN;
     Refusal.INVALID.unless(
         doubts.isEmpty(),

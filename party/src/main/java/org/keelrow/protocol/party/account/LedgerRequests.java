@@ -140,7 +140,16 @@ final class LedgerRequests {
     Refusal.INVALID.unless(
         !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
         "post 1 to 5,000 values");
-    List<Item> items = itemsOf(c, post);
+    post(c, id, itemsOf(c, post));
+  }
+
+  /** Two at once could seal each other's prices. */
+  static void postCurve(AccountContext c, long id, Command.PostCurve post) {
+    Refusal.OVERLOADED.unless(!any(c, CurvePosts::isSeal), "another curve is under way");
+    post(c, id, CurvePosts.items(c.directory, c.account, post));
+  }
+
+  private static void post(AccountContext c, long id, List<Item> items) {
     Refusal.OVERLOADED.unless(
         new Out().list(c.self.ledgerRequests()).list(items).size() <= MOST_BYTES_UNDER_WAY,
         "too many fixings are on their way to the ledger");
@@ -288,7 +297,8 @@ final class LedgerRequests {
   }
 
   private static void submit(AccountContext c, PartyState.LedgerRequest request, List<Item> left) {
-    c.outbox.submitAll(Sponsorships.due(c, request.items(), left), request.expiry());
+    c.outbox.submitAll(
+        Sponsorships.due(c, request.items(), CurvePosts.due(left)), request.expiry());
   }
 
   private static void start(AccountContext c, long id, List<Item> items) {

@@ -161,7 +161,7 @@ final class ContractClaims {
     for (Proposal<ContractVersion, Step> overtaken : contract.overtaken()) {
       if (overtaken.version().equals(stood)) {
         ContractOutcomes.stood(c, contract, overtaken);
-        StepEvents.of(c, contract, stood, overtaken.changes(), neverOpened)
+        StepEvents.of(c, contract, stood, overtaken.changes(), before.state(), neverOpened)
             .forEach(event -> StepEvents.note(c, contract, event));
       }
     }

@@ -86,8 +86,10 @@ final class ContractContext extends MachineContext {
 
   /** Notes an event that the owner's books tie to the trade. */
   void book(Event.Kind kind, ContractState contract, long amount, String text) {
-    Booking booking =
-        new Booking(contract.address, contract.reference, contract.peer(), 0, 0, null);
-    journal.note(kind, contract.address, amount, text, booking);
+    journal.note(kind, contract.address, amount, text, bookingOf(contract));
+  }
+
+  static Booking bookingOf(ContractState contract) {
+    return new Booking(contract.address, contract.reference, contract.peer(), 0, 0, null);
   }
 }

@@ -38,7 +38,8 @@ final class ContractOutcomes {
         c.port.send(new ContractToLease.Replaced(before.lease()));
       }
     }
-    contract.untold.add(StepEvents.of(c, contract, version, steps, before.lease().isZero()));
+    contract.untold.add(
+        StepEvents.of(c, contract, version, steps, before.state(), before.lease().isZero()));
     for (Step step : steps) {
       record(c, contract, before, step);
     }

@@ -195,7 +195,7 @@ public final class ContractRecord {
     long agedSince = in.isDone() ? 0 : in.count();
     long openUntilMs = in.isDone() ? 0 : in.count();
     List<UntoldSteps.Untold> untold =
-        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readUntold);
+        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, UntoldSteps.Untold::read);
     Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
     Thaws thaws = in.isDone() ? Thaws.none() : Thaws.read(in);
     if (!in.isDone()) {
@@ -271,10 +271,7 @@ public final class ContractRecord {
     boolean hasThaws = !contract.thaws.isEmpty() || draft != null;
     boolean hasMore = contract.asks.hasConsents() || hasThaws;
     if (!contract.untold.all().isEmpty() || hasMore) {
-      out.count(contract.untold.all().size());
-      for (UntoldSteps.Untold one : contract.untold.all()) {
-        out.count(one.version()).choice(one.kind()).signed(one.amount()).text(one.text());
-      }
+      out.list(contract.untold.all());
     }
     if (hasMore) {
       contract.asks.writeConsents(out);
@@ -320,11 +317,6 @@ public final class ContractRecord {
       out.choice(failed.code());
     }
     out.count(Heights.stored(phase.endedAt()));
-  }
-
-  private static UntoldSteps.Untold readUntold(In in) {
-    return new UntoldSteps.Untold(
-        in.count(), in.choice(Event.Kind.values()), in.signed(), in.text(Event.MAX_TEXT));
   }
 
   private static Proposal<ContractVersion, Step> readOvertaken(In in) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ContractView;
-import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -164,7 +163,7 @@ final class Contracts {
       Trust.ended(c, contract);
       c.credit.ended(Credit.Subject.contract(contract.address));
       if (contract.phase() instanceof Phase.Ended) {
-        c.book(Event.Kind.CONTRACT_ENDED, contract, contract.funding.payout(), contract.reason());
+        StepEvents.ended(c, contract);
       }
     }
     long forget = EndedContract.keptUntil(contract, c.rulesOf(contract), c.margins);

@@ -2,8 +2,10 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.List;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -20,11 +22,12 @@ final class StepEvents {
       ContractState contract,
       ContractVersion version,
       List<Step> steps,
+      Blob before,
       boolean opens) {
     List<Untold> events = List.of();
     for (Step step : steps) {
       if (!ContractRepeats.isMark(c, contract, step)) {
-        events = ShortLived.add(events, of(c, contract, version, step, opens));
+        events = ShortLived.add(events, of(c, contract, version, step, before, opens));
       }
     }
     return events;
@@ -96,8 +99,39 @@ final class StepEvents {
         || event.kind() == Event.Kind.ASK_FAILED) {
       c.book(event.kind(), contract, event.amount(), event.text());
     } else {
-      c.journal.note(event.kind(), contract.address, event.amount(), event.text());
+      Former former = event.before().size() == 0 ? null : new Former.State(event.before());
+      c.journal.note(event.kind(), contract.address, event.amount(), event.text(), null, former);
     }
+  }
+
+  /** The event of a contract whose last lease has paid. */
+  static void ended(ContractContext c, ContractState contract) {
+    long payout = contract.funding.payout();
+    ContractVersion last = contract.standing();
+    Former former =
+        new Former.Contract(
+            contract.terms.rules(),
+            followsPrices(c, contract) ? contract.terms.params() : Blob.EMPTY,
+            contract.side,
+            followsPrices(c, contract) && !last.lease().isZero() ? last.state() : Blob.EMPTY,
+            payout - contract.funding.stakes().of(contract.side),
+            last.settled() ? contract.waits.since() : c.height());
+    c.journal.note(
+        Event.Kind.CONTRACT_ENDED,
+        contract.address,
+        payout,
+        contract.reason(),
+        ContractContext.bookingOf(contract),
+        former);
+  }
+
+  /**
+   * No report values any other, and a running balance has a step for each payment. One whose rules
+   * are missing may be either.
+   */
+  private static boolean followsPrices(ContractContext c, ContractState contract) {
+    return c.lacksRules(contract)
+        || !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
   }
 
   private static Untold of(
@@ -105,14 +139,17 @@ final class StepEvents {
       ContractState contract,
       ContractVersion version,
       Step step,
+      Blob before,
       boolean opens) {
-
+    Blob kept = followsPrices(c, contract) ? before : Blob.EMPTY;
     long number = version.number();
     long gain = contract.side.pick(version.gain(), -version.gain());
-    Event.Kind moved = opens ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_MOVED;
     return switch (step.kind()) {
-      case APPLY -> new Untold(number, Event.Kind.CONTRACT_UPDATED, number, "");
-      case MOVE -> new Untold(number, moved, number, "");
+      case APPLY -> new Untold(number, Event.Kind.CONTRACT_UPDATED, number, "", kept);
+      case MOVE ->
+          opens
+              ? new Untold(number, Event.Kind.CONTRACT_OPENED, number, "")
+              : new Untold(number, Event.Kind.CONTRACT_MOVED, number, "", kept);
       case SETTLE ->
           new Untold(
               number,

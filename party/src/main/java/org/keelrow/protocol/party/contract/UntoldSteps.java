@@ -2,13 +2,51 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.core.Stored;
 
 /** The events of steps whose versions are complete and do not count yet (rule 3), in order. */
 final class UntoldSteps extends Stored.Part {
-  /** One step's event. */
-  record Untold(long version, Event.Kind kind, long amount, String text) {}
+  /**
+   * One step's event.
+   *
+   * @param before the rules' state before the step, or empty. An event that has one has no text, so
+   *     the two are stored in one place.
+   */
+  record Untold(long version, Event.Kind kind, long amount, String text, Blob before)
+      implements Writable {
+    Untold(long version, Event.Kind kind, long amount, String text) {
+      this(version, kind, amount, text, Blob.EMPTY);
+    }
+
+    static Untold read(In in) {
+      long version = in.count();
+      Event.Kind kind = in.choice(Event.Kind.values());
+      long amount = in.signed();
+      return changesTheState(kind)
+          ? new Untold(version, kind, amount, "", Blob.read(in, ContractVersion.MAX_STATE))
+          : new Untold(version, kind, amount, in.text(Event.MAX_TEXT));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(version).choice(kind).signed(amount);
+      if (changesTheState(kind)) {
+        out.put(before);
+      } else {
+        out.text(text);
+      }
+    }
+
+    private static boolean changesTheState(Event.Kind kind) {
+      return kind == Event.Kind.CONTRACT_UPDATED || kind == Event.Kind.CONTRACT_MOVED;
+    }
+  }
 
   private List<Untold> all;
 

@@ -86,7 +86,8 @@ public final class EventsRecord {
         withText,
         event.booking(),
         event.orEarlier(),
-        event.payment());
+        event.payment(),
+        event.former());
   }
 
   private String textOf(Event event) {

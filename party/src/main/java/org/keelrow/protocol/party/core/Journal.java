@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.MissingEvents;
 import org.keelrow.protocol.store.Records;
@@ -217,6 +218,7 @@ public final class Journal {
             text,
             booking,
             orEarlier,
+            null,
             null));
   }
 
@@ -245,12 +247,39 @@ public final class Journal {
             charges,
             null,
             false,
-            payment));
+            payment,
+            null));
   }
 
   public void note(
       Event.Kind kind, Hash subject, long amount, String text, @Nullable Booking booking) {
     money(kind, subject, Event.LEDGER, 0, 0, amount, text, booking);
+  }
+
+  /** Notes a contract's step or its end, with what it was until then. */
+  public void note(
+      Event.Kind kind,
+      Hash contract,
+      long amount,
+      String text,
+      @Nullable Booking booking,
+      @Nullable Former former) {
+    lastHeight = height();
+    add(
+        new Event(
+            last + 1,
+            lastHeight,
+            kind,
+            contract,
+            Event.LEDGER,
+            0,
+            0,
+            amount,
+            text,
+            booking,
+            false,
+            null,
+            former));
   }
 
   /** Visits the events that the next {@link #flush} will write. */

@@ -1,0 +1,97 @@
+package org.keelrow.node.api.commands;
+
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.keelrow.api.sheet.Period;
+import org.keelrow.api.v1.CurvePrice;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.PostCurve;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.PostCurve.Price;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.rules.ForwardTerms;
+
+/** Turns an exchange's months, quarters and years, which overlap, into one price for each month. */
+final class CurveMapping {
+  private static final int MOST_YEARS = 10;
+
+  private final String index;
+  private final String unit;
+  private final Map<Period, Long> quotes = new HashMap<>();
+
+  private CurveMapping(String index, String unit) {
+    this.index = index;
+    this.unit = unit;
+  }
+
+  static Command.PostCurve read(PostCurve post, int today) {
+    int date = Inputs.date("date", post.getDate());
+    Inputs.range("the number of prices", post.getPricesCount(), 1, Command.PostCurve.MAX_PRICES);
+    Map<String, CurveMapping> byIndex = new LinkedHashMap<>();
+    for (CurvePrice price : post.getPricesList()) {
+      String index = Inputs.text("index", price.getIndex(), ForwardTerms.MAX_INDEX_BYTES);
+      Inputs.require(!IndexNames.key(index).isEmpty(), "index is required");
+      Inputs.require(price.getUnit() != Forward.Unit.HALF_DAY, "post a price for the whole DAY");
+      String unit = price.hasUnit() ? TermsMapping.unit(price.getUnit()).word() : "";
+      byIndex
+          .computeIfAbsent(IndexNames.key(index), _ -> new CurveMapping(index, unit))
+          .add(price, unit);
+    }
+    YearMonth first = YearMonth.from(LocalDate.ofEpochDay(date));
+    List<Price> prices = new ArrayList<>();
+    byIndex.values().forEach(one -> prices.addAll(one.monthsFrom(first)));
+    Inputs.range("the number of months to come", prices.size(), 1, Command.PostCurve.MAX_PRICES);
+    return new Command.PostCurve(date, prices, post.getConfirm(), today);
+  }
+
+  private void add(CurvePrice price, String itsUnit) {
+    Period period = Inputs.period(price.getMonth());
+    long cents = Inputs.given("price", price.hasPrice(), price.getPrice());
+    Inputs.require(itsUnit.equals(unit), index + " is priced in two units");
+    Inputs.require(cents > 0, index + " has a price of 0 for " + period);
+    Inputs.require(quotes.put(period, cents) == null, index + " has two prices for " + period);
+  }
+
+  private List<Price> monthsFrom(YearMonth first) {
+    SortedMap<YearMonth, Long> months = new TreeMap<>();
+    quotes.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Period::months)))
+        .forEach(quote -> spread(quote.getKey(), quote.getValue(), first, months));
+    return months.entrySet().stream()
+        .map(month -> new Price(index, unit, month.getKey(), month.getValue()))
+        .toList();
+  }
+
+  /** Odd cents go to the first months, so that a strip at the period's price gains nothing. */
+  private void spread(Period period, long price, YearMonth first, Map<YearMonth, Long> months) {
+    // An exchange lists a month until it has settled, but an older one is a wrong year or date.
+    YearMonth last = period.all().getLast();
+    Inputs.require(
+        !last.isBefore(first.minusMonths(1)) && last.getYear() <= first.getYear() + MOST_YEARS,
+        "%s for %s is over, or over ten years away, on the curve's date".formatted(index, period));
+    List<YearMonth> toCome = period.all().stream().filter(month -> !month.isBefore(first)).toList();
+    List<YearMonth> open = toCome.stream().filter(month -> !months.containsKey(month)).toList();
+    long rest =
+        price * toCome.size()
+            - toCome.stream().mapToLong(month -> months.getOrDefault(month, 0L)).sum();
+    for (int n = 0; n < open.size(); n++) {
+      long share = Math.ceilDiv(rest, open.size() - n);
+      Inputs.require(
+          share > 0 && share <= In.MAX_CENTS,
+          "the price of %s for %s does not fit those of its months".formatted(index, period));
+      months.put(open.get(n), share);
+      rest -= share;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package org.keelrow.node.api.results;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Former;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.ClosedGains;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
+
+/** One contract's positions over time, put together from its record and its events in any order. */
+final class Trade {
+  /** What it was until an event, and its lots once its terms are known. */
+  private static final class Step {
+    final long event;
+    final long height;
+    final Blob before;
+    List<Lot> lots = List.of();
+
+    Step(long event, long height, Blob before) {
+      this.event = event;
+      this.height = height;
+      this.before = before;
+    }
+  }
+
+  final Hash address;
+  String reference = "";
+  int peer;
+
+  /** It is 0 if that was before the events that have been read. */
+  long openedAt;
+
+  long closedAt = Long.MAX_VALUE;
+
+  /** The height of the last change that an old release made, and so did not describe. */
+  long unclearUntil = -1;
+
+  /** Whether it is known to be something other than a forward. */
+  boolean isOther;
+
+  private Blob params = Blob.EMPTY;
+  private Side side = Side.FIRST;
+  private List<Lot> latest = List.of();
+  private List<Step> steps = List.of();
+  private long[] closedGains = {};
+
+  Trade(Hash address) {
+    this.address = address;
+  }
+
+  boolean isKnown() {
+    return !latest.isEmpty();
+  }
+
+  void holds(Blob terms, Side desk, Blob state, Months months) {
+    params = terms;
+    side = desk;
+    latest = lotsOf(state, months);
+    closedAt = Long.MAX_VALUE;
+    steps.forEach(
+        step -> step.lots = step.lots.isEmpty() ? lotsOf(step.before, months) : step.lots);
+  }
+
+  void closed(Former.Contract closed, Fixings fixings, Months months) {
+    holds(closed.params(), closed.side(), closed.state(), months);
+    closedAt = closed.closedAt();
+    closedGains =
+        ClosedGains.byMonth(
+            StripTerms.of(params),
+            StripState.of(closed.state()),
+            side,
+            closed.gain(),
+            fixings,
+            closedAt);
+  }
+
+  void changed(long event, long height, Blob before, Months months) {
+    Step step = new Step(event, height, before);
+    step.lots = isKnown() ? lotsOf(before, months) : List.of();
+    steps = new ArrayList<>(steps);
+    steps.add(step);
+    steps.sort(Comparator.comparingLong(one -> one.event));
+  }
+
+  /** What it held after a block, which is nothing unless it was open then. */
+  List<Lot> at(long height) {
+    if (height < openedAt || height >= closedAt) {
+      return List.of();
+    }
+    for (int n = 0; n < steps.size(); n++) {
+      if (steps.get(n).height > height) {
+        return steps.get(n).lots;
+      }
+    }
+    return latest;
+  }
+
+  /** Whether it closed after one block, and by another. */
+  boolean closedIn(long after, long last) {
+    return closedAt > after && closedAt <= last;
+  }
+
+  List<Lot> lastLots() {
+    return latest;
+  }
+
+  /** The whole gain of one of those, once it has closed. */
+  long closedGain(int month) {
+    return closedGains[month];
+  }
+
+  private List<Lot> lotsOf(Blob state, Months months) {
+    return List.copyOf(
+        StripState.of(state).holdings(StripTerms.of(params)).stream()
+            .map(held -> Lot.of(held, side, months))
+            .toList());
+  }
+}

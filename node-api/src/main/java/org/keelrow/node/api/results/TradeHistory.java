@@ -1,0 +1,183 @@
+package org.keelrow.node.api.results;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.node.api.books.EventRange;
+import org.keelrow.node.api.books.ViewMapping;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.StripRules;
+
+/**
+ * A party's forwards from some height on. It reads each record once, and again only after an event
+ * about it. Earlier positions come from the events since that height. One thread uses it at a time,
+ * and it is of no more use once a method has thrown.
+ */
+final class TradeHistory {
+  final Months months = new Months();
+
+  private final Fixings fixings;
+  private final Map<Hash, Trade> trades = new LinkedHashMap<>();
+
+  /** A freeze can put a contract back to an earlier version, and has no event. */
+  private final Set<Hash> disputed = new HashSet<>();
+
+  /** The events after the first of these, up to and with the second, have been read. */
+  private long unread;
+
+  private long read;
+
+  private long since = Long.MAX_VALUE;
+
+  /**
+   * @param lastEvent as it was before this call
+   */
+  TradeHistory(Views views, long lastEvent, Fixings fixings) {
+    this.fixings = fixings;
+    unread = lastEvent;
+    read = lastEvent;
+    views.contracts(
+        Hash.ZERO,
+        view -> {
+          if (view.phase() != ContractView.Phase.ENDED) {
+            take(view);
+          }
+          return true;
+        });
+  }
+
+  Collection<Trade> trades() {
+    return trades.values();
+  }
+
+  /** The first height whose events it has. */
+  long since() {
+    return since;
+  }
+
+  /** Takes in all the events from a height on. */
+  void cover(Views views, long lastEvent, long height) {
+    Set<Hash> stale = new HashSet<>(disputed);
+    new EventRange(read, lastEvent)
+        .readOn(
+            views,
+            event -> {
+              if (take(views, event)) {
+                stale.add(event.subject());
+              }
+              read = event.number();
+              return true;
+            });
+    for (Hash address : stale) {
+      disputed.remove(address);
+      // One that has ended since those events has another to come.
+      if (views.contract(address) instanceof ContractView view
+          && (view.phase() != ContractView.Phase.ENDED || !tradeOf(address).isKnown())) {
+        take(view);
+      }
+    }
+    if (height < since) {
+      EventRange earlier = new EventRange(0, unread).from(height, views);
+      earlier.read(
+          views,
+          event -> {
+            take(views, event);
+            return true;
+          });
+      unread = earlier.after();
+      since = height;
+    }
+  }
+
+  /** Returns whether the contract's record may have changed. */
+  private boolean take(Views views, Event event) {
+    switch (event.kind()) {
+      case CONTRACT_OPENED -> tradeOf(event.subject()).openedAt = event.height();
+      case CONTRACT_UPDATED, CONTRACT_MOVED -> {
+        Trade trade = tradeOf(event.subject());
+        if (event.former() instanceof Former.State former) {
+          trade.changed(event.number(), event.height(), former.state(), months);
+        } else {
+          trade.unclearUntil = Math.max(trade.unclearUntil, event.height());
+        }
+      }
+      case CONTRACT_SETTLED, CONTRACT_DISPUTED, CONTRACT_THAWED -> {}
+      case CONTRACT_FAILED -> {
+        return trades.containsKey(event.subject());
+      }
+      case CONTRACT_ENDED -> {
+        ended(views, event);
+        return false;
+      }
+      default -> {
+        return false;
+      }
+    }
+    return !tradeOf(event.subject()).isOther;
+  }
+
+  private void ended(Views views, Event event) {
+    Trade trade = tradeOf(event.subject());
+    if (event.former() instanceof Former.Contract former
+        && event.booking() instanceof Booking booking) {
+      trade.reference = booking.reference();
+      trade.peer = booking.counterparty();
+      trade.isOther = !StripRules.isStripOrForward(former.rules());
+      if (!trade.isOther && former.state().size() > 0) {
+        trade.closed(former, fixings, months);
+      }
+    } else if (views.contract(event.subject()) instanceof ContractView view) {
+      take(view, event.height());
+    } else {
+      trade.unclearUntil = event.height();
+    }
+  }
+
+  private void take(ContractView view) {
+    take(view, fixings.height());
+  }
+
+  private void take(ContractView view, long endedBy) {
+    ContractTerms terms = view.terms();
+    if (!view.isOpened() || view.phase() == ContractView.Phase.FAILED) {
+      trades.remove(view.address());
+      return;
+    }
+    Trade trade = tradeOf(view.address());
+    trade.isOther = !StripRules.isStripOrForward(terms.rules());
+    if (trade.isOther) {
+      return;
+    }
+    trade.reference = view.reference();
+    trade.peer = terms.account(view.side().other());
+    if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
+      var former =
+          new Former.Contract(
+              terms.rules(),
+              terms.params(),
+              view.side(),
+              view.version().state(),
+              ViewMapping.valueOf(view, null),
+              view.version().settled() ? view.progressedAt() : endedBy);
+      trade.closed(former, fixings, months);
+    } else {
+      trade.holds(terms.params(), view.side(), view.version().state(), months);
+    }
+    if (view.phase() == ContractView.Phase.DISPUTED) {
+      disputed.add(view.address());
+    }
+  }
+
+  private Trade tradeOf(Hash address) {
+    return trades.computeIfAbsent(address, Trade::new);
+  }
+}
