@@ -261,7 +261,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | chain lead 3 | The leader dies while newcomers have the longest logs. | did not show | Three to six was run in one process, after the fixes of [chain-1](bugs/chain-1.md) and [chain-6](bugs/chain-6.md). |
 | chain lead 4 | A stale replica brings back a replaced key. | not tried | By reading, the fixes of [limit-2](bugs/limit-2.md) and [gauge-2](bugs/gauge-2.md) cover it. |
 | chain lead 5 | One replacement spoils an export with two signers. | shown and fixed | [sifter-9](bugs/sifter-9.md) |
-| chain lead 6 | A lost first state shortens an export in silence. | not tried | It is open by reading. |
+| chain lead 6 | A lost first state shortens an export in silence. | shown and fixed | [a-lost-first-state](bugs/a-lost-first-state.md) |
 | chain lead 7 | `replica add` drops `archive_days`. | not tried | It is open by reading. |
 | chain lead 8 | A copied `data` seats a removed founder. | not tried | It is open by reading. |
 | chain lead 9 | A lost file of seats is not written again. | shown and fixed | It was shown in one class ([unsaved-seats](bugs/unsaved-seats.md)). |

@@ -32,6 +32,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
+- [a-lost-first-state](a-lost-first-state.md): A first state that every replica had lost shortened the archive in silence.
 - [a-thaw-after-done](a-thaw-after-done.md): A thaw undid a `settle-alone` that was `DONE`.
 - [a-heap-of-runs](a-heap-of-runs.md): A node's heap grew with each segment of events.
 - [terms-that-go-back](terms-that-go-back.md): Renewal events went back a term, and the recipe for interest counted twice.

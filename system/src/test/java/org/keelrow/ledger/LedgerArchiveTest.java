@@ -150,6 +150,25 @@ class LedgerArchiveTest {
   }
 
   @Test
+  void aFirstStateThatAllHaveLostIsNotTakenForTheArchivesStart() throws Exception {
+    try (var ledger = new ArchivingReplicas(folder)) {
+      ledger.start(0, 1, 2);
+      ledger.pay(3);
+      ledger.awaitCopy(1, 0);
+      ledger.awaitCopy(2, 0);
+      ledger.stop(0, 1, 2);
+      List<Path> states = Disks.files(folder, "0000000000\\.state");
+      assertThat(states).hasSize(3);
+      for (Path state : states) {
+        Files.delete(state);
+      }
+      ledger.start(0, 1, 2);
+
+      Await.until("it says so", () -> ledger.problems(0).contains("archive_damaged"));
+    }
+  }
+
+  @Test
   void neitherANewDiskNorTheLastWholeOneIsReady() throws Exception {
     try (var ledger = new ArchivingReplicas(folder)) {
       ledger.start(0, 1, 2);

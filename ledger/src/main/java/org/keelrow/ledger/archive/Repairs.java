@@ -152,6 +152,12 @@ final class Repairs {
       return;
     }
     long from = retention.review(end, ageOfBlock);
+    // Blocks that were deleted for their age go with their state.
+    if (retention.first() instanceof SavedState first
+        && first.offset() > 0
+        && stream.hasRecordAt(0)) {
+      noteLost(0, "the first state");
+    }
     if (from < wholeFrom.read(Long.MAX_VALUE)) {
       wholeTo.write(from, true);
     }
