@@ -13,7 +13,7 @@ restart forgets it, but a replica that restarts is [in doubt](../ledger-old-disk
 
 | option | why not |
 |---|---|
-| Remove one seat at a time | Each step would need the operators' approvals again after a leader's death. |
+| Remove one seat at a time | Each step would need the operators' approvals again after a leader's death. Release 0.9.0 [does that too](a-dead-candidate.md#removing-several). |
 | Have the new leader send the change to the leavers | Ratis keeps no appender for them. |
 
 **Test.** `FaultsInAChangeTest.aRemovalThatANewLeaderFinishesLeavesNoSecondMajority`.

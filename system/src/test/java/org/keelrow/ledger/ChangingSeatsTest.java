@@ -130,6 +130,27 @@ class ChangingSeatsTest {
     }
   }
 
+  /** Most who approve are leavers, so those that are left could not approve the second step. */
+  @Test
+  void oneRoundOfApprovalsRemovesTwo() throws Exception {
+    try (var net = new TestNetwork(folder, 5, 2, TestNetwork.params(100, 60))) {
+      start(net, 0, 1, 2, 3, 4);
+      int leader = net.settle();
+      int first = (leader + 1) % 5;
+      int second = (leader + 2) % 5;
+      var change = SeatChange.removing(List.of(net.seats.get(first), net.seats.get(second)), false);
+      try (var operator = net.operatorOf(leader, first)) {
+        assertThatThrownBy(() -> change.carryOut(operator, _ -> {}))
+            .hasMessageContaining("approved at 2 of the 5");
+      }
+      try (var operator = net.operatorOf(second)) {
+        assertThat(change.carryOut(operator, _ -> {}).replicas())
+            .hasSize(3)
+            .doesNotContainAnyElementsOf(change.leaving());
+      }
+    }
+  }
+
   private static Verification.Report verify(
       TestNetwork net, ByteArrayOutputStream export, KnownSeats known) throws WrongExport {
     var trust =

@@ -41,6 +41,7 @@ public record SeatChange(List<Endpoint> joining, List<Endpoint> leaving, boolean
    */
   public Seats carryOut(Operator operator, Consumer<String> waiting) throws InterruptedException {
     long started = System.nanoTime();
+    boolean begun = false;
     while (true) {
       Refused why;
       try {
@@ -50,6 +51,7 @@ public record SeatChange(List<Endpoint> joining, List<Endpoint> leaving, boolean
           return now;
         }
         operator.approve(ledger -> ledger.changeSeats(next));
+        begun = true;
         started = System.nanoTime();
         why =
             Refusal.NOT_READY.because(
@@ -60,6 +62,10 @@ public record SeatChange(List<Endpoint> joining, List<Endpoint> leaving, boolean
         why = (Refused) Replicas.cause(e);
       } catch (Refused refused) {
         why = refused;
+      }
+      if (begun && joining.isEmpty() && !why.code().isTransient()) {
+        // The leader removes one at a time, and goes on though the first ends the approvals.
+        why = Refusal.NOT_READY.because("the leader has yet to finish the change");
       }
       if (!why.code().isTransient() || System.nanoTime() - started > PATIENCE.toNanos()) {
         throw why;

@@ -2,6 +2,7 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -91,7 +92,7 @@ final class GroupChanges {
     underWay = true;
     displaced = false;
     var _ =
-        Background.call(threads, () -> carryOut(settled, next))
+        Background.call(threads, () -> carryOutInSteps(settled, next))
             .whenComplete((why, thrown) -> end(thrown == null ? why : Optional.empty(), thrown));
   }
 
@@ -103,6 +104,39 @@ final class GroupChanges {
           "A change of replicas was given up: {}",
           failure == null ? String.valueOf(thrown) : failure);
     }
+  }
+
+  /**
+   * Removes one replica at a time, so that every majority of a group meets every majority of the
+   * next. No voter then has to hold out for a candidate that may be dead (see {@link Endorsement}).
+   */
+  private Optional<String> carryOutInSteps(Seats settled, Seats next)
+      throws IOException, InterruptedException, ExecutionException {
+    Seats now = settled;
+    while (settled.numbers().containsAll(next.numbers())
+        && now.seats().size() > next.seats().size() + 1) {
+      Seats step = withoutTheLaggard(now, next);
+      var _ = ask(now, step).get();
+      while (membership.settled().version() < step.version()) {
+        if (!division.getInfo().isLeader()) {
+          throw new IOException("has lost the lead");
+        }
+        Thread.sleep(GLANCE);
+      }
+      now = step;
+    }
+    return carryOut(now, new Seats(now.version() + 1, next.seats()));
+  }
+
+  /** A leaver that is down goes first, since the group in between may have no majority with it. */
+  private Seats withoutTheLaggard(Seats now, Seats next) {
+    Seats.Seat leaver =
+        now.seats().stream()
+            .filter(seat -> !next.numbers().contains(seat.number()))
+            .max(Comparator.comparingLong(seat -> rpc.silenceMs(seat.number())))
+            .orElseThrow();
+    return new Seats(
+        now.version() + 1, now.seats().stream().filter(seat -> !seat.equals(leaver)).toList());
   }
 
   /** Gives what is wrong with a newcomer, if the change has failed for that. */

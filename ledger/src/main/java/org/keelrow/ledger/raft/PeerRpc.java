@@ -254,6 +254,14 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
         <= staying.size() / 2;
   }
 
+  /** How long ago a follower last answered this leader. */
+  long silenceMs(int follower) {
+    LogAppender appender = appenders.get(follower);
+    return appender == null
+        ? Long.MAX_VALUE
+        : appender.getFollower().getLastRpcResponseTime().elapsedTimeMs();
+  }
+
   private long heldBy(int follower) {
     LogAppender appender = appenders.get(follower);
     return appender == null ? -1 : appender.getFollower().getMatchIndex();

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.protocol.rules.Refused;
@@ -187,55 +186,50 @@ class FaultsInAChangeTest {
     }
   }
 
-  /** The leavers never get the change, since a new leader of Ratis goes by the new group alone. */
+  /**
+   * The leavers never get the change, since a new leader of Ratis goes by the new group alone. It
+   * has a newcomer, so that both leave in one step.
+   */
   @Test
   void aRemovalThatANewLeaderFinishesLeavesNoSecondMajority() throws Exception {
     try (var group = new LogGroup(folder, 5, 1000)) {
       int leader = group.settle();
       int[] all = IntStream.range(0, 5).map(i -> (leader + i) % 5).toArray();
-      Seats next = LogGroup.seats(1, all[0], all[1], all[2]);
+      group.start(5);
+      Seats next = LogGroup.seats(1, all[0], all[1], all[2], 5);
       var begun = new AtomicInteger();
       group.tap(
           (receiver, request) -> {
             if (ChangingGroupTest.hasJointEntry(request)) {
               group.cut(all[2]);
               group.cut(all[4]);
-              assertThat(receiver).isEqualTo(all[1]);
+              assertThat(receiver).isIn(all[1], 5);
               begun.incrementAndGet();
             }
-            assertThat(Call.of(request)).isNotEqualTo(Call.TERM);
+            // The newcomer must hear of the others before the change can begin.
+            if (Call.of(request) == Call.TERM) {
+              assertThat(begun).hasValue(0);
+            }
           });
       group.change(leader, next);
       assertThat(begun).hasPositiveValue();
       group.write(leader, "confirmed");
 
-      group.stop(all[0], all[1]);
+      group.stop(all[0], all[1], 5);
       group.heal();
       for (int tries = 0; tries < 3; tries++) {
         assertThat(group.offer(all[2], "rival")).isEmpty();
       }
       group.tap((_, _) -> {});
-      group.start(all[0], all[1]);
+      group.start(all[0], all[1], 5);
       assertThat(group.read(all[2])).contains("confirmed");
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 5", "5, 4"})
+  @CsvSource({"3, 5", "5, 4", "5, 3"})
   void theOthersGoOnIfALeaderIsElectedWithAChangeAndDiesBeforeSendingIt(int from, int to)
       throws Exception {
-    goOnAfterAShortLead(from, to);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "its voters cannot tell that the change was never committed",
-      withExceptions = AssertionError.class)
-  void theyAlsoGoOnIfThatChangeRemovesTwoOfFive() throws Exception {
-    goOnAfterAShortLead(5, 3);
-  }
-
-  private void goOnAfterAShortLead(int from, int to) throws Exception {
     try (var group = new LogGroup(folder, from, 1000)) {
       int leader = group.settle();
       group.write(leader, "a");
@@ -273,6 +267,19 @@ class FaultsInAChangeTest {
       group.stop(leader);
       group.tap((_, _) -> {});
       assertThat(group.write((leader + 1) % from, "b")).contains("a", "b");
+    }
+  }
+
+  /** With the wrong one gone first, two of four would be down. */
+  @Test
+  void aLeaverThatIsDownGoesFirst() throws Exception {
+    try (var group = new LogGroup(folder, 5, 1000)) {
+      int leader = group.settle();
+      int[] all = IntStream.range(0, 5).map(i -> (leader + i) % 5).toArray();
+      group.stop(all[2], Math.max(all[3], all[4]));
+      group.write(leader, "a");
+      group.change(leader, LogGroup.seats(1, all[0], all[1], all[2]));
+      assertThat(group.write(all[1], "b")).contains("a", "b");
     }
   }
 

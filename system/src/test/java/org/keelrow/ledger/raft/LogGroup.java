@@ -109,8 +109,15 @@ final class LogGroup implements AutoCloseable {
     Await.until(
         "the seats " + next.numbers(),
         () -> {
-          var _ = log(replica).propose(next);
-          return seatsAt(replica).equals(next);
+          Seats now = seatsAt(replica);
+          if (now.version() >= next.version() && now.seats().equals(next.seats())) {
+            return true;
+          }
+          // A removal of several takes as many versions.
+          var _ =
+              log(replica)
+                  .propose(new Seats(Math.max(next.version(), now.version() + 1), next.seats()));
+          return false;
         });
   }
 
