@@ -206,6 +206,7 @@ is a measurement, investigation or review, which decides no design.
 - [open-bugs](open-bugs.md): What fixes left open, and leads. **Record.**
 - [manual](manual.md): Guides by task, and references that a test holds to the source. **Current.**
 - [quick-suite](quick-suite.md): Where the suite spent its 24 minutes, and how its tests now run side by side. **Current.**
+- [simulated-processes](simulated-processes.md): Running the real processes under one seed. **Current.**
 - [simulator](simulator.md): Simulating the real state machines against cheats. **Current.**
 - [known-failures](known-failures.md): Faults of other systems, with the test for each, and what is fuzzed. **Record.**
 - [promise-check](promise-check.md): The promise check, and what it found. **Current.**
