@@ -1,4 +1,4 @@
-# Prometheus alert rules for Keelrow processes. monitoring.md says what to do about each.
+# Prometheus alert rules for Keelrow processes. runbook.md says what to do about each.
 groups:
   - name: keelrow
     rules:
@@ -67,3 +67,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A hub on {{ $labels.instance }} keeps turning opens away: {{ $labels.reason }}"
+      - alert: KeelrowOverloaded
+        expr: rate(keelrow_commands_overloaded_total[5m]) > 1 or keelrow_mail_oldest_seconds > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets more work than it can do"
+      - alert: KeelrowShortOfHeap
+        expr: rate(keelrow_jvm_paused_seconds_total[5m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} spends over a quarter of its time collecting garbage"

@@ -1,4 +1,4 @@
-# Prometheus alert rules for Keelrow keepers. monitoring.md says what to do about each.
+# Prometheus alert rules for Keelrow keepers. runbook.md says what to do about each.
 groups:
   - name: keelrow-keepers
     rules:

@@ -27,6 +27,9 @@
         <include>journal/bugs/*.md</include>
         <include>api/src/main/proto/**</include>
         <include>examples/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/setup.py</include>
+        <include>python/src/**</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

@@ -55,12 +55,13 @@ public final class Problems {
         .collect(joining("; "));
   }
 
-  /** Adds the metrics {@code ready}, {@code problem} and {@code version}. */
+  /** Adds the metrics that every process has. */
   public void addTo(Scrape scrape) {
     List<Problem> all = now();
     boolean ready = all.stream().noneMatch(Problem::preventsReadiness);
     scrape.gauge("ready", "1 if /ready answers 200", ready ? 1 : 0);
     scrape.gauge("version", "1, with the release as a label", 1, "version", Version.CURRENT);
+    JvmMetrics.addTo(scrape);
     for (Problem problem : all) {
       String kind = problem.kind().name().toLowerCase(Locale.ROOT);
       scrape.gauge(

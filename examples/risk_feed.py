@@ -1,0 +1,31 @@
+"""Prints a desk's net positions as a line of JSON, and again after each of its events.
+
+Arguments: the node's URL, or those of both copies with a comma between them, and the party.
+The token is in KEELROW_TOKEN.
+"""
+
+import json
+import os
+import sys
+
+from keelrow import Client
+from keelrow.v1.queries_pb2 import EventQuery, PartyQuery
+
+
+def report(node: Client, party: str) -> None:
+    book = node.read(lambda calls: calls.GetPositions(PartyQuery(party=party)))
+    rows = [{"index": p.index, "month": p.month, "net_lots": p.net_lots} for p in book.positions]
+    print(json.dumps(rows), flush=True)
+
+
+def main(url: str, party: str) -> None:
+    with Client(url, os.environ["KEELROW_TOKEN"]) as node:
+        # The height is read first, so that no change falls between the report and the events.
+        height = node.read(lambda calls: calls.GetSummary(PartyQuery(party=party))).height
+        report(node, party)
+        for _ in node.events(EventQuery(party=party, from_height=height)):
+            report(node, party)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,30 @@
+"""How an ErrorCode travels in a failed call: its message is "CODE: detail"."""
+
+import grpc
+
+from keelrow.v1.common_pb2 import ErrorCode
+
+_UNREADABLE = (
+    grpc.StatusCode.INVALID_ARGUMENT,
+    grpc.StatusCode.RESOURCE_EXHAUSTED,
+    grpc.StatusCode.UNIMPLEMENTED,
+)
+
+
+class CallFailed(Exception):
+    """The node turned a call away, or could not be reached."""
+
+    def __init__(self, failure: grpc.RpcError) -> None:
+        self.detail: str = failure.details() or failure.code().name
+        name, _, rest = self.detail.partition(": ")
+        if name in ErrorCode.keys():  # noqa: SIM118, since it is no dictionary
+            self.code, self.detail = ErrorCode.Value(name), rest
+        else:
+            unreadable = failure.code() in _UNREADABLE
+            self.code = ErrorCode.INVALID if unreadable else ErrorCode.UNREACHABLE
+        super().__init__(f"{ErrorCode.Name(self.code)}: {self.detail}")
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same call may succeed later."""
+        return self.code in (ErrorCode.OVERLOADED, ErrorCode.NOT_READY, ErrorCode.UNREACHABLE)
