@@ -68,7 +68,7 @@ groups:
         annotations:
           summary: "A hub on {{ $labels.instance }} keeps turning opens away: {{ $labels.reason }}"
       - alert: KeelrowOverloaded
-        expr: rate(keelrow_commands_overloaded_total[5m]) > 1 or keelrow_mail_oldest_seconds > 10
+        expr: rate(keelrow_commands_overloaded_total[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

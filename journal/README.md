@@ -21,6 +21,7 @@ is a measurement, investigation or review, which decides no design.
 - [reserved-numbers](reserved-numbers.md): Whether to save a proposal first, or only reserve its number. **Current.**
 - [open-as-a-move](open-as-a-move.md): An open is a re-route from nothing. **Current.**
 - [stopped-interest](stopped-interest.md): A notice stops the interest even if it hands nothing off. **Current.**
+- [python-client](python-client.md): A Python client. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**
 - [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option. **Partly replaced** by [edition-3](edition-3.md), in which a frozen contract thaws.
@@ -143,7 +144,7 @@ is a measurement, investigation or review, which decides no design.
 - [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
 - [old-papers](old-papers.md): Old papers in the simulator. **Current.**
 - [one-market](one-market.md): One market for trust, tokens and people. **Current.**
-- [proving-replicas](proving-replicas.md): Proving a replica that cannot be dialled. **Current.**
+- [proving-replicas](proving-replicas.md): Proving a replica that cannot be dialled. **Replaced** by [counting it as down](bugs/limit-2.md#removing-the-feature).
 - [strict-checks](strict-checks.md): Checks that can fail. **Current.**
 - [suspects](suspects.md): What became of the suspects of 0.7.0. **Current.**
 - [todays-keepers](todays-keepers.md): Who knows a node's keepers today. **Current.**

@@ -45,7 +45,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.7.0
 
-- [a-code-for-one-epoch](a-code-for-one-epoch.md): `RecoverTest` assumed that a waiting node begins no new epoch.
+- [a-code-for-one-epoch](a-code-for-one-epoch.md): A start that could not save kept beginning epochs, and so spoiled the code of `recover`.
 - [a-credit-with-a-body](a-credit-with-a-body.md): A caller could cut a member from its relay with one large credit.
 - [a-dead-candidate](a-dead-candidate.md): A leader that was elected with an unsent change, and then died, blocked all elections.
 - [a-distant-follower](a-distant-follower.md): A follower 100 ms from the others got heartbeats, and no entries.
