@@ -56,12 +56,13 @@ The last refused 137 marks of an innocent burst of 15,038, and 14% of a light lo
 | Only slow the stream | One slow peer would hold up the stream's other requests. |
 | A window from the time to a reply, with no credit | It takes distant keepers for a queue. Only opens have one, since their hubs are not yet chosen. |
 
-**Measured,** once each, on a machine with a load of 70 to 270. [The manual](../docs/performance.md) has the curve.
+**Measured,** once each, on a machine with a load of 30 to 270. [The manual](../docs/performance.md) has the curve.
 
 | trial | 0.8.0 | now |
 |---|---|---|
 | That exit, with the trader at three times its capacity | 8,841 repaid in 45 s | All in 12.2 s, and 13.7 s in a second layout |
-| 40 s of too many marks, on 1,500 leases of 150 s | All handed off, and 86 channels closed | None, and none |
+| 40 s of too many marks, on 1,500 leases of 150 s | All handed off, and 86 channels closed | None, and none, also in a second layout |
+| `naps.toml`, on six cores that another drill shared | Up to 18 channels closed in some overloaded runs | None closed. After the nap, 38% of the updates and 41% of the resizes were refused, so it missed that line. |
 
 **What a refusal costs.** The first runs did 79% and 86% of capacity at five times the load, and we blamed the reading of refused requests' contracts. A profile gave that 3% of the
 node, and the API's thread 19%. Most of that went on HTTP/2 messages, which a client sends each millisecond however few requests they hold. The book also grew dearer

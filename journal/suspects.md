@@ -35,7 +35,7 @@ nothing for it. [Open bugs](open-bugs.md) has the later leads.
 | k1-6 | A TLS identity is enough to spoil keepers' copies. | shown and fixed | [limit-1](bugs/limit-1.md) |
 | k1-7 | Views go stale as thousands of clients start. | not tried | |
 | k1-8 | Renewals collapse as many sleepers wake on full cores. | not tried | A mass waking showed another bug, [surge-1](bugs/surge-1.md). |
-| k1-9 | Honest channels close in an overloaded `naps.toml`. | shown and open | One overloaded run closed four after the fix of [waking-ends](bugs/waking-ends.md), with no loss. A later run closed none, and the cause was not traced. |
+| k1-9 | Honest channels close in an overloaded `naps.toml`. | shown and fixed | One overloaded run closed four, with no loss, and was not traced. The simulator showed [a cause with that symptom](bugs/swamp-4.md). One overloaded run after its fix closed none. |
 | k1-10 | Restarts keep putting off a claim. | shown and fixed | [restarted-waits](bugs/restarted-waits.md) |
 | k1-11 | An old node's stolen identity is also its log's key. | not tried | [log-key-1](bugs/log-key-1.md) |
 | k1-12, one account | A flood of claims crowds out honest ones. | shown and fixed | It was tested on the ledger's rules alone, and needs edition 4 ([read-2](bugs/read-2.md)). |
