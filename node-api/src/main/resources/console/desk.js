@@ -72,7 +72,8 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
         Reference: (row) => link(nameOf(row), 'contract', party, { id: row.id }),
         With: peerOf,
         Trade: describe,
-        '>Worth': ifRunning((row) => price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit)),
+        '>Valued at': ifRunning((row) =>
+          [price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit), html('small', {}, row.at_curve ? 'the curve' : 'the mark')]),
         '>Value': (row) => hasOpened(row) && (row.value ? gain(row.at_curve?.value ?? row.value) : 'not known'),
         'Cap used': ifRunning((row) => capMeter(capUsed(row))),
         Matures: (row) => !isOver(row) && (row.maturity ? clock.relative(row.maturity) : 'not known'),

@@ -82,7 +82,7 @@ final class ContractText {
             "index",
             "month",
             ">price",
-            ">worth",
+            ">curve or mark",
             ">gain",
             "phase");
     for (Contract contract : contracts) {

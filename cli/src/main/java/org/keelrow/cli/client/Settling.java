@@ -87,7 +87,14 @@ final class Settling {
   static Table table(List<Line> lines) {
     Table table =
         Table.of(
-            "contract", ">lots", ">traded at", ">worth", ">index", ">settles at", ">your gain", "");
+            "contract",
+            ">lots",
+            ">traded at",
+            ">curve or mark",
+            ">index",
+            ">settles at",
+            ">your gain",
+            "");
     for (Line line : lines) {
       Contract contract = line.contract;
       Forward terms = contract.getTerms().getForward();
