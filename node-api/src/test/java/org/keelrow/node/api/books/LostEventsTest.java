@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
@@ -68,6 +69,15 @@ class LostEventsTest extends ScriptedApiTestBase {
     lose(8);
     PartyQuery alice = PartyQuery.newBuilder().setParty("alice").build();
     assertRefused(ErrorCode.EXPIRED, () -> operator.calls().getInterest(alice));
+  }
+
+  @Test
+  void aDeskStillGetsTodaysPositionsButNoResult() {
+    host.height = 12;
+    BookQuery.Builder today = BookQuery.newBuilder().setParty("alice").setFrom("2020-01-01");
+    lose(8);
+
+    assertThat(operator.calls().getBook(today.build()).getResultUnknown()).isTrue();
   }
 
   @Test
