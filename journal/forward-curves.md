@@ -61,6 +61,27 @@ record again only after an event. Its query could not be added to `GetPositions`
 
 Where there is no curve, the marks are still shown beside the result, since they are then all that a desk has for a later month.
 
+## Timings
+
+Milliseconds over five calls by curl, on a whole network of ten processes that shared three cores with other work. The trades were on four indexes and
+24 months, and a fifth were quarters. `cli/src/test/timing/book` makes such a book from blotters. For the larger one I stopped it after about 10,000 rows,
+and opened the rest through the API, so only those rows had a book.
+
+| call | 100 trades | 42,200 trades |
+|---|---|---|
+| `GetBook`, the first after a start | 271 | 1,116 |
+| `GetBook` | 35 to 98 | 77 to 123 |
+| By book | 27 to 55 | 101 to 182 |
+| With 30 days | 48 to 55 | 123 to 176 |
+| As CSV, by all four groupings | 27 to 47 | 150 to 249 |
+| `GetPositions`, which reads every record | 32 to 56 | 641 to 822 |
+| `keelrow positions` | 858 to 945 | 979 to 1,116 |
+| `keelrow --version`, which is Java's start alone | 834 to 1,126 | 895 to 1,336 |
+
+The goal was 100,000 trades in under a second, and that size was not run, since these cores opened only about 125 trades a second. In proportion it
+would take 0.2 to 0.6 s. The first call after a start would take over 2 s, and so miss the goal. So would a desk's first table while one of its months
+has no curve, since the marks come from `GetPositions`.
+
 ## What is left
 
 - Steps from before the upgrade cannot be undone. A report counts the contracts that this may affect.
