@@ -50,8 +50,8 @@ final class Schedule {
     add("seed = %d", seed);
     add("ledger = { block_ms = 500, window_blocks = %d }", 2 * WINDOW_S);
     add(
-        "network = { hubs = %d, traders = 16, hubs_per_path = [1, 2], standby_hubs = [%s] }",
-        hubs, seed % 6 == 0 ? "1" : "");
+        "network = { hubs = %d, traders = 16, hubs_per_path = [1, 2]%s }",
+        hubs, seed % 6 == 0 ? ", standby_hubs = [1]" : "");
     add(
         "book = { contracts = %d, through_hub = { hub = 0, contracts = %d } }",
         leases + 20, leases);
