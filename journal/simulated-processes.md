@@ -36,9 +36,11 @@ Each of these made two runs of a seed differ, or was seen to be able to. They we
 | The signature library has a thread that the collector wakes. The JDK's single-thread executor is shut down by the collector. | No simulated thread hears from the collector. |
 | The collector's threads take monitors in `java.lang.ref`. | A step that meets one waits, and goes on as the same step. |
 | Identity hashes, and the order of `Set.of` | All hashes are equal, and the order comes from the seed. |
+| RocksDB's handle of a family hashes a native address. A keeper's map of them decided which write first met a flipped bit. The first guess blamed RocksDB's threads. | The hash is the family's number. |
 | The order of a folder's files, their times, and RocksDB's own threads | Listings are sorted, times are simulated, and its background work is awaited. |
 
-With those, a promise check of 852,935 steps gave the same trace, byte for byte, under both compilers, in two folders and at a load average of 340 on 32 cores.
+Before the handle's hash was found, a promise check of 852,935 steps gave the same trace, byte for byte, under both compilers, in two folders and at a load average of 340 on 32 cores.
+That hash showed only in a longer run, so there may be more such sources. `-Dworld.trace` shows the first step at which two runs differ.
 
 ## Wrong guesses
 
@@ -55,3 +57,9 @@ With those, a promise check of 852,935 steps gave the same trace, byte for byte,
 `sim/world-mutations.toml` takes out the fix of [swamp-3](bugs/swamp-3.md), so that a keeper follows every status. The fifth drill, seed 10, then fails: three stale
 claims stand, and an honest hub loses $1.5 million. With the fix that seed passes. The drills are drawn at random, but from ingredients that were chosen
 knowing that bug: a dead hub, an exit, cheats and thin lines.
+
+A second mutation, a keeper that confirms an entry before it has synced it, survived the two checks that were run on it. A loss needs most keepers and the node's
+disk to fail within one sync, and the product bears much of that. It is not in the list, since no seed is known to catch it.
+
+In today's code it has found no bug, in about 30 drills and 8 checks. That is far too few to mean much. On one busy core with the quick compiler, a drill
+takes about 40 s, and a check with 30 s of faults about 150 s.

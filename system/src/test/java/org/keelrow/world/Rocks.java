@@ -86,6 +86,12 @@ public final class Rocks {
     return Reflection.call(options, "sync").equals(true) ? sync(db) : db;
   }
 
+  /** Its own has a native address in it, which would set the order of a map. */
+  @Hook("org/rocksdb/ColumnFamilyHandle.hashCode(")
+  public static Object hash(Object family) {
+    return Reflection.call(family, "getID");
+  }
+
   @Hook(DB + "syncWal(")
   public static Object sync(Object db) throws IOException {
     Host host = Program.required().host;
