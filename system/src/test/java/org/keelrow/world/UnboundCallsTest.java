@@ -36,6 +36,7 @@ class UnboundCallsTest {
           "org.keelrow.net.Resolver", "simulated networks have no host names",
           "org.keelrow.net.Descriptors", "a simulated network comes near no limit of open files",
           "org.keelrow.net.Consumption", "only a drill on other machines asks for it",
+          "org.keelrow.net.JvmMetrics", "neither the check nor a drill asks for metrics",
           "org.keelrow.ledger.raft.Applier", "a virtual thread has no CPU time");
 
   @Test
