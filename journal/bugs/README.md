@@ -29,6 +29,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [swamp-3](swamp-3.md): Stale claims stood while keepers on thin lines read an exit's hand-offs.
 - [a-herd-of-starts](a-herd-of-starts.md): The tests of kept machines failed by chance.
 - [swamp-4](swamp-4.md): A burst of marks closed honest channels.
+- [a-late-first-snapshot](a-late-first-snapshot.md): `FaultsTest` once counted three of its four transfers.
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.

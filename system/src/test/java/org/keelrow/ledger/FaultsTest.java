@@ -51,6 +51,8 @@ class FaultsTest {
       net.client.followAll(recorder);
 
       int paused = net.settle();
+      // A transfer that came before its first snapshot would be in none of its blocks.
+      recorder.awaitCurrent();
       processes.signal("STOP", paused);
       Disks.backUp(net.data(paused));
       transfer(net);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Event;
@@ -20,6 +21,11 @@ final class UntoldSteps extends Stored.Part {
    */
   record Untold(long version, Event.Kind kind, long amount, String text, Blob before)
       implements Writable {
+    Untold {
+      Malformed.unless(
+          changesTheState(kind) ? text.isEmpty() : before.size() == 0, "it could not be stored");
+    }
+
     Untold(long version, Event.Kind kind, long amount, String text) {
       this(version, kind, amount, text, Blob.EMPTY);
     }
