@@ -127,6 +127,34 @@ class RejectionsTest {
     assertThat(events(BOB, Event.Kind.ASK_FAILED)).isEmpty();
   }
 
+  @Test
+  void anAcceptedAskThatAFreezeUndoesHasAnEventAtBothEnds() {
+    int undone = 0;
+    for (int effects = 0; effects < 12; effects++) {
+      undone += new RejectionsTest().freezeOnceTheApproverDiesAfter(effects) ? 1 : 0;
+    }
+    assertThat(undone).isPositive();
+  }
+
+  /** Returns whether the freeze undid a settlement that the approver had accepted. */
+  private boolean freezeOnceTheApproverDiesAfter(int effects) {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Accept));
+    world.host(BOB).crashAfter(effects, 4 * WINDOW * Clock.BLOCK);
+    scene.clients.ask(BOB, new Command.Decide(contract, ask, true));
+    world.run(2);
+    boolean accepted = scene.view(BOB, contract).version().settled();
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(6 * WINDOW);
+
+    boolean undone = accepted && !scene.ended(settle).isDone();
+    if (undone) {
+      assertFailedAtBothEnds(contract, ask, Refusal.DISPUTED);
+    } else if (accepted) {
+      assertThat(events(BOB, Event.Kind.ASK_FAILED)).isEmpty();
+    }
+    return undone;
+  }
+
   private Event approveTheLatest() {
     world.run(1);
     Event asked = events(BOB, Event.Kind.APPROVAL_NEEDED).getLast();

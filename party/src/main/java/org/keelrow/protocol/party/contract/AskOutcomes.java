@@ -8,6 +8,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
@@ -17,6 +18,9 @@ import org.keelrow.protocol.store.Store;
 
 /** Tells an end's owner how each ask has ended, whichever end made it. */
 public final class AskOutcomes {
+  private static final String UNDONE =
+      Refusal.DISPUTED + ": the contract froze at an earlier version";
+
   private AskOutcomes() {}
 
   /** How an ask of the other end's stands, by the saved records. Null if they do not know it. */
@@ -50,10 +54,7 @@ public final class AskOutcomes {
   /** A complete version has a step under the id of the other end's ask, which may be another. */
   static void signed(
       ContractContext c, ContractState contract, Ask ask, Step step, Reply.Done done) {
-    Step asked = ask.step();
-    if (asked.kind() == step.kind()
-        && asked.operation().equals(step.operation())
-        && asked.gain() == step.gain()) {
+    if (isFor(ask, step)) {
       c.requests.remember(AskBases.recordOf(contract, step.id()), done);
     } else if (ask.stage() != Ask.Stage.REJECTED) {
       AskBases.ended(c, contract, step.id(), AskBases.STALE);
@@ -61,29 +62,56 @@ public final class AskOutcomes {
     }
   }
 
+  /** The held version has either end's ask on an open contract, and does not count yet. */
+  static void mayBeUndone(
+      ContractContext c, ContractState contract, ContractVersion before, Ask ask, Step step) {
+    if (isFor(ask, step) && !isTheNodesOwn(c, contract, before, ask)) {
+      // Every close writes this, so a settlement's words are few.
+      String asked = step.kind() == Step.Kind.SETTLE ? "settle" : describe(c, contract, step);
+      StepEvents.askFailsIfUndone(contract, step, Out.fitted(asked, Event.MAX_TEXT));
+    }
+  }
+
+  /** The text of such an ask's failure. */
+  static String undone(String asked) {
+    return words(UNDONE, asked);
+  }
+
+  private static boolean isFor(Ask ask, Step step) {
+    Step asked = ask.step();
+    return asked.kind() == step.kind()
+        && asked.operation().equals(step.operation())
+        && asked.gain() == step.gain();
+  }
+
   /** An ask on an open contract will not be carried out. */
   static void failed(ContractContext c, ContractState contract, Ask ask, Reply.Failed why) {
     Step step = ask.step();
     if (why.code() == Refusal.REJECTED) {
       c.book(Event.Kind.ASK_REJECTED, contract, step.id(), words(c, contract, step, why.detail()));
-    } else if (!isTheNodesOwn(c, contract, ask)) {
+    } else if (!isTheNodesOwn(c, contract, contract.versions.held(), ask)) {
       StepEvents.askFailed(
           c, contract, step, words(c, contract, step, why.code() + ": " + why.detail()));
     }
   }
 
   /** Nobody has asked for such a step or been shown it, and the node tries it again by itself. */
-  private static boolean isTheNodesOwn(ContractContext c, ContractState contract, Ask ask) {
+  private static boolean isTheNodesOwn(
+      ContractContext c, ContractState contract, ContractVersion basis, Ask ask) {
     return ask.step().isPathOnly()
         ? ask.step().by() == Side.FIRST
             && (contract.side == Side.SECOND || ContractMoves.isUnprompted(ask.step()))
         : !c.lacksRules(contract)
             && ask.stage() != Ask.Stage.WAITING
-            && DueOperations.isDue(c, contract, ask.step());
+            && DueOperations.isDueOn(c, contract, basis, ask.step());
   }
 
   private static String words(ContractContext c, ContractState contract, Step step, String why) {
-    return Out.fitted(why + "; the ask was to " + describe(c, contract, step), Event.MAX_TEXT);
+    return words(why, describe(c, contract, step));
+  }
+
+  private static String words(String why, String asked) {
+    return Out.fitted(why + "; the ask was to " + asked, Event.MAX_TEXT);
   }
 
   private static String describe(ContractContext c, ContractState contract, Step step) {

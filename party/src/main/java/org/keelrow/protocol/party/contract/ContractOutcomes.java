@@ -187,6 +187,9 @@ final class ContractOutcomes {
     boolean mark = ContractRepeats.isMark(c, contract, step);
     boolean mayRestart = Consents.coverARestart(contract, step);
     Ask ask = contract.asks.get(id);
+    if (ask != null && !open) {
+      AskOutcomes.mayBeUndone(c, contract, before, ask, step);
+    }
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);

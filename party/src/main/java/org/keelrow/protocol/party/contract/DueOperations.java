@@ -54,7 +54,12 @@ final class DueOperations {
 
   /** Such a step changes no payout, so it needs no approval. */
   static boolean isDue(ContractContext c, ContractState contract, Step step) {
-    Next due = contract.isOpened() ? due(c, contract, c.height()) : null;
+    return isDueOn(c, contract, contract.versions.held(), step);
+  }
+
+  static boolean isDueOn(
+      ContractContext c, ContractState contract, ContractVersion version, Step step) {
+    Next due = contract.isOpened() ? due(c, contract, version, c.height()) : null;
     return due != null
         && due.isReady()
         && due.kind() == step.kind()
@@ -63,10 +68,14 @@ final class DueOperations {
   }
 
   private static @Nullable Next due(ContractContext c, ContractState contract, long height) {
-    ContractVersion held = contract.versions.held();
+    return due(c, contract, contract.versions.held(), height);
+  }
+
+  private static @Nullable Next due(
+      ContractContext c, ContractState contract, ContractVersion version, long height) {
     Due due =
         c.rulesOf(contract)
-            .due(contract.terms.params(), held.state(), c.directory.fixings(), height);
+            .due(contract.terms.params(), version.state(), c.directory.fixings(), height);
     if (due != null) {
       return new Next(
           due.height(), due.operation().size() > 0, Step.Kind.APPLY, due.operation(), 0);

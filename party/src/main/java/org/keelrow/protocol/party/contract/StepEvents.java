@@ -65,21 +65,31 @@ final class StepEvents {
     }
   }
 
-  /** Notes those that count, and forgets those that a freeze has killed. */
+  /** The held version has the ask's step, so the ask fails only if a freeze kills that version. */
+  static void askFailsIfUndone(ContractState contract, Step step, String asked) {
+    long held = contract.versions.held().number();
+    contract.untold.add(
+        List.of(new Untold(held, Event.Kind.ASK_FAILED, step.id(), asked, Blob.EMPTY, true)));
+  }
+
+  /** Notes those that count. Of those that a freeze has killed, it notes only the failures. */
   static void tell(ContractContext c, ContractState contract) {
     Status.Contract status = contract.dispute().status();
     long shown = status == null ? -1 : status.shown().number();
     int decided = 0;
     for (Untold next : contract.untold.all()) {
       if (shown >= next.version() || (!contract.isHalted() && contract.isSaved(next.version()))) {
-        note(c, contract, next);
+        if (!next.ifUndone()) {
+          note(c, contract, next);
+        }
       } else if (!contract.isFrozen()) {
         break;
       } else if (next.kind() == Event.Kind.CONTRACT_FAILED
           && contract.standing().lease().isZero()) {
         note(c, contract, next);
       } else if (next.kind() == Event.Kind.ASK_FAILED && !stood(contract, shown, next.amount())) {
-        note(c, contract, next);
+        String text = next.ifUndone() ? AskOutcomes.undone(next.text()) : next.text();
+        c.book(next.kind(), contract, next.amount(), text);
       }
       decided++;
     }

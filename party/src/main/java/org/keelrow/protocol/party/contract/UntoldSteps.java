@@ -18,12 +18,20 @@ final class UntoldSteps extends Stored.Part {
    *
    * @param before the rules' state before the step, or empty. An event that has one has no text, so
    *     the two are stored in one place.
+   * @param ifUndone whether it is the failure of an ask that the version has, and so is told only
+   *     if a freeze kills the version. Its text then says only what was asked.
    */
-  record Untold(long version, Event.Kind kind, long amount, String text, Blob before)
+  record Untold(
+      long version, Event.Kind kind, long amount, String text, Blob before, boolean ifUndone)
       implements Writable {
     Untold {
       Malformed.unless(
           changesTheState(kind) ? text.isEmpty() : before.size() == 0, "it could not be stored");
+      Malformed.unless(!ifUndone || kind == Event.Kind.ASK_FAILED, "only an ask can be undone");
+    }
+
+    Untold(long version, Event.Kind kind, long amount, String text, Blob before) {
+      this(version, kind, amount, text, before, false);
     }
 
     Untold(long version, Event.Kind kind, long amount, String text) {
@@ -34,14 +42,18 @@ final class UntoldSteps extends Stored.Part {
       long version = in.count();
       Event.Kind kind = in.choice(Event.Kind.values());
       long amount = in.signed();
+      boolean ifUndone = kind == Event.Kind.ASK_FAILED && in.flag();
       return changesTheState(kind)
           ? new Untold(version, kind, amount, "", Blob.read(in, ContractVersion.MAX_STATE))
-          : new Untold(version, kind, amount, in.text(Event.MAX_TEXT));
+          : new Untold(version, kind, amount, in.text(Event.MAX_TEXT), Blob.EMPTY, ifUndone);
     }
 
     @Override
     public void write(Out out) {
       out.count(version).choice(kind).signed(amount);
+      if (kind == Event.Kind.ASK_FAILED) {
+        out.flag(ifUndone);
+      }
       if (changesTheState(kind)) {
         out.put(before);
       } else {
