@@ -39,4 +39,4 @@ no `confirm` afterwards. A value that is still on its way to the ledger is poste
 ## What is left
 
 A payment that reuses the id of one of its contract's last eight steps gets `REQUEST_REUSED`, however old that step is. That refusal is true, and it keeps a
-late repeat from paying twice. `LateOutcomesTest.aForgottenIdMakesANewStep` shows it, and is expected to fail.
+late repeat from paying twice. `LateOutcomesTest.aStepThatItsContractRemembersKeepsItsOutcomeAfterItsRecordHasExpired` shows it.

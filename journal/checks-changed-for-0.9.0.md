@@ -1,0 +1,63 @@
+# A second reading of the checks that 0.9.0 changed
+
+A fault test, audit or judge may be changed only if one who did not write the change reads it. Models did that for 0.9.0, and no person did. One model read
+the rows down to the number of tests at once. Another had read the rest earlier, and made four checks strict again. The verdicts come from reading the diffs.
+The first model ran no check against a broken product.
+
+## To make strict again
+
+- **`ReplyAudit`** takes any `TOO_OLD` for a signature on an issuer's order as true. It should require that the signer missed a block.
+- **`payout_in_doubt`** is tested only where it is true, so a node that always set it would pass. `EmptyChannelTest` should require it to be false where the record can tell.
+- **Two gaps that remain have no test that is expected to fail.** A keeper still takes a line for a replaced identity that it never had, which a folder restored
+  from an old backup can sign. And a change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
+- **The simulator of real processes** has no seed that is known to catch a keeper which confirms an entry before its sync. That mutation was dropped, and should
+  come back with such a seed.
+
+## Verdicts
+
+| check | change | verdict |
+|---|---|---|
+| `RecoverTest` | No retry with a newer code. A new case has a plan that is 61 minutes old. | Stricter. The expected failure stays for a newer plan. |
+| `ServeLinesTest`, `TwoCopiesTest` | The expected failure at a keeper gives way to a passing test at the standby that signs. | Weaker, with a reason that covers only a standby. See above. |
+| `Rig.recover` | It puts the operator's old token back as the new one. | As strict for money and saves. No run of the rig meets a changed token, which `RecoverTest` and `StoppedTokensTest` cover. |
+| `StoppedTokensTest` | The older log now comes with the steps of `recover`, and the test passes. | As strict. `RecoverTest` shows that the real command takes those steps. |
+| `BackupTest`, `TwoCopiesTest` | A restore must make a new token, and the old one must be refused. | Stricter. What the old test required is no longer the design. |
+| `StolenKeyTest` | Deleted. | Weaker, with a sound reason: no thief is sent a call to answer. Only the design ensures that, and no test has false replies. |
+| `BehindRoutersTest` | Six tests of a replica that cannot be dialled give way to two in which it counts as down. | Weaker on progress, with a sound reason: [that promise is withdrawn](bugs/limit-2.md#removing-the-feature). Stricter on safety, and its 10 s outlast the old waits of 3 and 6 s. |
+| `OneKeyTest` | The thief calls from the replica's own host. The test of a replica at an unlisted host is deleted. | Stricter for the thief. The deletion has the same sound reason. |
+| `BlockProducerTest` | It reads at the third replica, and not at the leader that nobody can dial. | Weaker, with the same sound reason. The transfer must still get in. |
+| `FaultsInAChangeTest`, five to three | The expected failure is now a passing row. | Stricter, though the removal now goes one at a time. See above for what is left. |
+| `FaultsInAChangeTest`, a second majority | It admits a newcomer, and lets calls for terms through until the change begins. | As strict: two still leave in one step. Its author reports that it fails with `Endorsement` off. |
+| `LogGroup.change` | It accepts the wanted seats at any later version. | Slightly weaker, with a sound reason: a removal takes several versions. It would miss a needless one. |
+| `KeptFoldersTest`, `ReusedIdsTest` | The repeat of one of an old release's first marks expects `TOO_OLD`. | Weaker, with a sound reason: [the record names no contract](bugs/file-4.md). The answers are still exact, and a false `DONE` now fails. |
+| `LateOutcomesTest` | An expected failure is deleted. | As strict. It asked for the opposite of `aStepThatItsContractRemembersKeepsItsOutcomeAfterItsRecordHasExpired`. |
+| `JointVersionsTest` | An expected failure for `DONE` gives way to `PENDING`, and then `DONE` once the other end is back. | Weaker, with a sound reason: nothing shows the acceptance until then. |
+| `EmptyChannelTest` | An expected failure for a payout of 0 gives way to a payout in doubt. | Weaker, with a sound reason: the record cannot tell. The new flag is only half tested, as above. |
+| `ReplyAudit` | A `TOO_OLD` signature counts as using a number. | Weaker than its reason needs. The count is still exact, but the excuse has no condition. |
+| `ThawTest` | Settling alone must be pending while a thaw can land, and then done. | Stricter. |
+| `StaleCloseSummaryTest` | The wealth must be right without taking off what is in doubt. | Stricter. |
+| `Renewals`, `CostRises`, `UnshownVersions`, `Inspection` | They check hubs' and ends' renewals too, and their excuses have more conditions. | Stricter. |
+| `WakingEndTest` | An expected failure with lost mail gives way to three tests with unread mail. | Weaker, with a sound reason: no end can tell lost mail from a hub that will not pay. The new tests bound the added wait on both sides. |
+| The drill's `Ticket` and `Pipe` | A perishable first try that is refused with `retry_after_ms` ends as failed. A repeat waits that long. | As strict for the audit, which takes it as never done. An overloaded node gets fewer repeats, so its figures do not compare with 0.8.0's. |
+| `DeadHubTest`, `BlackHoleTest` | Opens that must go round a hub name a limit. | As strict. A new case has the open that names none. |
+| `OtherPathsTest` | Both hubs cost the same. | As strict. A new case has the dearer path. |
+| `HubPriceTest` | Two tests that required [a dearer detour](bugs/firm-4.md) now forbid it. | Stricter. |
+| `TrustLimitsTest`, `MaturityTest`, `OnANetworkTest` | They post a value first, approve by hand, or trust any price. | As strict. The postings keep each refusal from passing for the new reason, and the lower limit leaves the same room. |
+| `KeptMachineTest` | A kept row must wait after a hub's rise, and open with `--accept-rate`. | As strict. It now checks the import too, and kept rows of 0.4.0 and 0.8.0 still open unaided. |
+| `OneJvmNetwork` | Its replicas take a clock that a test can move. | As strict. The lag is 0 unless a test sets it. |
+| `SchedulesTest` | Six seeds are no longer expected to fail. | Stricter. Five run under every edition, and 7263069 only under the latest, as before. |
+| The ledger's `FaultsTest` | Its follower must be current [before the first fault](bugs/a-late-first-snapshot.md). | As strict in what it requires, and the count needs that wait. It no longer meets, by chance, a freeze before a follower's first snapshot. The cause was inferred from logs. |
+| `LeaseWorkTest.aClose` | A close may write 24,500 bytes, where it was 24,400. | Weaker by 0.4%, with a sound reason: each end's last event now has the contract's earlier state. The counts of writes are still exact. |
+| `UnboundCallsTest`, `sim/world-mutations.toml` | `JvmMetrics` is excused, and the mutation `keeper-confirms-unsynced` is dropped. | The excuse is sound. Both files are new in 0.9.0, and the dropped mutation is [recorded as a gap](simulated-processes.md). |
+| [The number of tests at once](bugs/a-herd-of-starts.md) | 16 tests of whole machines on 32 cores, where there were 48, and the linter after them. | As strict in every limit and workload. The suite gives less chance load, which no test asked for. A failure of the linter still fails the run. |
+| The simulator's `InterestAudit` and `Audit` | They end at `stoppedAt`. | As strict: `InterestLimits` checks that height by itself. |
+| The drill's `LeaseBook` | It ends at `stoppedAt`. | Was weaker, since it trusted the height. Now only a stop that a block explains counts. |
+| `OptionAudit` | It excuses full blocks, as the manual allows. | Was too wide, since refused hand-offs counted. Now only queued ones do. |
+| `PromisedHeights` | It has a bound, and excuses full blocks. | The bound is stricter. The excuse was too wide, and now needs a payout that is queued, and queued again within a window of expiry. Its reader also let a hub promise 48 hours for a lease whose pot has gone back, which loosens a bound that 0.8.0 lacked. |
+| `Pauses` | A pause at a close lasts seven windows. | Was weaker, since short ones were gone. A quarter of the schedules have them again. |
+| `Exits.checkRepaid` | It has a new excuse. | Weaker, with a sound reason: only for a stub with a term signed ahead, and only until a window after its verdict. |
+| `SignatureCostTest`, `LeaseWorkTest`, `EarlyMailTest` | New counts. | As strict: they are exact, and follow the design. |
+| The drill's `Ticket`, for marks | A mark that is refused as `OVERLOADED` is not repeated. | Stricter for `failed`. It offers less load than a client that repeats. |
+| `ServingTest` | It follows the new feed of windows. | As strict for what is left out. `WindowFeedTest` and `DrillTest` show that windows arrive. |
+| The browser check, `OnANetworkTest` | New steps. | Stricter. |
+| `StagedClaims` | A switch to stage stale claims. | Not taken, since it could silently drop a defence. [Two targets for faults](unaided-defence.md) replace it. |
