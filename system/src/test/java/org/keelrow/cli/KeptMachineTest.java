@@ -65,7 +65,7 @@ class KeptMachineTest extends KeptMachineTestBase {
     contractsGoOn("--via london,dubai,singapore --expires-in 1d --request-id asked");
     assertThat(keelrow("contract mark STRIP 25 --month 2030-02 --as shipowner").done())
         .contains("$25.00");
-    aRowWithNoPriceWaitsForOneAfterARise();
+    aKeptRowOpensOnlyAtAPriceFromBeforeTheRiseOrWithConsent();
     keelrow(NEW_TRADE).done();
 
     assertThat(keelrow(settle + " --wait 2m").done()).contains("+$100.00");
@@ -217,7 +217,10 @@ class KeptMachineTest extends KeptMachineTestBase {
     keelrow("fixings post " + values + " --as publisher").done();
     awaitOutput("fixings list --index C5 --as shipowner", 0, "2026-03-02");
     keelrow("policy --trust-publishers publisher --trust-limit 1,000,000 --as shipowner").done();
-    keelrow(NEW_TRADE).done();
+    Outcome opened = keelrow(NEW_TRADE);
+    assertThat(opened.exit())
+        .as(() -> opened.err() + keelrow("contract list --waiting --json --as shipowner").out())
+        .isZero();
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
   }
 
@@ -234,10 +237,15 @@ class KeptMachineTest extends KeptMachineTestBase {
     assertThat(keelrow(contracts).done()).hasSameSizeAs(before).contains(references);
   }
 
-  private void aRowWithNoPriceWaitsForOneAfterARise() throws Exception {
+  /** The row has no price. It took one if its next offer came before the rise, and else waits. */
+  private void aKeptRowOpensOnlyAtAPriceFromBeforeTheRiseOrWithConsent() throws Exception {
     importThePoolsRow();
-    awaitOutput("blotter list --as charterer", 0, "import it with --accept-rate");
-    importRow("tanker-pool,buy", "--accept-rate 25% --as charterer");
+    String list = "blotter list --as charterer";
+    Pattern waitsOrOpened = Pattern.compile("FFA-1004 .*(with --accept-rate| 23.75% +opened)");
+    await("the row", () -> waitsOrOpened.matcher(keelrow(list).out()).find());
+    if (keelrow(list).done().contains("with --accept-rate")) {
+      importRow("tanker-pool,buy", "--accept-rate 25% --as charterer");
+    }
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
   }
 

@@ -2,6 +2,8 @@ package org.keelrow.node.api.commands;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -73,6 +75,11 @@ public final class Commands {
   private final OtherParties others;
   private final Waits waits;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
+
+  /** The tries that have no reply yet. One that waits for admission has no record at its party. */
+  private final Multiset<Try> unanswered = ConcurrentHashMultiset.create();
+
+  private record Try(int account, String requestId) {}
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
   private record Change(int account, Request.CommandCase kind) {}
@@ -170,6 +177,9 @@ public final class Commands {
   private boolean isKnown(Caller caller, Request request) {
     try {
       int account = access.party(caller, request.getParty(), Role.READ_ONLY);
+      if (unanswered.contains(new Try(account, request.getRequestId()))) {
+        return true;
+      }
       access.requireLatest();
       return MarkAges.hasRecord(request.getRequestId(), host.views(account));
     } catch (ApiError refused) {
@@ -260,12 +270,15 @@ public final class Commands {
     }
     long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
     share.commands.add(bytes);
+    Try attempt = new Try(accepted.account(), accepted.request().getRequestId());
+    unanswered.add(attempt);
     waits.begin(accepted);
     ApprovalWait.start(
         answer -> submit(accepted, answer),
         accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
+          unanswered.remove(attempt);
           waits.end(accepted, reply);
           AuditEntry entry = accepted.entry();
           if (entry != null) {

@@ -125,7 +125,7 @@ final class StepEvents {
             contract.side,
             followsPrices(c, contract) && !last.lease().isZero() ? last.state() : Blob.EMPTY,
             payout - contract.funding.stakes().of(contract.side),
-            last.settled() ? contract.waits.since() : c.height());
+            last.settled() ? contract.progressedAt() : c.height());
     c.journal.note(
         Event.Kind.CONTRACT_ENDED,
         contract.address,
