@@ -27,6 +27,7 @@
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | A switchover reports failure if the takeover itself takes over three seconds. | By reading |
+| `OtherParties`, `KeptChoices` and `RequestDoubts` do not know a try that [waits for admission](bugs/promises-2.md). | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
@@ -39,11 +40,18 @@
 | A cell such as `C5 Apr-35` is not compared with its row's month. | By reading |
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
 | At that load a new node's standby served first, which `CutOffCopyTest` does not expect. | Seen once |
+| A node that is cold or starved refuses work that it could do a minute later. On starved cores `naps.toml` had 14,965 updates refused after the waking. | Seen once |
+| A node that is behind, and has no mandates, still gives up a renewal when the others on its path do. | By reading |
+| An import of a blotter with 100,000 rows had not returned after several minutes. | Seen once |
+| The first report of a book after a start took 1.1 s for 42,200 trades. | Seen |
+| A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
 
 ## Checks that are not built or run
 
 - Outside `unaided.toml`, a drill's count of answered stale claims includes the cheats' own answers.
 - [The simulator of real processes](simulated-processes.md) takes about a minute a seed. It has no model of CPU cost or full disks, and its workloads have no tokens or notices.
+- The simulator's `ReplyAudit` excuses any signature that gets `TOO_OLD`, and `payout_in_doubt` is tested only where it is true.
+- A mutation in which a keeper confirms a save before its sync survived the two seeds of the real processes that were tried.
 - The dashboard's queries were run in Prometheus, but it has not been loaded into Grafana.
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
 - A stale claim at the end of `RandomProceduresTest`, which checks only that each keeper has caught up.

@@ -20,6 +20,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -304,6 +305,15 @@ class ThawTest {
     assertThat(status().window()).isNull();
     assertThat(List.of(ALICE, BOB))
         .allMatch(end -> scene.view(end, contract).progressedAt() == settledAt);
+
+    isLost = _ -> false;
+    world.run(2 * LEASE);
+    List<Event> events = new ArrayList<>();
+    world.host(BOB).views().events(0, events::add);
+    assertThat(events)
+        .filteredOn(event -> event.kind() == Event.Kind.CONTRACT_ENDED)
+        .map(event -> ((Former.Contract) requireNonNull(event.former())).closedAt())
+        .containsExactly(settledAt);
   }
 
   @Test

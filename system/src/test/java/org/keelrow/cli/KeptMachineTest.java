@@ -210,17 +210,16 @@ class KeptMachineTest extends KeptMachineTestBase {
     importThePoolsRow();
 
     assertThat(keelrow("replica upgrade").done()).contains("edition 5 with forward.2");
+    // Until its node has seen a later block, the publisher would post values with no unit.
+    keelrow("transfer london 1 --as publisher").done();
     Path values =
         Files.writeString(
             folder.resolve("values.csv"),
             "index,date,value,unit\nC5,2026-03-02,24.55,tonne\nPANAMAX-DEMO,2026-03-02,13500,day\n");
     keelrow("fixings post " + values + " --as publisher").done();
-    awaitOutput("fixings list --index C5 --as shipowner", 0, "2026-03-02");
+    awaitOutput("fixings list --index C5 --as shipowner", 0, "tonne");
     keelrow("policy --trust-publishers publisher --trust-limit 1,000,000 --as shipowner").done();
-    Outcome opened = keelrow(NEW_TRADE);
-    assertThat(opened.exit())
-        .as(() -> opened.err() + keelrow("contract list --waiting --json --as shipowner").out())
-        .isZero();
+    keelrow(NEW_TRADE).done();
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
   }
 

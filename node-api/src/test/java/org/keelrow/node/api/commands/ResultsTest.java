@@ -73,6 +73,20 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aTryThatHasNoRecordYetIsNotFailedToATokenThatLacksTheRole() {
+    var reader = client(token("alice", AccessToken.Role.READ_ONLY).getSecret());
+    Request open = open().setWaitMs(20).build();
+    assertThat(reader.calls().execute(open).getOutcome()).isEqualTo(Result.Outcome.FAILED);
+
+    host.script = _ -> null;
+    assertThat(operator.calls().execute(open).getOutcome()).isEqualTo(Result.Outcome.PENDING);
+
+    Result repeat = reader.calls().execute(open);
+    assertThat(repeat.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    assertThat(repeat.getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
   void aRefusalReachesAStreamThatHasNoOtherResult() throws Exception {
     host.script = _ -> Reply.Failed.untaken("full", 700);
     Collector stream = new Collector();
