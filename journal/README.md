@@ -23,6 +23,7 @@ is a measurement, investigation or review, which decides no design.
 - [stopped-interest](stopped-interest.md): A notice stops the interest even if it hands nothing off. **Current.**
 - [python-client](python-client.md): A Python client. **Current.**
 - [promises-of-0.9.0](promises-of-0.9.0.md): The promises of 0.9.0, checked from outside. **Current.**
+- [a-hundred-machines-for-0.9.0](a-hundred-machines-for-0.9.0.md): The full market on 115 machines, for 0.9.0. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**
 - [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option. **Partly replaced** by [edition-3](edition-3.md), in which a frozen contract thaws.

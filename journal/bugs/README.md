@@ -34,6 +34,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [promises-1](promises-1.md): A settlement moved to a later day's result once its contract was claimed.
 - [promises-2](promises-2.md): A request that waited for admission was answered `FAILED`, and then paid.
 - [two-races-of-a-kept-machine](two-races-of-a-kept-machine.md): `KeptMachineTest` had two races with the new price limits.
+- [console-12](console-12.md): A settled forward left the positions, and its gain with it.
+- [console-13](console-13.md): A settlement's preview put the whole contract's gain beside the lots that were left.
+- [roam-6](roam-6.md): A disk that hung was blamed on the ledger.
 - [herald-5](herald-5.md): Payments that had waited for 90 days were paid again.
 - [herald-6](herald-6.md): An unwind was signed at five times the interest that its approver was shown.
 - [herald-7](herald-7.md): `issuer return` took an open redemption for ended, behind 1,000 older ones.
