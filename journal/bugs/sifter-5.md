@@ -34,12 +34,26 @@ A folder that has gone back is the same byte for byte, so what differs must be o
 | **The leave lasts for an hour.** | It needs one field, and the clock is the one witness that no volume covers. |
 
 The note has the time of the command. A process that starts more than an hour from then takes the leave away, and its status says what to do. One that started in
-time keeps it for as long as it waits. `up --begin` gives a new one. Plain `up` does so for a node that has joined, which may wait days for its sponsor, and
-whose keepers do not share its owner's mistakes.
+time keeps it for as long as it waits. Only `up --begin` gives a new one.
+
+At first plain `up` did so too for a node that had joined, since it may wait days for its sponsor, and its keepers do not share its owner's mistakes. But `up`
+is what the guide has a desk run after each boot, so four lost disks and one old folder were enough. We could have let `up` renew the leave only while the ledger
+shows no channel of that account. That makes a command that starts processes ask the ledger, and believe a replica that may be behind. We took the exception out.
 
 **Tests.** `RecoverTest.aWholeFolderFromOverAnHourAgoBeginsNoSecondLogAtABootOrAnUp` and `LateFirstStartTest`.
 
-**Cost.** A network that is started over an hour after its plan needs one more command on each host with a node. So does a planned folder of 0.8.0 that has never run.
+**Cost.** A network that is started over an hour after its plan needs one more command on each host with a node. So does a folder of 0.8.0 that has never run, and a
+newcomer's node that is restarted while it waits for its sponsor.
 
-**What is left.** Everything can still go back within that hour, which `RecoverTest.norDoesOneThatWasJustPlanned` shows, and is expected to fail. So can a
-joined node whose owner runs `up` on its first folder when all its keepers have lost their disks.
+## What is left
+
+The node's whole folder and all its keepers' disks can still go back to before the first start, and start again within that hour. Every byte that the node can
+read on those machines is then as it was the first time. `RecoverTest.norDoesOneThatWasJustPlanned` is expected to fail, with one violation: the node serves
+without a policy that it had confirmed.
+
+| option | why it is not built |
+|---|---|
+| The ledger or a hub is the witness. | It would catch a node that had paid over a channel whose hub is up. But a start would have to wait for every hub, or pass when one is away, and that test's node has told nobody but its keepers. |
+| A second mark, in the user's home folder. | It catches a volume over the node's folder, and not a machine or container that goes back. A service often has no home that it can write. |
+| A shorter leave. | It narrows the case and closes nothing. A plan must still reach its hosts. |
+| No leave from `plan`, and `up --begin` is told to a node that is running, which keeps it only in memory. | This would close it, since no disk would hold a leave. Every script that runs `plan` and then `run` would stop, and each node of a new network would need a second command while it runs. |

@@ -25,10 +25,11 @@ class LateFirstStartTest extends OnOneNodeTestBase {
   }
 
   @Test
-  void oneThatHasJoinedNeedsOnlyUp() throws Exception {
+  void soDoesOneThatHasJoined() throws Exception {
     Files.createFile(node().registrationFile());
+    assertThat(keelrow("up").out()).contains("[start_refused]", "keelrow up --begin");
 
-    keelrow("up").done();
+    keelrow("up --begin").done();
 
     awaitWholeWith(save());
   }

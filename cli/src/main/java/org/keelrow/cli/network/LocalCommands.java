@@ -75,7 +75,7 @@ public final class LocalCommands {
       @Option(
               names = "--begin",
               description =
-                  "Let nodes that were planned over an hour ago, and have never run, begin with no"
+                  "Let nodes that were made over an hour ago, and have never served, begin with no"
                       + " records")
           boolean begin,
       @Mixin SiteOption folder,
@@ -100,7 +100,9 @@ public final class LocalCommands {
               ? "Starting the network in " + site.folder()
               : site.folder()
                   + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
-      NewLogs.letBegin(site, begin, screen);
+      if (begin) {
+        NewLogs.letBegin(site, screen);
+      }
       Background.start(site);
     }
     List<State> states = settled(() -> states(site), Background.START_PATIENCE);

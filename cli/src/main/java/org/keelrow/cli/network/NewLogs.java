@@ -1,6 +1,5 @@
 package org.keelrow.cli.network;
 
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -18,15 +17,10 @@ import org.keelrow.protocol.codec.Malformed;
 final class NewLogs {
   private NewLogs() {}
 
-  /**
-   * A node that has joined may wait for its sponsor for days, and its keepers are other people's. A
-   * planned one was laid out with its keepers, so their folders can all go back together.
-   *
-   * @param plannedToo whether the operator has said that the planned ones have never run
-   */
-  static void letBegin(Site site, boolean plannedToo, Screen screen) {
+  /** Only for an operator who says that they have never run, since no disk can show that. */
+  static void letBegin(Site site, Screen screen) {
     for (Home home : site.homes()) {
-      if (home.isNode() && (plannedToo || Files.exists(home.registrationFile()))) {
+      if (home.isNode()) {
         try {
           letBegin(site, home, screen);
         } catch (ConfigException | Malformed wrongFile) {

@@ -52,8 +52,8 @@ public final class Start {
 
   private static final String NOT_BEGUN =
       "this node's folder is from before its first start, over an hour ago, and its keepers have no"
-          + " records of it. If it has ever run, mount or restore its disk and theirs. If it never"
-          + " has, run keelrow up --begin";
+          + " records of it. If it has ever served, mount or restore its disk and theirs. If it"
+          + " never has, run keelrow up --begin";
 
   /** The network, the clock and the threads. */
   public interface Host extends Writer.Network {
