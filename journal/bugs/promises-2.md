@@ -5,8 +5,16 @@ token got `FAILED` with `FORBIDDEN`, and the first try paid when that node came 
 
 **Cause.** The API asked only the party's records whether it knew the id. Admission broke the older assumption that a try reaches its party at once.
 
-**Fix.** `Commands` also counts the tries that have no reply yet.
+**Three more places** made the same assumption. Each was then shown against a scripted host that holds a try back.
 
-**Left open.** By reading, `OtherParties`, `KeptChoices` and `RequestDoubts` make the same assumption. Nothing has been shown there.
+| place | what a client was told while its first try waited |
+|---|---|
+| `OtherParties` | An operator's repeat that names no party was `FAILED`, if the node had gained a second party meanwhile. |
+| `KeptChoices` | The id was not `known`, so the command line took its run for the first. |
+| `RequestDoubts` | The repeat was doubtful, so the command line held it back as if nothing had been sent. |
 
-**Test.** `ResultsTest.aTryThatHasNoRecordYetIsNotFailedToATokenThatLacksTheRole`.
+`LateOutcomes` reads only the records too, but it begins to watch a try only after its party's reply.
+
+**Fix.** `Tries` counts the tries that have no reply yet, and all four places ask it.
+
+**Tests.** `ResultsTest.aTryThatHasNoRecordYetIsNotFailedToATokenThatLacksTheRole`, and three in `FalseRefusalsTest` from `aTryThatWaitsIsNotFailedOnceTheNodeHasASecondParty` on.

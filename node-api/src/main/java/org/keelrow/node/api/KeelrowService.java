@@ -197,7 +197,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         out,
         call -> {
           int account = trader(call.caller(), choices.getParty());
-          Choices kept = new KeptChoices(host, account, call.caller()).keep(choices);
+          Choices kept =
+              new KeptChoices(host, commands.tries(), account, call.caller()).keep(choices);
           return commands.others().know(call.caller(), kept.getParty(), kept.getRequestId())
               ? kept.toBuilder().setKnown(true).build()
               : kept;
@@ -277,7 +278,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getDoubts(DoubtQuery query, StreamObserver<Doubts> out) {
-    read(out, query.getParty(), false, id -> new RequestDoubts(host, names, id).of(query));
+    read(
+        out,
+        query.getParty(),
+        false,
+        id -> new RequestDoubts(host, names, commands.tries(), id).of(query));
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.node.api.common.Tries;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.MarkTrace;
@@ -26,7 +27,7 @@ import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
 /** Weighs a party's requests before they are sent, so that no client has a rule of its own. */
-public record RequestDoubts(Host host, Names names, int account) {
+public record RequestDoubts(Host host, Names names, Tries tries, int account) {
   private static final int MOST = 1000;
 
   public Doubts of(DoubtQuery query) {
@@ -65,6 +66,9 @@ public record RequestDoubts(Host host, Names names, int account) {
     String id = Inputs.text("request_id", request.getRequestId(), RequestIds.MAX_BYTES);
     if (id.isEmpty()) {
       return false;
+    }
+    if (tries.isUnderWay(account, id)) {
+      return true;
     }
     Views views = host.views(account);
     if (!MarkAges.mayBeMark(request)) {

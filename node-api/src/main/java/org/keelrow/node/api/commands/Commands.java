@@ -2,8 +2,6 @@ package org.keelrow.node.api.commands;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -40,6 +38,7 @@ import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PolicyMapping;
 import org.keelrow.node.api.common.TermsMapping;
+import org.keelrow.node.api.common.Tries;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -75,11 +74,7 @@ public final class Commands {
   private final OtherParties others;
   private final Waits waits;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
-
-  /** The tries that have no reply yet. One that waits for admission has no record at its party. */
-  private final Multiset<Try> unanswered = ConcurrentHashMultiset.create();
-
-  private record Try(int account, String requestId) {}
+  private final Tries tries = new Tries();
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
   private record Change(int account, Request.CommandCase kind) {}
@@ -116,7 +111,7 @@ public final class Commands {
     this.access = access;
     this.names = access.names();
     this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
-    this.others = new OtherParties(access);
+    this.others = new OtherParties(access, tries);
     this.waits = new Waits(host);
   }
 
@@ -126,6 +121,10 @@ public final class Commands {
 
   public OtherParties others() {
     return others;
+  }
+
+  public Tries tries() {
+    return tries;
   }
 
   public QuotedRates quoted() {
@@ -177,11 +176,8 @@ public final class Commands {
   private boolean isKnown(Caller caller, Request request) {
     try {
       int account = access.party(caller, request.getParty(), Role.READ_ONLY);
-      if (unanswered.contains(new Try(account, request.getRequestId()))) {
-        return true;
-      }
       access.requireLatest();
-      return MarkAges.hasRecord(request.getRequestId(), host.views(account));
+      return tries.knows(account, request.getRequestId(), host.views(account));
     } catch (ApiError refused) {
       return Errors.isTransient(refused.code());
     }
@@ -270,15 +266,14 @@ public final class Commands {
     }
     long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
     share.commands.add(bytes);
-    Try attempt = new Try(accepted.account(), accepted.request().getRequestId());
-    unanswered.add(attempt);
+    tries.begin(accepted.account(), accepted.request().getRequestId());
     waits.begin(accepted);
     ApprovalWait.start(
         answer -> submit(accepted, answer),
         accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
-          unanswered.remove(attempt);
+          tries.end(accepted.account(), accepted.request().getRequestId());
           waits.end(accepted, reply);
           AuditEntry entry = accepted.entry();
           if (entry != null) {

@@ -8,8 +8,8 @@ import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.common.Inputs;
-import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Notes;
+import org.keelrow.node.api.common.Tries;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -20,7 +20,7 @@ import org.keelrow.protocol.party.Views;
  * Keeps what a client chose for a request's first try. Each choice is saved under a request id of
  * its own, so the first value stands, and for as long as any request is kept.
  */
-public record KeptChoices(Host host, int account, Caller caller) {
+public record KeptChoices(Host host, Tries tries, int account, Caller caller) {
   /** Longer than a client's id may be, so that the two never meet. */
   private static final String ID_PREFIX = "choice/".repeat(15);
 
@@ -38,7 +38,7 @@ public record KeptChoices(Host host, int account, Caller caller) {
     }
     new Notes(host, account).tryAll(given);
     Views views = host.views(account);
-    Choices.Builder kept = asked.toBuilder().setKnown(MarkAges.hasRecord(requestId, views));
+    Choices.Builder kept = asked.toBuilder().setKnown(tries.knows(account, requestId, views));
     for (Choice.Builder choice : kept.getChoicesBuilderList()) {
       Reply first = views.outcome(idOf(requestId, choice.build()), DIGEST, Hash.ZERO);
       choice.setValue(first instanceof Reply.Done done ? done.subject().toString() : "");

@@ -3,7 +3,7 @@ package org.keelrow.node.api.commands;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Request;
@@ -13,6 +13,7 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.ContractNames;
 import org.keelrow.node.api.common.MarkAges;
+import org.keelrow.node.api.common.Tries;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
@@ -23,29 +24,32 @@ import org.keelrow.protocol.store.Records;
  */
 public final class OtherParties {
   private final Access access;
+  private final Tries tries;
 
   /** Read once, since a party whose records begin later is hosted. */
   private final Supplier<Set<Integer>> stored;
 
-  OtherParties(Access access) {
+  OtherParties(Access access, Tries tries) {
     this.access = access;
+    this.tries = tries;
     stored = Suppliers.memoize(() -> Set.copyOf(Records.accounts(access.host().store())));
   }
 
   /** Whether one of them has this id. */
   public boolean know(Caller caller, String named, String requestId) {
-    return any(caller, named, views -> MarkAges.hasRecord(requestId, views));
+    return any(caller, named, (account, views) -> tries.knows(account, requestId, views));
   }
 
   /** Throws, without a final refusal, if one of them may have taken the request. */
   void requireNoneTook(Caller caller, Request request) {
-    if (any(caller, request.getParty(), views -> mayHaveTaken(request, views))) {
+    if (any(
+        caller, request.getParty(), (account, views) -> mayHaveTaken(request, account, views))) {
       throw ApiError.invalid("this node has the records of several parties")
           .withholding("name the party");
     }
   }
 
-  private boolean any(Caller caller, String named, Predicate<Views> test) {
+  private boolean any(Caller caller, String named, BiPredicate<Integer, Views> test) {
     if (!named.isEmpty() || caller.token().getRole() != Role.OPERATOR) {
       return false;
     }
@@ -56,13 +60,14 @@ public final class OtherParties {
         hosted.size() == 1
             ? Sets.difference(stored.get(), hosted)
             : Sets.union(stored.get(), hosted);
-    return others.stream().anyMatch(one -> test.test(new Views(one, host.network(), host.store())));
+    return others.stream()
+        .anyMatch(one -> test.test(one, new Views(one, host.network(), host.store())));
   }
 
-  private static boolean mayHaveTaken(Request request, Views views) {
+  private boolean mayHaveTaken(Request request, int account, Views views) {
     String id = request.getRequestId();
     String contract = request.getUpdate().getContract();
-    return MarkAges.hasRecord(id, views)
+    return tries.knows(account, id, views)
         || ContractNames.hasResolved(id, views)
         || (MarkAges.mayBeMark(request)
             && request.hasAgeMs()

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Choices;
+import org.keelrow.api.v1.DoubtQuery;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -107,6 +108,41 @@ class FalseRefusalsTest extends ScriptedApiTestBase {
     assertThat(unnamed("new").getOutcome()).isEqualTo(Result.Outcome.DONE);
     host.hosted = Set.of(ScriptedHost.ALICE);
     assertThat(unnamed("paid").getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  @Test
+  void aTryThatWaitsIsNotFailedOnceTheNodeHasASecondParty() {
+    host.hosted = Set.of(ScriptedHost.ALICE);
+    Request unnamed = waits(open().clearParty());
+    host.hosted = Set.of(ScriptedHost.ALICE, ScriptedHost.BOB);
+    assertThat(operator.calls().execute(unnamed).getOutcome()).isEqualTo(Result.Outcome.PENDING);
+  }
+
+  @Test
+  void itsIdIsKnownUntilItIsTurnedAway() {
+    var choices = Choices.newBuilder().setParty("alice").setRequestId("r").build();
+    waits(open());
+    assertThat(operator.calls().keepChoices(choices).getKnown()).isTrue();
+    host.submitted.remove().callback().accept(Reply.Failed.untaken("full", 1000));
+    assertThat(operator.calls().keepChoices(choices).getKnown()).isFalse();
+  }
+
+  @Test
+  void itsRepeatIsNotHeldBackAsADoubtfulNewRequest() {
+    Request.Builder free = open();
+    free.getOpenBuilder().getTermsBuilder().getForwardBuilder().setPrice(0);
+    var query = DoubtQuery.newBuilder().setParty("alice").addRequests(free).build();
+    assertThat(operator.calls().getDoubts(query).getDoubts(0)).isNotEmpty();
+    waits(free);
+    assertThat(operator.calls().getDoubts(query).getDoubts(0)).isEmpty();
+  }
+
+  /** As one that waits for admission, it has neither a reply nor a record. */
+  private Request waits(Request.Builder unsent) {
+    Request request = unsent.setWaitMs(20).build();
+    host.script = _ -> null;
+    assertThat(operator.calls().execute(request).getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    return request;
   }
 
   private void aliceHasTaken(String requestId) {
