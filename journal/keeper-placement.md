@@ -26,3 +26,15 @@ where traders are nearly idle, they would also have crowded the keepers onto the
 
 **The full market does not fit on 50 such machines.** The last row of updates is its rate, with a thirtieth of its book. On these virtual machines a traders' core is full at about 1,000 ends a second.
 At 625 its node used 37% of the core, and most of the rest of its 65% went to the tunnels and the kernel's work for packets.
+
+## Machines by load
+
+**Problem.** Hubs took the first machines, and parties were dealt as if all machines were alike. [On 1,000](the-run-on-a-thousand.md) the two busiest traders had one core each and fell minutes behind.
+On 115, a hubs' node with four cores had no more to do than one with a single core, which was full for 40 s of the exit.
+
+**Choice.** A node's load decides only the size of its machine. Machines of one size are taken in the old order, so equal machines and sites get what they got before.
+`plan` knows nothing of single parties, so its traders go first only if `--updates` gives each node more than a core can do. The drill knows its market. It deals the parties once evenly,
+to see which nodes get the large machines, and then again by load for each core.
+
+By contracts alone, ordinary nodes of traders would have taken four cores from the next busiest hubs, which an exit needs. So a contract counts double at the neighbours of a hub under strain.
+Counting it three times, as at that hub itself, put a keeper beside that hub. On the 115 machines, two of the nine large ones now go to the nodes of the two busiest traders. **This has tests, and no timing of its own.**

@@ -26,6 +26,10 @@ public record Market(
     long deposit,
     long hubDeposit) {
   private static final int CORE_HUBS = 16;
+  private static final String TRADERS = "traders-";
+
+  /** A small machine's core is full when its traders are an end of so many updates a second. */
+  private static final int ENDS_A_CORE = 1000;
 
   /** The names of the hubs' processes. Hubs and traders never share one. */
   public List<String> nodesOfHubs() {
@@ -34,6 +38,13 @@ public record Market(
 
   public List<String> nodesOfTraders() {
     return IntStream.range(0, traderNodes).mapToObj(this::traderNode).toList();
+  }
+
+  /** The cores that a node can fill. A hub's fills one whenever it opens a book or exits. */
+  public long coresWantedBy(String node, int updates) {
+    return node.startsWith(TRADERS)
+        ? Math.max(1, Math.ceilDiv(2L * updates, (long) ENDS_A_CORE * traderNodes))
+        : 1;
   }
 
   public List<Party> parties() {
@@ -70,6 +81,6 @@ public record Market(
   }
 
   private String traderNode(int trader) {
-    return "traders-" + trader % traderNodes;
+    return TRADERS + trader % traderNodes;
   }
 }

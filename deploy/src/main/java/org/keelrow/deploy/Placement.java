@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,9 +26,9 @@ import org.keelrow.net.ProcessConfig;
 
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
- * Nodes are dealt round the others, which are the working machines. A node's keepers are all on
- * different machines, which {@link KeeperChoice} picks. Machines that name sites are taken from
- * each site in turn.
+ * Nodes are dealt round the others, which are the working machines, and the busiest get the
+ * largest. A node's keepers are all on different machines, which {@link KeeperChoice} picks.
+ * Machines that name sites are taken from each site in turn.
  */
 public final class Placement {
 
@@ -102,7 +103,8 @@ public final class Placement {
   }
 
   /**
-   * Deals the hubs' nodes and then the traders' round the working machines, in order.
+   * Deals the hubs' nodes and then the traders' round the working machines. Their loads decide only
+   * the size of each one's machine.
    *
    * @param keeperCount how many keepers each node has
    * @param load how much work a node has, in any unit
@@ -125,16 +127,35 @@ public final class Placement {
     for (Machine machine : domains.interleaved().subList(0, replicaCount)) {
       replicas.add(seat(machine, "ledger-" + replicas.size(), Kind.REPLICA));
     }
+    loads = nodes.stream().map(load::applyAsLong).toList();
+    placeNodes(load);
     // An update has two ends, and no hub sees it.
     ends = new double[working.size()];
-    for (int i = hubNodes.size(); i < nodes.size(); i++) {
-      ends[i % working.size()] += 2 * updates / traderNodes.size();
-    }
-    loads = nodes.stream().map(load::applyAsLong).toList();
-    for (int i = 0; i < nodes.size(); i++) {
-      seat(working.get(i % working.size()), nodes.get(i), Kind.NODE);
+    long ofTraders = traderNodes.stream().mapToLong(load).sum();
+    for (String node : traderNodes) {
+      ends[working.indexOf(machineOf(node))] += 2 * updates * load.applyAsLong(node) / ofTraders;
     }
     placeKeepers();
+  }
+
+  /** Machines of one size are taken in order, so that the sites take turns. */
+  private void placeNodes(ToLongFunction<String> load) {
+    List<Machine> largestFirst =
+        IntStream.range(0, nodes.size())
+            .mapToObj(i -> working.get(i % working.size()))
+            .sorted(Comparator.comparingInt(Machine::cores).reversed())
+            .collect(Collectors.toCollection(ArrayList::new));
+    List<String> busiestFirst =
+        nodes.stream().sorted(Comparator.comparingLong(load).reversed()).toList();
+    Map<String, Integer> cores = new HashMap<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      cores.put(busiestFirst.get(i), largestFirst.get(i).cores());
+    }
+    for (String node : nodes) {
+      int due = requireNonNull(cores.get(node));
+      int first = Iterables.indexOf(largestFirst, machine -> machine.cores() == due);
+      seat(largestFirst.remove(first), node, Kind.NODE);
+    }
   }
 
   /** The machines that run keepers and nodes. */

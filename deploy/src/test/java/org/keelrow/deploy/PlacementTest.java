@@ -157,6 +157,27 @@ class PlacementTest {
     assertThat(partners.values()).allMatch(withItself -> withItself.size() >= 5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, hubs-0", "20000, traders-0"})
+  void theLargestMachineGoesToTheBusiestNodeWhereverItIsListed(int updates, String node) {
+    List<Machine> machines =
+        IntStream.range(0, 13)
+            .mapToObj(i -> Machine.parse("host-" + i, i == 5 ? 4 : 1, 4))
+            .toList();
+    Market market = new Market(5, 50, 5, 5, 0, 0, 0, 0);
+    Placement placement =
+        new Placement(
+            machines,
+            3,
+            4,
+            market.nodesOfHubs(),
+            market.nodesOfTraders(),
+            name -> market.coresWantedBy(name, updates),
+            updates);
+
+    assertThat(placement.machineOf(node)).isEqualTo(machines.get(5));
+  }
+
   @Test
   void aBusyHubHasAKeeperBesideItOnlyIfItsMachineHasRoom() {
     List<Machine> machines =

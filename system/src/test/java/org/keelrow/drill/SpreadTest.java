@@ -93,6 +93,26 @@ class SpreadTest {
   }
 
   @Test
+  void theBusiestTradersGetTheLargeMachinesAndMoreOfTheWork(@TempDir Path folder) {
+    List<Machine> machines =
+        IntStream.range(0, 12)
+            .mapToObj(i -> Machine.parse("host-" + i, i >= 3 && i < 6 ? 4 : 1, 4))
+            .toList();
+    Market market =
+        new Market(
+            ScenarioFile.parse(
+                SCENARIO.replace("hubs = 8", "hubs = 8\ntrader_skew = 1.2"), "spread", 1));
+    new Spread(market, machines, 0.5).write(folder);
+
+    assertThat(machines.subList(3, 6))
+        .flatMap(machine -> new Site(folder.resolve(machine.name())).homes())
+        .filteredOn(Home::isNode)
+        .flatMap(Home::parties)
+        .contains("trader-0", "trader-1")
+        .hasSizeGreaterThan(24);
+  }
+
+  @Test
   void theHubThatEveryOpenCrossesHasTheFirstMachineToItself(@TempDir Path folder) {
     String scenario =
         """

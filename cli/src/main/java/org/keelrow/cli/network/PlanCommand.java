@@ -176,7 +176,7 @@ public final class PlanCommand implements Runnable {
               keepers,
               market.nodesOfHubs(),
               market.nodesOfTraders(),
-              _ -> 1,
+              node -> market.coresWantedBy(node, updates),
               updates);
       placement.addStandbys(market.nodesOfHubs());
       Params usual = Params.DEFAULT;
