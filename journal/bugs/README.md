@@ -254,6 +254,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [surge-5](surge-5.md): surge-5: the drill's audit reported `STALE_WON` for a renewal that had never counted.
 - [tally-1](tally-1.md): tally-1 and 3: an earlier `keeper serve` line, or an old copy's, shut a node's present identity out.
 - [tally-2](tally-2.md): A restore and a `recover` from an older log brought back a replaced operator's token.
+- [tally-3](tally-3.md): An old copy of a node gave a new keeper an identity that had been replaced.
 - [tally-4](tally-4.md): A placeholder row hid the cancellations under it.
 - [tape-1](tape-1.md): tape-1: a deposit's result gave the channel's id where a height is promised.
 - [tape-2](tape-2.md): tape-2: after a restart, money stayed locked past the height that the node gave.

@@ -16,21 +16,4 @@ for local commands too. `keeper replace` skips a copy that has one, and prints n
 
 **Cost.** If a node's clock was ahead when it changed identity, its next line is refused until that time, which is a day at most.
 
-## The old copy refuses to sign, in 0.9.0
-
-A keeper that never had the old identity, such as a new one, still took an old copy's fresh line for a change of identity. It then shut the present one out.
-Nothing in a line can show which identity is the later, so the fix is at the signer. In `keeper use` and `keeper replace`, a copy that has a standby first asks the
-ledger where its parties are listed. If that is under another identity, or the ledger does not answer in 10 s, it signs nothing and tells no keeper of its machine.
-
-| option that lost | why |
-|---|---|
-| Only the line of `keys new-identity` may change an identity. | A new keeper that got the old copy's line first would then refuse the right one. |
-| Only a copy that serves may sign. | A node that has lost half of its keepers cannot serve, and must name new ones. |
-| `keys new-identity` refuses a node with a standby. | It adds steps in the middle of a leak, and the removed standby's folder could still sign. |
-| The keeper's machine asks the ledger. | A node that has only just joined is not listed, so no listing would prove nothing. |
-
-**Test.** `TwoCopiesTest.aStandbyWithAReplacedIdentityNamesItToNoKeeper`. It replaces a test that was expected to fail, which gave a keeper such a line directly.
-
-**Cost.** The keepers of a node with a standby cannot be changed by hand while the ledger is down.
-
-**What is left.** A folder that names no standby asks nothing, so one that was restored from a backup with an old identity can still sign for it.
+A keeper that never had the old identity still took an old copy's line. [tally-3](tally-3.md) has that fix.

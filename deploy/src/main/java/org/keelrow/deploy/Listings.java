@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.keelrow.net.Address;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.NodeData;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -41,21 +43,32 @@ public final class Listings {
   }
 
   /**
-   * Why this copy must not name its identity to a keeper, if it must not. A node's other copy may
-   * have changed that identity, and only the ledger knows which of two is the later.
+   * Why a copy of a node must sign no line that names its identity.
+   *
+   * @param barsOwnKeepers whether it must not name it to the keepers of its own machine either
    */
-  public static Optional<String> doubtAboutIdentityOf(Home copy) {
+  public record Doubt(String reason, boolean barsOwnKeepers) {}
+
+  /**
+   * Any folder may be a standby, a backup or an image from before a change of identity, and only
+   * the ledger knows which of two is the later. One that was just planned asks nothing, since its
+   * ledger need not run yet. A machine that is down can still give its only copy of a node to its
+   * own keepers, if that displaces no other identity.
+   */
+  public static Optional<Doubt> doubtAboutIdentityOf(Home copy, Rewiring machine) {
     ProcessConfig config = copy.config();
-    if (config.standby() == null) {
+    if (config.standby() == null && isJustPlanned(config)) {
       return Optional.empty();
     }
     var network = new Invitation(config.genesis(), KnownSeats.of(config).seats().replicas());
     Optional<List<Profile>> all = ask(network, config.proxy());
     if (all.isEmpty()) {
       return Optional.of(
-          copy.name()
-              + " has another copy, and the ledger did not say whether its identity is the latest."
-              + " Check that the ledger runs, and repeat this.");
+          new Doubt(
+              "The ledger did not say whether the identity of "
+                  + copy.name()
+                  + " is its latest. Check that the ledger runs, and repeat this.",
+              config.standby() != null || machine.hasAnotherIdentityFor(copy.asServed())));
     }
     Set<String> parties = Set.copyOf(copy.parties());
     List<Hash> listedAt =
@@ -64,9 +77,18 @@ public final class Listings {
     return listedAt.isEmpty() || listedAt.contains(own)
         ? Optional.empty()
         : Optional.of(
-            copy.name()
-                + " has an identity that was replaced. Copy identity.pem, party.keys and log.id here"
-                + " from its other copy, and repeat this.");
+            new Doubt(
+                copy.name()
+                    + " has an identity that was replaced. Copy identity.pem, party.keys and log.id"
+                    + " here from its latest copy, or run 'keelrow keys new-identity', and repeat this.",
+                true));
+  }
+
+  private static boolean isJustPlanned(ProcessConfig config) {
+    return new NodeData(config.data())
+        .unbegunLog()
+        .filter(note -> note.asOf(Instant.now()).isOfNewLog())
+        .isPresent();
   }
 
   private static List<Profile> profilesIn(List<Status> statuses) {

@@ -61,6 +61,14 @@ public record Rewiring(Site site) {
     return keepers().stream().anyMatch(keeper -> FormerNames.at(keeper).hasShutOut(node));
   }
 
+  boolean hasAnotherIdentityFor(Served node) {
+    return served().stream()
+        .anyMatch(
+            known ->
+                known.logId().equals(node.logId())
+                    && !known.fingerprint().equals(node.fingerprint()));
+  }
+
   private List<Home> keepersOf(Served node) {
     return keepers().stream().filter(home -> lists(node.keepers(), home.endpoint())).toList();
   }

@@ -72,6 +72,27 @@ class TwoCopiesTest extends OnOneNodeTestBase {
   }
 
   @Test
+  void norDoesAFolderThatWasRestoredFromAnOlderBackup(@TempDir Path spare) throws Exception {
+    Path secret = spare.resolve("passphrase");
+    PrivateFiles.write(secret, "a passphrase for this test");
+    String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);
+    keelrow("backup --node alice " + files).done();
+    keelrow("keys new-identity alice").done();
+    addKeepers(4);
+    String there = " --dir " + spare.resolve("machine");
+    Outcome.of("restore %s --no-start --listen %s".formatted(files, ports.next()) + there).done();
+
+    assertThat(Outcome.of("keeper use alice --keepers " + cards(1, 2, 3, 4) + there).failed(1))
+        .contains("an identity that was replaced");
+    assertThat(Outcome.of("keeper replace %s %s".formatted(cards(0), cards(4)) + there).done())
+        .doesNotContain("keelrow keeper serve");
+
+    keelrow("down").done();
+    assertThat(Outcome.of("keeper use alice --keepers " + cards(1, 2, 3, 4) + there).done())
+        .doesNotContain("keelrow keeper serve");
+  }
+
+  @Test
   void aStandbyIsRecoveredAfterAPowerCut() throws Exception {
     Home standby = addStandby();
     String confirmed = save();

@@ -12,6 +12,7 @@ import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Listings;
+import org.keelrow.deploy.Listings.Doubt;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.admission.Guest;
@@ -150,13 +151,13 @@ public final class KeeperCommands {
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Home home = folder.node(node);
-    Optional<String> doubt = Listings.doubtAboutIdentityOf(home);
-    if (doubt.isPresent()) {
-      throw Failure.refused(doubt.get());
+    Rewiring rewiring = new Rewiring(folder.existing());
+    Optional<Doubt> doubt = Listings.doubtAboutIdentityOf(home, rewiring);
+    if (doubt.filter(Doubt::barsOwnKeepers).isPresent()) {
+      throw Failure.refused(doubt.get().reason());
     }
-    if (new Rewiring(folder.existing()).use(home, keepers).size() < keepers.size()) {
-      screen.say("Run on the machine of each of those keepers:");
-      screen.say("  " + ServeLine.of(home, screen));
+    if (rewiring.use(home, keepers).size() < keepers.size()) {
+      printLine("Run on the machine of each of those keepers:", home, doubt, screen);
     }
     screen.say(
         "Keep the old keepers until 'keelrow status' shows no keeper_change for "
@@ -201,12 +202,14 @@ public final class KeeperCommands {
           screen.note(
               home.name()
                   + " has an identity that was shut out. Copy its latest identity.pem here, or run 'keelrow keys new-identity', and repeat this.");
-        } else if (Listings.doubtAboutIdentityOf(home).orElse(null) instanceof String doubt) {
-          screen.note(doubt);
-        } else if (rewiring.serve(node).stream()
-            .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
-          screen.say("For " + home.name() + ", run on the new keeper's machine:");
-          screen.say("  " + ServeLine.of(home, screen));
+          continue;
+        }
+        Optional<Doubt> doubt = Listings.doubtAboutIdentityOf(home, rewiring);
+        if (doubt.filter(Doubt::barsOwnKeepers).isPresent()
+            || rewiring.serve(node).stream()
+                .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
+          printLine(
+              "For " + home.name() + ", run on the new keeper's machine:", home, doubt, screen);
         }
       }
     }
@@ -220,6 +223,15 @@ public final class KeeperCommands {
             "  keelrow keeper quota %s %s %d"
                 .formatted(next.fingerprint(), node.fingerprint(), node.quotaMb()));
       }
+    }
+  }
+
+  private static void printLine(String heading, Home node, Optional<Doubt> doubt, Screen screen) {
+    if (doubt.isPresent()) {
+      screen.note("No 'keeper serve' line was signed. " + doubt.get().reason());
+    } else {
+      screen.say(heading);
+      screen.say("  " + ServeLine.of(node, screen));
     }
   }
 }
