@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +15,8 @@ import org.keelrow.protocol.chain.Params;
 /**
  * Sends a great many calls as fast as they are answered. Each call takes a place in some lanes,
  * such as the nodes on its path. A lane widens while its replies are prompt and narrows when they
- * are not, so an open never queues past its arm-by, even at a slow hub that few paths cross.
+ * are not, so an open never queues past its arm-by, even at a slow hub that few paths cross. Calls
+ * that do not need a full lane pass those that wait for it.
  */
 public final class Bulk<T> implements Driver.Source {
   private static final int FEWEST = 32;
@@ -31,12 +32,18 @@ public final class Bulk<T> implements Driver.Source {
   /** Any sooner, and the calls in a slow hub's queue would free their places and lengthen it. */
   private static final long SOONEST_STRAGGLER_MS = 8_000;
 
+  /** A call that waits for two full lanes goes to and fro between them, so few may wait. */
+  private static final int PASSED_A_LANE = 128;
+
   /** Starts the work for one item, on the driver's thread, and calls back once when it is over. */
   public interface Job<T> {
     void start(T item, Runnable done);
   }
 
-  private static final class Lane {
+  private final class Lane {
+    /** The calls that found it full, in order. */
+    final Deque<Call> waiting = new ArrayDeque<>();
+
     int room = FEWEST;
     int taken;
 
@@ -48,7 +55,20 @@ public final class Bulk<T> implements Driver.Source {
     }
   }
 
-  private static final class Place {
+  private final class Call {
+    final T item;
+    final List<Lane> needed;
+
+    Call(T item) {
+      this.item = item;
+      this.needed =
+          lanesOf.apply(item).stream()
+              .map(key -> lanes.computeIfAbsent(key, _ -> new Lane()))
+              .toList();
+    }
+  }
+
+  private final class Place {
     final List<Lane> lanes;
     final long taken;
     boolean free;
@@ -63,9 +83,10 @@ public final class Bulk<T> implements Driver.Source {
   private final Function<T, Collection<?>> lanesOf;
   private final Job<T> job;
   private final long mostPromptMs;
-  private final Map<Object, Lane> lanes = new HashMap<>();
+  private final Map<Object, Lane> lanes = new LinkedHashMap<>();
   private final Deque<Place> places = new ArrayDeque<>();
   private final AtomicInteger finished = new AtomicInteger();
+  private int reached;
   private int started;
   private long fastest = Long.MAX_VALUE;
   private long lastTick;
@@ -99,32 +120,37 @@ public final class Bulk<T> implements Driver.Source {
         && (places.element().free || now - places.element().taken > straggling())) {
       release(places.remove(), now);
     }
-    while (started < items.size() && start(items.get(started), now)) {
-      started++;
+    for (Lane lane : lanes.values()) {
+      while (lane.taken < lane.room && !lane.waiting.isEmpty()) {
+        startOrQueue(lane.waiting.remove(), now);
+      }
+    }
+    while (reached < items.size() && reached - started <= PASSED_A_LANE * lanes.size()) {
+      startOrQueue(new Call(items.get(reached++)), now);
     }
     return started < items.size();
   }
 
-  private boolean start(T item, long now) {
-    List<Lane> needed =
-        lanesOf.apply(item).stream()
-            .map(key -> lanes.computeIfAbsent(key, _ -> new Lane()))
-            .toList();
-    if (needed.stream().anyMatch(lane -> lane.taken >= lane.room)) {
-      return false;
+  private void startOrQueue(Call call, long now) {
+    List<Lane> needed = call.needed;
+    for (Lane lane : needed) {
+      if (lane.taken >= lane.room) {
+        lane.waiting.add(call);
+        return;
+      }
     }
+    started++;
     needed.forEach(lane -> lane.taken++);
     Place place = new Place(needed, now);
     places.add(place);
     boolean narrow = needed.stream().allMatch(lane -> lane.taken <= FEWEST);
     job.start(
-        item,
+        call.item,
         () -> {
           time(lastTick - now, narrow);
           release(place, lastTick);
           finished.incrementAndGet();
         });
-    return true;
   }
 
   /**
@@ -133,7 +159,8 @@ public final class Bulk<T> implements Driver.Source {
    */
   private void time(long took, boolean narrow) {
     fastest = Math.min(fastest, took);
-    if (narrow) {
+    // At the end only the slowest lanes are left.
+    if (narrow && reached < items.size()) {
       fastestUnqueued = Math.min(fastestUnqueued, took);
       if (++unqueued % FEWEST == 0) {
         fastest = fastestUnqueued;

@@ -39,6 +39,25 @@ class BulkTest {
   }
 
   @Test
+  void aFullLaneStopsNoOther() {
+    List<Runnable> answered = new ArrayList<>();
+    Bulk<Integer> bulk =
+        new Bulk<>(
+            IntStream.range(0, 10_000).boxed().toList(),
+            Params.DEFAULT,
+            item -> List.of("node " + item % 10),
+            (item, done) -> answered.add(item % 10 == 0 ? () -> {} : done));
+
+    for (int tick = 0; tick < 20; tick++) {
+      bulk.tick(Duration.ofMillis(100L * tick).toNanos());
+      answered.forEach(Runnable::run);
+      answered.clear();
+    }
+
+    assertThat(bulk.finished()).isEqualTo(9_000);
+  }
+
+  @Test
   void oneQuickReplyDoesNotKeepASlowNetworksCallsFew() {
     Map<Long, List<Runnable>> byTick = new HashMap<>();
     long[] tick = {0};
