@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
@@ -31,6 +32,14 @@ final class Silences {
   private static final Duration BETWEEN_URGENT_PINGS = Duration.ofMillis(400);
   private static final Duration SILENT_AFTER = Duration.ofSeconds(10);
   private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
+
+  /**
+   * An overload makes every request slow, and must not get a ping to each peer on top. So only a
+   * quiet spell has many in hand for peers that answer. See journal/quiet-nodes.md.
+   */
+  private static final Duration EACH_NEW_URGENT_PING = Duration.ofMillis(500);
+
+  static final int URGENT_PINGS_IN_HAND = 32;
 
   /** So that a pause of this process blames nobody. */
   private static final int PINGS_FOR_SILENCE = 4;
@@ -63,10 +72,14 @@ final class Silences {
   /** Each neighbouring hub on another node, with a party of this one that it has a channel with. */
   private volatile Map<Integer, Integer> neighbours = Map.of();
 
+  /** The time until which urgent pings have used up their pace. Guarded by this. */
+  private long spentUntil;
+
   Silences(Directory directory, Pinger pinger, LongSupplier nanos) {
     this.directory = directory;
     this.pinger = pinger;
     this.clock = nanos;
+    this.spentUntil = nanos.getAsLong();
   }
 
   void onHeard(Fingerprint node) {
@@ -86,13 +99,17 @@ final class Silences {
     now.forEach(
         (hub, account) -> {
           Duration quiet = directory.offer(account) == null ? QUIET_AT_A_TRADER : QUIET_AT_A_HUB;
-          pingIfDue(account, hub, quiet, BETWEEN_PINGS);
+          if (isDue(nodeOf(hub), quiet, BETWEEN_PINGS, () -> true)) {
+            pinger.ping(account, hub);
+          }
         });
     forgetOld();
   }
 
   void ping(int account, int other) {
-    pingIfDue(account, other, BETWEEN_URGENT_PINGS, BETWEEN_URGENT_PINGS);
+    if (isDue(nodeOf(other), BETWEEN_URGENT_PINGS, BETWEEN_URGENT_PINGS, this::takeUrgentPing)) {
+      pinger.ping(account, other);
+    }
   }
 
   /** The time since the first ping that a party's node has not answered. */
@@ -133,13 +150,20 @@ final class Silences {
         .toList();
   }
 
-  private void pingIfDue(int account, int other, Duration quiet, Duration between) {
-    if (isDue(nodeOf(other), quiet, between)) {
-      pinger.ping(account, other);
-    }
+  private synchronized boolean takeUrgentPing() {
+    long now = clock.getAsLong();
+    long price = EACH_NEW_URGENT_PING.toNanos();
+    long owed = Math.max(0, spentUntil - now) + price;
+    boolean may = owed <= URGENT_PINGS_IN_HAND * price;
+    spentUntil = may ? now + owed : spentUntil;
+    return may;
   }
 
-  private synchronized boolean isDue(Fingerprint id, Duration quiet, Duration between) {
+  /**
+   * @param mayBegin is asked before a ping to a node that has answered all earlier ones
+   */
+  private synchronized boolean isDue(
+      Fingerprint id, Duration quiet, Duration between, BooleanSupplier mayBegin) {
     long now = clock.getAsLong();
     Watched node = byNode.get(id);
     if (node == null) {
@@ -150,7 +174,7 @@ final class Silences {
     node.wantedNanos = now;
     int unanswered = node.unanswered();
     if (unanswered == 0
-        ? now - node.heardNanos < quiet.toNanos()
+        ? now - node.heardNanos < quiet.toNanos() || !mayBegin.getAsBoolean()
         : now - node.lastPingNanos < between.toNanos()) {
       return false;
     }

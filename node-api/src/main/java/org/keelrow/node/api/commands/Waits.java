@@ -36,7 +36,12 @@ public final class Waits {
   private static final long SWEEP_MS = 250;
 
   /** Each reads records, and in an overload every request is slow. */
-  private static final int LOOKS_A_SWEEP = 64;
+  private static final int MOST_LOOKS = 64;
+
+  /** Beyond these few, a sweep keeps to a hundredth of a core, however slow that is. */
+  private static final int FEWEST_LOOKS = 8;
+
+  private static final long LOOKING_NANOS = MILLISECONDS.toNanos(SWEEP_MS) / 100;
 
   private static final int KEPT = 1000;
   private static final int SHOWN = 100;
@@ -189,7 +194,9 @@ public final class Waits {
         late.add(waiting.remove());
       }
       late.removeIf(wait -> wait.request == null);
-      for (int looks = Math.min(LOOKS_A_SWEEP, late.size()); looks > 0; looks--) {
+      int most = Math.min(MOST_LOOKS, late.size());
+      long end = System.nanoTime() + LOOKING_NANOS;
+      for (int i = 0; i < most && (i < FEWEST_LOOKS || System.nanoTime() - end < 0); i++) {
         Wait wait = late.remove();
         late.add(wait);
         if (wait.request instanceof Commands.Accepted one) {
