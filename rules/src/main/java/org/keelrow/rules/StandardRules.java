@@ -11,6 +11,7 @@ public final class StandardRules {
   public static final ForwardRules FORWARD = new ForwardRules(ForwardRules.NAME);
   public static final ForwardRules FORWARD_2 = new ForwardRules(ForwardRules.NAME_2);
   public static final StripRules STRIP = new StripRules(FORWARD_2);
+  public static final PortfolioRules PORTFOLIO = new PortfolioRules(false);
   public static final BalanceRules BALANCE = new BalanceRules();
 
   /**

@@ -16,7 +16,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
@@ -39,6 +41,8 @@ import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.Lots;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.PricingDates;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
@@ -105,6 +109,17 @@ final class RandomValues {
       return Period.read(List.of("2030-12", "2031-Q4", "Cal-32").get(random.nextInt(3)));
     } else if (plain == StripTerms.class) {
       return stripTerms();
+    } else if (plain == PortfolioTerms.class) {
+      return portfolioTerms();
+    } else if (plain == Lots.Slot.class) {
+      return new Lots.Slot(random.nextInt(3), random.nextInt(15));
+    } else if (plain == Lots.class) {
+      SortedMap<Lots.Slot, Long> lots = new TreeMap<>();
+      random
+          .longs(random.nextInt(9), -999, 999)
+          .filter(net -> net != 0)
+          .forEach(net -> lots.put((Lots.Slot) of(Lots.Slot.class), net));
+      return new Lots(lots);
     } else if (plain == StripState.Month.class) {
       return random.nextInt(4) == 0
           ? new StripState.Month(0, -number(), 0)
@@ -184,6 +199,19 @@ final class RandomValues {
             1,
             Waits.usual(9, 48));
     return new StripTerms(first, Maturity.laterCutOffs(period, 9, 2000));
+  }
+
+  private PortfolioTerms portfolioTerms() {
+    return new PortfolioTerms(
+        number(),
+        List.of(new PortfolioTerms.Index("C5", (LotUnit) of(LotUnit.class), 200_000)),
+        (YearMonth) of(YearMonth.class),
+        1 + random.nextInt(60),
+        1 + number(),
+        43_200,
+        1_000_000 + number(),
+        1 + number(),
+        1 + number());
   }
 
   private int number() {

@@ -2,6 +2,7 @@ package org.keelrow.protocol.ledger;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.rules.RuleBook;
@@ -85,11 +87,10 @@ final class Payouts {
     if (contract == null || !contract.status().isFrozen()) {
       throw Refusal.NOT_READY.because("the contract is not frozen");
     }
-    boolean backs =
-        contract.status().shown().lease().equals(address)
-            && contract.terms().first() == terms.parties().getFirst()
+    boolean isItsOwn =
+        contract.terms().first() == terms.parties().getFirst()
             && contract.terms().second() == terms.parties().getLast();
-    long gain = backs ? gain(contract, height) : 0;
+    long gain = isItsOwn ? gain(contract, address, height) : 0;
     return Plan.of(() -> payPot(lease, terms.splitByGain(gain)));
   }
 
@@ -111,16 +112,23 @@ final class Payouts {
     return Amounts.seenBy(left, byPath.first(), byPath.second());
   }
 
-  private long gain(Contracts.Held contract, long height) {
+  private long gain(Contracts.Held contract, Hash lease, long height) {
     ContractVersion version = contract.status().shown();
-    if (version.settled()) {
+    boolean backs = version.lease().equals(lease);
+    Edition edition = accounts.directory().edition();
+    if (!backs && (edition.number() < Edition.WITH_PAYING_MOVES || version.lease().isZero())) {
+      return 0;
+    } else if (backs && version.settled()) {
       return version.gain();
     }
     try {
-      ContractRules kind = rules.inForce(contract.terms().rules(), accounts.directory().edition());
+      ContractRules kind = rules.inForce(contract.terms().rules(), edition);
+      if (!backs) {
+        return LeasePayment.gainFrom(lease, kind.payment(version.state()));
+      }
       Blob params = contract.terms().params();
       Fixings fixings = accounts.directory().fixings();
-      if (height >= kind.maturity(params, fixings, height)) {
+      if (height >= kind.maturity(params, version.state(), fixings, height)) {
         long outcome = kind.outcome(params, version.state(), fixings);
         return Math.clamp(outcome, -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
       }

@@ -2,6 +2,7 @@ package org.keelrow.protocol.chain;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.keelrow.protocol.rules.Fixings;
@@ -20,8 +21,8 @@ public record DatedFixings(Fixings book, BlockTimes times, int blockMs) implemen
   }
 
   @Override
-  public Iterable<Posting> latestFirst(int publisher, String index, String unit, int date) {
-    return book.latestFirst(publisher, index, unit, date);
+  public NavigableMap<Long, Revision> byHeight(int publisher, String index, String unit, int date) {
+    return book.byHeight(publisher, index, unit, date);
   }
 
   @Override

@@ -25,6 +25,9 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
   /** The highest number that this program can follow. */
   public static final int LATEST = 5;
 
+  /** The first whose pots pay what a contract's state names for a lease that it has moved off. */
+  public static final int WITH_PAYING_MOVES = 5;
+
   private static final int MAX_CONTRACTS = 256;
   private static final int MAX_NAME = 64;
 

@@ -31,6 +31,8 @@ import org.keelrow.protocol.rules.IndexNames;
 public final class FixingBook implements Fixings {
   private record Name(int publisher, String text) {}
 
+  private record Line(int publisher, String key, String unit, int date) {}
+
   /** Fixings by name, date and revision. */
   private final class Shelf {
     final NavigableMap<Name, NavigableMap<Integer, NavigableMap<Long, Status.Fixing>>> byName =
@@ -67,6 +69,9 @@ public final class FixingBook implements Fixings {
 
   /** Those with a unit, and holidays, under the keys of their names. */
   private final Shelf byKey = new Shelf();
+
+  /** Curves' prices and seals, by height. */
+  private final Map<Line, NavigableMap<Long, Revision>> ofCurves = new ConcurrentHashMap<>();
 
   /** For each publisher, the earliest fixing of each key and unit. */
   private final Map<Integer, NavigableMap<String, Status.Fixing>> firsts =
@@ -128,6 +133,16 @@ public final class FixingBook implements Fixings {
     String key = IndexNames.key(fixing.index());
     if (!fixing.isBare()) {
       byKey.add(key, fixing);
+    }
+    if (!fixing.holiday() && Curves.hasUnit(fixing.unit())) {
+      ofCurves
+          .computeIfAbsent(
+              new Line(fixing.publisher(), key, fixing.unit(), fixing.date()),
+              _ -> new ConcurrentSkipListMap<>())
+          .merge(
+              fixing.height(),
+              new Revision(fixing.revision(), fixing.value()),
+              (held, added) -> added.number() > held.number() ? added : held);
     }
     if (!fixing.holiday()) {
       firsts
@@ -200,15 +215,13 @@ public final class FixingBook implements Fixings {
   }
 
   @Override
-  public Iterable<Posting> latestFirst(int publisher, String index, String unit, int date) {
-    var revisions = byKey.revisions(publisher, IndexNames.key(index), date);
-    return revisions.isEmpty()
-        ? List.of()
-        : () ->
-            revisions.reversed().values().stream()
-                .filter(fixing -> fixing.holiday() || fixing.unit().equals(unit))
-                .map(FixingBook::postingOf)
-                .iterator();
+  public NavigableMap<Long, Revision> byHeight(int publisher, String index, String unit, int date) {
+    unpack(publisher);
+    NavigableMap<Long, Revision> all =
+        ofCurves.get(new Line(publisher, IndexNames.key(index), unit, date));
+    return all == null
+        ? Collections.emptyNavigableMap()
+        : Collections.unmodifiableNavigableMap(all);
   }
 
   private static Posting postingOf(Status.Fixing fixing) {

@@ -1,9 +1,10 @@
 package org.keelrow.protocol.chain;
 
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.stream.StreamSupport;
 import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -15,24 +16,25 @@ public record FixingsOfDay(FixingBook book, int day, long height) implements Fix
   @Override
   public List<Posting> postings(int publisher, String index, String unit, int date) {
     return book.postings(publisher, index, unit, date).stream()
-        .filter(posting -> has(posting, unit, date))
+        .filter(posting -> posting.height() <= height || date <= day)
         .toList();
   }
 
-  @Override
-  public Iterable<Posting> latestFirst(int publisher, String index, String unit, int date) {
-    return () ->
-        StreamSupport.stream(book.latestFirst(publisher, index, unit, date).spliterator(), false)
-            .filter(posting -> has(posting, unit, date))
-            .iterator();
-  }
-
   /** A curve's prices need no test, since they are read as of a seal. */
-  private boolean has(Posting posting, String unit, int date) {
-    long dated = unit.equals(Curves.SEAL_UNIT) ? posting.value().orElse(0) : date;
-    return posting.height() <= height
-        || dated <= day
-        || (Curves.hasUnit(unit) && !unit.equals(Curves.SEAL_UNIT));
+  @Override
+  public NavigableMap<Long, Revision> byHeight(int publisher, String index, String unit, int date) {
+    NavigableMap<Long, Revision> all = book.byHeight(publisher, index, unit, date);
+    if (!unit.equals(Curves.SEAL_UNIT)) {
+      return all;
+    }
+    long last = height;
+    for (Map.Entry<Long, Revision> seal : all.tailMap(height, false).entrySet()) {
+      if (seal.getValue().value() > day) {
+        break;
+      }
+      last = seal.getKey();
+    }
+    return all.headMap(last, true);
   }
 
   @Override

@@ -7,6 +7,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.MarginRules;
 
 /**
  * What a step would do to a contract, as a person is shown it and as trust weighs it.
@@ -47,8 +48,10 @@ public record AskEffect(
     boolean settles = step.kind() == Step.Kind.SETTLE;
     Blob next =
         settles || step.isPathOnly() ? now : rules.apply(params, now, step.by(), step.operation());
+    long paid =
+        rules instanceof MarginRules margined ? margined.paid(next) - margined.paid(now) : 0;
     ToLongFunction<ToLongFunction<Blob>> gainBy =
-        value -> (settles ? step.gain() : value.applyAsLong(next)) - value.applyAsLong(now);
+        value -> paid + (settles ? step.gain() : value.applyAsLong(next)) - value.applyAsLong(now);
     return new AskEffect(
         next,
         rules.stakes(params, now),

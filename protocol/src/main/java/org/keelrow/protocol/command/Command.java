@@ -54,6 +54,7 @@ public sealed interface Command {
    *
    * @param reference a label that both ends see, such as a trade id
    * @param confirmed whether to open terms that look like a slip, which is no part of what is asked
+   * @param limit for a portfolio, as in {@link SetLimit}; otherwise 0
    */
   record Open(
       int peer,
@@ -62,9 +63,21 @@ public sealed interface Command {
       String reference,
       Route route,
       Ask.Scope scope,
-      boolean confirmed)
+      boolean confirmed,
+      long limit)
       implements Priced {
     public static final int MAX_REFERENCE = 120;
+
+    public Open(
+        int peer,
+        String rules,
+        Blob params,
+        String reference,
+        Route route,
+        Ask.Scope scope,
+        boolean confirmed) {
+      this(peer, rules, params, reference, route, scope, confirmed, 0);
+    }
 
     public Open(int peer, String rules, Blob params, String reference, Route route) {
       this(peer, rules, params, reference, route, Ask.Scope.USUAL);
@@ -84,11 +97,15 @@ public sealed interface Command {
     @Override
     public void write(Out out) {
       out.u8(1).count(peer).text(rules).put(params).text(reference).put(route);
+      if (limit != 0) {
+        out.signed(limit);
+      }
     }
   }
 
   /**
-   * Applies an operation of the contract's rules. Done when a version with it counts.
+   * Applies an operation of the contract's rules. Done when a version with it counts. A portfolio
+   * takes an order in its place, as {@code MarginRules} says.
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
    * @param ageBy where that age is from, likewise
@@ -170,10 +187,15 @@ public sealed interface Command {
    *
    * @param reason goes with a rejection to the other end, once, so it may be lost
    * @param until for an approval, the last height at which this end may sign
+   * @param limit for an approval in a portfolio, a new one as in {@link SetLimit}; otherwise 0
    */
-  record Decide(Hash contract, long ask, boolean approve, String reason, long until)
+  record Decide(Hash contract, long ask, boolean approve, String reason, long until, long limit)
       implements OnContract {
     public static final int MAX_REASON = 500;
+
+    public Decide(Hash contract, long ask, boolean approve, String reason, long until) {
+      this(contract, ask, approve, reason, until, 0);
+    }
 
     public Decide(Hash contract, long ask, boolean approve) {
       this(contract, ask, approve, "");
@@ -187,6 +209,20 @@ public sealed interface Command {
     @Override
     public void write(Out out) {
       out.u8(10).put(contract).i64(ask).flag(approve);
+      if (limit != 0) {
+        out.signed(limit);
+      }
+    }
+  }
+
+  /**
+   * Sets the most that this end may lose in a portfolio, in cents. It signs nothing that raises its
+   * stake plus its net payments above that. Done when saved.
+   */
+  record SetLimit(Hash contract, long limit) implements OnContract {
+    @Override
+    public void write(Out out) {
+      out.u8(70).put(contract).signed(limit);
     }
   }
 

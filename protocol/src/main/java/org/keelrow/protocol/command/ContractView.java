@@ -27,6 +27,9 @@ import org.keelrow.protocol.doc.Side;
  * @param price what the hubs may charge; null at the second end, and before the open
  * @param stays whether it takes a hand-off, and no other path, when a hub declines to renew
  * @param askInterest by the id of each ask of the other end's, the most interest that it can cost
+ * @param limit for a portfolio, the most that this end may lose, once its owner has said; otherwise
+ *     0
+ * @param blocked for a portfolio, why its last margin step has not been made; otherwise empty
  */
 public record ContractView(
     Hash address,
@@ -46,7 +49,51 @@ public record ContractView(
     long progressedAt,
     @Nullable HubPrice price,
     boolean stays,
-    Map<Long, Long> askInterest) {
+    Map<Long, Long> askInterest,
+    long limit,
+    String blocked) {
+  /** One that is no portfolio. */
+  public ContractView(
+      Hash address,
+      ContractTerms terms,
+      Side side,
+      String reference,
+      Phase phase,
+      ContractVersion version,
+      @Nullable Cosigned<ContractVersion> signed,
+      Amounts stakes,
+      List<Hash> leases,
+      List<Ask> asks,
+      boolean pending,
+      Status.@Nullable Contract status,
+      long payout,
+      String reason,
+      long progressedAt,
+      @Nullable HubPrice price,
+      boolean stays,
+      Map<Long, Long> askInterest) {
+    this(
+        address,
+        terms,
+        side,
+        reference,
+        phase,
+        version,
+        signed,
+        stakes,
+        leases,
+        asks,
+        pending,
+        status,
+        payout,
+        reason,
+        progressedAt,
+        price,
+        stays,
+        askInterest,
+        0,
+        "");
+  }
 
   /** The reason of one that its ends settled at a gain of their choice. */
   public static final String BY_AGREEMENT = "settled by agreement";

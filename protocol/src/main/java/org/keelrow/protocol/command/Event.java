@@ -135,7 +135,19 @@ public record Event(
     /** A neighbour has opened a channel with this party. The amount is its deposit. */
     CHANNEL_OPENED,
     /** An ask on an open contract ended otherwise undone. The amount is its id. */
-    ASK_FAILED;
+    ASK_FAILED,
+    /** A portfolio's trade counts. The amount is the version, and it has the operation. */
+    TRADED,
+    /** A lease that a portfolio has left has made its payment. The amount is this party's gain. */
+    MARGIN_PAID,
+    /**
+     * A call has not been met at once, as the text says. The amount is the height to meet it by.
+     */
+    MARGIN_CALL,
+    /** A call was not met in time. The amount is the height of the seal that closes it. */
+    CLOSING,
+    /** A call has matured a portfolio. The amount is this party's last gain, within the stakes. */
+    CLOSED_OUT;
 
     /** Whether it books what a block did, and not what the party did. */
     public boolean booksABlock() {

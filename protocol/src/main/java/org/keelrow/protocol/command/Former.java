@@ -36,7 +36,20 @@ public sealed interface Former extends Writable {
     }
   }
 
+  /** The operation by which a portfolio's trade changed it. */
+  record Operation(Blob operation) implements Former {
+    private static final int TAG = 2;
+
+    @Override
+    public void write(Out out) {
+      out.u8(TAG).put(operation);
+    }
+  }
+
   static Former read(In in) {
+    if (in.skips(Operation.TAG)) {
+      return new Operation(Blob.read(in, Step.MAX_OPERATION));
+    }
     return in.flag()
         ? new Contract(
             in.text(32),

@@ -18,6 +18,11 @@ public interface ContractRules {
   /** The name in a contract's terms. A changed layout or formula takes a new name. */
   String name();
 
+  /** The lowest edition of the ledger's own rules that can enforce it. */
+  default int firstEdition() {
+    return 1;
+  }
+
   /**
    * Rules with the same answers, which one thread uses for one contract while that is in memory. So
    * they may keep its parameters as they parsed them.
@@ -68,6 +73,14 @@ public interface ContractRules {
     return maturity(params);
   }
 
+  /**
+   * The same for a kind whose state bears on its maturity, which is then no later than {@link
+   * #latestMaturity}.
+   */
+  default long maturity(Blob params, Blob state, Fixings fixings, long height) {
+    return maturity(params, fixings, height);
+  }
+
   /** The height by which it matures, whatever is posted. */
   default long latestMaturity(Blob params) {
     return maturity(params);
@@ -108,6 +121,15 @@ public interface ContractRules {
 
   /** The gain at maturity, which needs no signature. */
   long outcome(Blob params, Blob state, Fixings fixings);
+
+  /**
+   * The last payment that a move has made. Every other lease that does not back the state is
+   * refunded. The ledger reads this from edition 5 on, so a kind that has any must say so in {@link
+   * #firstEdition}.
+   */
+  default @Nullable LeasePayment payment(Blob state) {
+    return null;
+  }
 
   /**
    * The next operation that frees collateral and cannot change the {@link #outcome}, because a part

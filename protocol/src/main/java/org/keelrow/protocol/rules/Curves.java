@@ -1,9 +1,15 @@
 package org.keelrow.protocol.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.YearMonth;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.rules.Fixings.Posting;
+import org.keelrow.protocol.rules.Fixings.Revision;
 
 /**
  * A publisher's forward curves, which are made of ordinary fixings. A month's price is a revision
@@ -45,24 +51,48 @@ public record Curves(Fixings fixings, int publisher) {
 
   /** The latest that no other has followed for so many blocks. */
   public @Nullable Seal counted(long correction) {
-    long[] until = {fixings.height()};
-    return latest(
-        seal -> {
-          boolean stood = seal.height + correction <= until[0];
-          until[0] = Math.min(until[0], seal.height);
-          return stood;
-        });
+    return counted(correction, fixings.height());
+  }
+
+  /** The same as of a height, which depends only on the blocks before it. */
+  public @Nullable Seal counted(long correction, long height) {
+    NavigableMap<Long, Revision> seals = seals();
+    Map.Entry<Long, Revision> seal = seals.floorEntry(height - correction);
+    while (seal != null
+        && seals.higherKey(seal.getKey()) instanceof Long next
+        && next < seal.getKey() + correction) {
+      // Every seal less than that before the next one has been followed too.
+      seal = seals.floorEntry(next - correction);
+    }
+    return seal == null ? null : sealOf(seal);
+  }
+
+  /** The height of the first seal from a height on, or the largest long if there is none yet. */
+  public long firstFrom(long height) {
+    return Objects.requireNonNullElse(seals().ceilingKey(height), Long.MAX_VALUE);
+  }
+
+  /**
+   * When the first of the seals from a height on came to count, or the largest long if none has by
+   * the last height. The work grows with the time between the two, however many seals there are.
+   */
+  public long firstToCount(long from, long correction, long last) {
+    NavigableMap<Long, Revision> seals = seals();
+    for (Long seal = seals.ceilingKey(from); seal != null && seal + correction <= last; ) {
+      Long follower = seals.lowerKey(seal + correction);
+      if (seal.equals(follower)) {
+        return seal + correction;
+      }
+      seal = follower;
+    }
+    return Long.MAX_VALUE;
   }
 
   /** The test sees the seals in turn, the latest first. */
   public @Nullable Seal latest(Predicate<Seal> wanted) {
-    for (Posting posting : fixings.latestFirst(publisher, SEAL, SEAL_UNIT, SEAL_DATE)) {
-      if (posting.value().isPresent()) {
-        Seal seal =
-            new Seal(posting.height(), Math.clamp(posting.value().getAsLong(), 0, LAST_DATE));
-        if (wanted.test(seal)) {
-          return seal;
-        }
+    for (Map.Entry<Long, Revision> posted : seals().descendingMap().entrySet()) {
+      if (wanted.test(sealOf(posted))) {
+        return sealOf(posted);
       }
     }
     return null;
@@ -70,24 +100,32 @@ public record Curves(Fixings fixings, int publisher) {
 
   /** A month that a curve leaves out keeps its last price. Null if it has never had one. */
   public @Nullable Price price(Seal curve, String index, String unit, YearMonth month) {
-    for (Posting posting :
-        fixings.latestFirst(publisher, index + FORWARD, unit + FORWARD, dateOf(month))) {
-      if (posting.height() <= curve.height && posting.value().isPresent()) {
-        return new Price(posting.value().getAsLong(), firstFrom(posting.height(), curve).date);
-      }
+    Map.Entry<Long, Revision> price = postedBy(curve.height, index, unit, month);
+    if (price == null) {
+      return null;
     }
-    return null;
+    Seal first = sealOf(requireNonNull(seals().ceilingEntry(price.getKey())));
+    return new Price(price.getValue().value(), first.date);
   }
 
-  private Seal firstFrom(long height, Seal known) {
-    Seal[] first = {known};
-    latest(
-        seal -> {
-          if (seal.height >= height && seal.height < first[0].height) {
-            first[0] = seal;
-          }
-          return seal.height < height;
-        });
-    return first[0];
+  /** The same without its date, on the curve that was sealed at a height. */
+  public OptionalLong valueAt(long seal, String index, String unit, YearMonth month) {
+    Map.Entry<Long, Revision> price = postedBy(seal, index, unit, month);
+    return price == null ? OptionalLong.empty() : OptionalLong.of(price.getValue().value());
+  }
+
+  private Map.@Nullable Entry<Long, Revision> postedBy(
+      long height, String index, String unit, YearMonth month) {
+    return fixings
+        .byHeight(publisher, index + FORWARD, unit + FORWARD, dateOf(month))
+        .floorEntry(height);
+  }
+
+  private NavigableMap<Long, Revision> seals() {
+    return fixings.byHeight(publisher, SEAL, SEAL_UNIT, SEAL_DATE);
+  }
+
+  private static Seal sealOf(Map.Entry<Long, Revision> posted) {
+    return new Seal(posted.getKey(), Math.clamp(posted.getValue().value(), 0, LAST_DATE));
   }
 }

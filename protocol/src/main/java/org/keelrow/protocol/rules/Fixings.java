@@ -1,6 +1,7 @@
 package org.keelrow.protocol.rules;
 
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -8,6 +9,9 @@ import java.util.OptionalLong;
 public interface Fixings {
   /** One revision for a date, in the block at a height. A holiday has no value. */
   record Posting(long height, OptionalLong value) {}
+
+  /** A revision of a curve's price or seal. */
+  record Revision(long number, long value) {}
 
   /** An index that a publisher has posted in a unit, as it first spelt the name. */
   record Series(String index, String unit) {}
@@ -18,8 +22,8 @@ public interface Fixings {
    */
   List<Posting> postings(int publisher, String index, String unit, int date);
 
-  /** The same, the latest first. A curve's prices have a revision for each day, so it is lazy. */
-  Iterable<Posting> latestFirst(int publisher, String index, String unit, int date);
+  /** For a curve's prices and seals, which are revised each day: each block's last, by height. */
+  NavigableMap<Long, Revision> byHeight(int publisher, String index, String unit, int date);
 
   /** The dates that have postings in any unit, the latest first. */
   Iterable<Integer> dates(int publisher, String index);

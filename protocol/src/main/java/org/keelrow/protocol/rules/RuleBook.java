@@ -45,7 +45,8 @@ public final class RuleBook {
   /** The same, but refuses a kind that the ledger would not enforce under this edition. */
   public ContractRules inForce(String name, Edition edition) {
     ContractRules rules = named(name);
-    if (latest.contracts().contains(name) && !edition.contracts().contains(name)) {
+    if (edition.number() < rules.firstEdition()
+        || (latest.contracts().contains(name) && !edition.contracts().contains(name))) {
       throw Refusal.INVALID.because(
           "the ledger does not enforce " + name + " until its operator upgrades it");
     }

@@ -103,7 +103,8 @@ public final class AskOutcomes {
             && (contract.side == Side.SECOND || ContractMoves.isUnprompted(ask.step()))
         : !c.lacksRules(contract)
             && ask.stage() != Ask.Stage.WAITING
-            && DueOperations.isDueOn(c, contract, basis, ask.step());
+            && (DueOperations.isDueOn(c, contract, basis, ask.step())
+                || MarginSteps.isRoutine(c, contract, ask.step()));
   }
 
   private static String words(ContractContext c, ContractState contract, Step step, String why) {

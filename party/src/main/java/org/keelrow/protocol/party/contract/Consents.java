@@ -97,7 +97,8 @@ final class Consents {
           case APPLY ->
               given != null
                   ? given.restarts()
-                  : c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.NEGOTIATED;
+                  : c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.NEGOTIATED
+                      && !Portfolios.isOne(c, contract);
           case SETTLE -> false;
         };
   }

@@ -348,6 +348,7 @@ final class ContractAsks {
     if (ContractMoves.isUnprompted(step)) {
       Resizes.onFailed(c, contract, failed);
     }
+    MarginSteps.onFailed(c, contract, step, failed);
     if (step.by() != contract.side) {
       if (ask.stage() == Ask.Stage.WAITING
           || (failed.code() == Refusal.REJECTED && needsApproval(contract, step))) {
@@ -480,7 +481,7 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.put(ask);
-    boolean due = DueOperations.isDue(c, contract, step);
+    boolean due = DueOperations.isDue(c, contract, step) || MarginSteps.isDue(c, contract, step);
     boolean granted =
         free || due || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step));
     if (!due) {

@@ -13,6 +13,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.MarginRules;
 import org.keelrow.protocol.rules.Refusal;
 
 /** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
@@ -40,6 +41,11 @@ final class ContractCommands {
       c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
       ContractAsks.tryOut(c, fresh, step);
+      if (open.limit() != 0) {
+        Portfolios.checkLimit(c, fresh, open.limit(), deals.limit());
+        fresh.margining.setLimit(open.limit());
+      }
+      new ContractSteps(c, fresh).requireWithin(open.limit(), step);
       String doubt =
           open.confirmed() ? "" : c.rulesOf(fresh).doubt(open.params(), c.directory.fixings());
       Refusal.INVALID.unless(
@@ -106,6 +112,10 @@ final class ContractCommands {
             contract.inFlight.queue.put(StepId.of(step), step);
             contract.markReady();
           });
+    } else if (Portfolios.rulesOf(c, contract) instanceof MarginRules rules) {
+      Step drafted = Portfolios.stepFor(c, contract, rules, id, update.operation());
+      new ContractSteps(c, contract).requireWithin(contract.margining.limit(), drafted);
+      ask(c, contract, drafted, Route.ANY, update.scope(), deals);
     } else if (!needsMore(c, contract, step)) {
       ask(c, contract, step, Route.ANY, update.scope(), deals);
     } else {
@@ -195,14 +205,31 @@ final class ContractCommands {
     ContractState contract = find(c, decide.contract());
     Ask ask = contract.asks.get(new StepId(contract.side.other(), decide.ask()));
     Runnable decision = () -> ContractAsks.decide(c, contract, decide);
+    boolean setsALimit = decide.approve() && decide.limit() != 0;
+    if (setsALimit) {
+      Portfolios.checkLimit(c, contract, decide.limit(), deals.limit());
+    }
     if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
+      new ContractSteps(c, contract)
+          .requireWithin(setsALimit ? decide.limit() : contract.margining.limit(), ask.step());
       Consents.require(c, contract, ask.step());
       deals.agree(contract, ask.step(), null, decision);
     } else {
       decision.run();
     }
+    if (setsALimit) {
+      contract.margining.setLimit(decide.limit());
+    }
     return new Reply.Done(decide.contract(), c.height(), null);
+  }
+
+  static Reply.Done setLimit(ContractContext c, Command.SetLimit set, TokenDeals deals) {
+    ContractState contract = find(c, set.contract());
+    Portfolios.checkLimit(c, contract, set.limit(), deals.limit());
+    contract.margining.setLimit(set.limit());
+    MarginSteps.onLimit(c, contract);
+    return new Reply.Done(contract.address, c.height(), null);
   }
 
   static Reply.Done acceptRate(ContractContext c, Command.AcceptRate accept, TokenDeals deals) {

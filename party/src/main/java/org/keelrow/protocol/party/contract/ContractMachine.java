@@ -126,6 +126,8 @@ public final class ContractMachine extends Machine<ContractState> {
           c.requests.atOnce(id, decide, () -> ContractCommands.decide(c, decide, deals));
       case Command.WithdrawAsk ask ->
           c.requests.atOnce(id, ask, () -> ContractCommands.withdrawAsk(c, ask));
+      case Command.SetLimit set ->
+          c.requests.atOnce(id, set, () -> ContractCommands.setLimit(c, set, deals));
       case Command.AcceptRate accept ->
           c.requests.atOnce(id, accept, () -> ContractCommands.acceptRate(c, accept, deals));
     };

@@ -103,6 +103,8 @@ final class ContractMoves {
         contract.routing.dropCandidate();
         contract.inFlight.leasesBehind = true;
         ContractAsks.askAgain(c, contract, move);
+      } else if (candidate == null && PayingMoves.isUnderWay(c, contract)) {
+        contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
       } else if (candidate == null || candidate.isSpent()) {
         attemptOrWait(c, contract, move, candidate);
       } else if (armed) {
@@ -172,6 +174,7 @@ final class ContractMoves {
     Step plain = plainMove(Side.FIRST, 0);
     ContractAsks.check(c, contract, plain);
     Refusal.OVERLOADED.unless(contract.funding.leases().size() < MOST_LEASES, "too many leases");
+    Refusal.OVERLOADED.unless(!PayingMoves.isUnderWay(c, contract), PayingMoves.UNDER_WAY);
     List<Step> agreed = new ArrayList<>(contract.isOpened() ? List.of(plain) : List.of());
     for (Ask ask : contract.asks.all()) {
       if (ask.step().kind() == Step.Kind.MOVE && ContractSteps.isAgreed(c, contract, ask)) {
@@ -403,8 +406,8 @@ final class ContractMoves {
   }
 
   /**
-   * Opens come in crowds, and so do the moves off a hub that will not renew. The first try of each
-   * waits for credit. Any other may have a deadline to meet.
+   * Opens come in crowds, and so do margin steps and the moves off a hub that will not renew. The
+   * first try of each waits for credit. Any other may have a deadline to meet.
    */
   private static boolean mayBegin(
       ContractContext c, ContractState contract, Step move, List<Integer> hubs) {
@@ -412,10 +415,11 @@ final class ContractMoves {
     if (contract.funding.leasesMade() > 0) {
       LeaseFacts old = isUnprompted(move) ? c.port.lease(contract.versions.held().lease()) : null;
       OptionalLong slot = old == null ? OptionalLong.empty() : old.handOffSlot();
-      if (slot.isEmpty()) {
+      if (slot.isPresent()) {
+        latest = Math.min(latest, c.margins.lastMove(slot.getAsLong()));
+      } else if (!MarginSteps.isOwn(move)) {
         return true;
       }
-      latest = Math.min(latest, c.margins.lastMove(slot.getAsLong()));
     }
     List<Integer> path = new ArrayList<>(hubs);
     path.addFirst(c.account);

@@ -102,6 +102,7 @@ final class ContractOutcomes {
       if (AskBases.isChange(c, contract, step)) {
         contract.positionChanged(version.number());
       }
+      Portfolios.onStep(c, contract, step, version.number());
       if (step.by() == contract.side) {
         contract.inFlight.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
         ContractRepeats.done(c, contract, step, done, false);
@@ -213,6 +214,7 @@ final class ContractOutcomes {
     if (!step.isPathOnly()) {
       contract.positionChanged(version.number());
     }
+    Portfolios.onStep(c, contract, step, version.number());
     if (Side.proposerOf(version.number()) == contract.side) {
       contract.waits.optionEnded();
     }

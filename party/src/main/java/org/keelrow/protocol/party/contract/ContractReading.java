@@ -77,6 +77,12 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
   }
 
   @Override
+  public boolean wasDueBy(long height) {
+    return height
+        >= (Portfolios.isOne(c, contract) ? Maturities.of(c, contract) : earliestMaturity());
+  }
+
+  @Override
   public long since() {
     return contract.waits.since();
   }
@@ -88,11 +94,11 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
 
   @Override
   public @Nullable Long leftShare(Hash lease, LeaseTerms terms) {
-    return upToDate ? Endings.leftShare(contract, lease, terms) : null;
+    return upToDate ? Endings.leftShare(c, contract, lease, terms) : null;
   }
 
   @Override
   public List<Long> releaseShares(Hash lease, LeaseTerms terms) {
-    return upToDate ? Endings.releaseShares(contract, lease, terms, c.height()) : List.of();
+    return upToDate ? Endings.releaseShares(c, contract, lease, terms, c.height()) : List.of();
   }
 }

@@ -40,6 +40,9 @@ import org.keelrow.protocol.store.Unshown;
 public final class ContractRecord {
   private static final Resize.Need[] NEEDS = Resize.Need.values();
 
+  /** Stands where a draft's number would, which is never 0. */
+  private static final int HAS_A_LIMIT = 0;
+
   private ContractRecord() {}
 
   /**
@@ -79,7 +82,9 @@ public final class ContractRecord {
         contract.progressedAt(),
         HubPrices.of(contract, leases),
         contract.routing.stays(),
-        contract.asks.interestById(contract.side.other()));
+        contract.asks.interestById(contract.side.other()),
+        contract.margining.limit(),
+        MarginSteps.blocker(contract));
   }
 
   /** A stored contract's terms, or null if there is none. */
@@ -198,6 +203,7 @@ public final class ContractRecord {
         in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, UntoldSteps.Untold::read);
     Map<StepId, Consent> consents = in.isDone() ? Map.of() : Asks.readConsents(in, asks);
     Thaws thaws = in.isDone() ? Thaws.none() : Thaws.read(in);
+    Margining margining = in.skips(HAS_A_LIMIT) ? Margining.read(in) : Margining.none();
     if (!in.isDone()) {
       versions.restoreDraft(
           ContractVersion.readBriefly(in, address, knownLease), Signature.read(in));
@@ -221,6 +227,7 @@ public final class ContractRecord {
             new Waits(since, signedAt, settlingSince, partsPassed),
             new UntoldSteps(untold),
             thaws,
+            margining,
             phase,
             Dispute.of(status, claimedHere),
             overtaken,
@@ -268,7 +275,8 @@ public final class ContractRecord {
     contract.recent.writeMarks(out);
     out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
     Proposal<ContractVersion, Step> draft = contract.versions.draft();
-    boolean hasThaws = !contract.thaws.isEmpty() || draft != null;
+    boolean hasALimit = contract.margining.limit() > 0;
+    boolean hasThaws = !contract.thaws.isEmpty() || hasALimit || draft != null;
     boolean hasMore = contract.asks.hasConsents() || hasThaws;
     if (!contract.untold.all().isEmpty() || hasMore) {
       out.list(contract.untold.all());
@@ -278,6 +286,9 @@ public final class ContractRecord {
     }
     if (hasThaws) {
       out.put(contract.thaws);
+    }
+    if (hasALimit) {
+      out.u8(HAS_A_LIMIT).put(contract.margining);
     }
     if (draft != null) {
       draft.version().writeBriefly(out, knownLease);

@@ -46,6 +46,7 @@ final class ContractState extends Defended {
   final Waits waits;
   final UntoldSteps untold;
   final Thaws thaws;
+  final Margining margining;
   final ContractInFlight inFlight = new ContractInFlight();
 
   private Phase phase;
@@ -73,6 +74,7 @@ final class ContractState extends Defended {
       Waits waits,
       UntoldSteps untold,
       Thaws thaws,
+      Margining margining,
       Phase phase,
       Dispute dispute,
       List<Proposal<ContractVersion, Step>> overtaken,
@@ -91,6 +93,7 @@ final class ContractState extends Defended {
     this.waits = own(waits);
     this.untold = own(untold);
     this.thaws = own(thaws);
+    this.margining = own(margining);
     this.phase = phase;
     this.dispute = dispute;
     this.overtaken = List.copyOf(overtaken);
@@ -116,6 +119,7 @@ final class ContractState extends Defended {
         new Waits(0, never, never, 0),
         new UntoldSteps(List.of()),
         Thaws.none(),
+        Margining.none(),
         Phase.Opening.NOW,
         Dispute.None.NOW,
         List.of(),

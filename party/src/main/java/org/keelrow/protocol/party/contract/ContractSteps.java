@@ -57,6 +57,7 @@ final class ContractSteps {
         Blob next = signableAfter(step);
         Refusal.NO_CAPACITY.unless(
             stakes.covers(needs(next)), "the collateral does not cover this");
+        requireWithin(contract.margining.limit(), next);
         state = next;
       }
       case SETTLE -> {
@@ -71,9 +72,12 @@ final class ContractSteps {
         }
         Refusal.NOT_READY.unless(
             HeldProposals.mayName(contract, target), "the new lease does not count yet");
+        Refusal.NOT_READY.unless(
+            !PayingMoves.isUnderWay(c, contract, state), PayingMoves.UNDER_WAY);
         Blob next = signableAfter(step);
         Refusal.NO_CAPACITY.unless(
             target.terms().stakes().covers(needs(next)), "the new lease is too small");
+        requireWithin(contract.margining.limit(), next);
         lease = step.lease();
         stakes = target.terms().stakes();
         state = next;
@@ -92,6 +96,20 @@ final class ContractSteps {
       requireCovered(step.gain());
     } else {
       apply(step);
+    }
+  }
+
+  /**
+   * Refuses an operation that the rules, or the prices as they are now, do not let this end sign.
+   */
+  void requireSignable(Step step) {
+    signableAfter(step);
+  }
+
+  /** Refuses a portfolio's move that would take this end past a limit. No other step can. */
+  void requireWithin(long limit, Step step) {
+    if (step.kind() == Step.Kind.MOVE && Portfolios.isOne(c, contract)) {
+      requireWithin(limit, stateAfter(step));
     }
   }
 
@@ -177,19 +195,31 @@ final class ContractSteps {
         contract.address, number, contract.versions.held().number(), lease, settled, gain, state);
   }
 
+  private void requireWithin(long limit, Blob next) {
+    Portfolios.requireWithin(limit, c, contract, state, next);
+  }
+
   private void requireCovered(long settledAt) {
     Refusal.INVALID.unless(
         settledAt >= -stakes.first() && settledAt <= stakes.second(),
         "the collateral does not cover this");
+    Portfolios.requireWithinLimit(
+        c, contract, contract.isFrozen() ? contract.standing().state() : state, settledAt);
   }
 
   /** What has matured is final, although the rules would let two signatures change it. */
   private Blob signableAfter(Step step) {
     Blob next = stateAfter(step);
-    if (!lease.isZero() && AskBases.isChange(c, contract, step)) {
+    if (lease.isZero()) {
+      Portfolios.requireOpenable(c, contract);
+    } else if (AskBases.isChange(c, contract, step)) {
       String reopened =
           rules.reopened(contract.terms.params(), state, next, c.directory.fixings(), c.height());
       Refusal.WRONG_STATE.unless(reopened.isEmpty(), reopened);
+      Portfolios.requireSignable(c, contract, step, state, next);
+    }
+    if (!lease.isZero()) {
+      PayingMoves.requirePayable(c, contract, step, lease, state, next);
     }
     return next;
   }

@@ -135,7 +135,7 @@ final class ContractVersions {
     for (Step step : nothing ? List.<Step>of() : queued) {
       try {
         if (!contract.inFlight.givenUp.containsKey(StepId.of(step))) {
-          Step priced = Maturities.repriced(step, next);
+          Step priced = Maturities.repriced(c, contract, step, next);
           next.apply(priced);
           steps.add(priced);
         }

@@ -32,8 +32,10 @@ final class Contracts {
     ContractMoves.advance(c, contract);
     long maturity = Maturities.of(c, contract);
     Maturities.tellOfDelay(c, contract, maturity);
+    MarginEvents.advance(c, contract);
     if (contract.isLive()) {
       settleAtMaturity(c, contract, maturity, repeat);
+      MarginSteps.advance(c, contract);
       DueOperations.advance(c, contract);
     } else if (!contract.versions.pending().isEmpty() && !contract.isDisputed()) {
       giveUpWaiting(c, contract);
@@ -75,6 +77,8 @@ final class Contracts {
       }
       contract.funding.paid(paid.arrived());
       ContractAsks.onPaid(c, contract, paid.terms());
+    } else {
+      MarginEvents.onPaid(c, contract, paid);
     }
   }
 
@@ -82,6 +86,7 @@ final class Contracts {
   private static void settleAtMaturity(
       ContractContext c, ContractState contract, long maturity, boolean repeat) {
     if (c.height() < maturity) {
+      contract.waits.notSettling();
       contract.wakeBy(maturity);
       return;
     }

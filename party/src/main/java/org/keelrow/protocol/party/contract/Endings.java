@@ -13,12 +13,19 @@ final class Endings {
   private Endings() {}
 
   /** The left end's share if the contract is done with this lease; null while it may be needed. */
-  static @Nullable Long leftShare(ContractState contract, Hash lease, LeaseTerms terms) {
+  static @Nullable Long leftShare(
+      ContractContext c, ContractState contract, Hash lease, LeaseTerms terms) {
     if (!isDoneWith(contract, lease)) {
       return null;
     }
     ContractVersion version = contract.standing();
-    return terms.splitByGain(version.lease().equals(lease) ? version.gain() : 0).first();
+    if (version.lease().equals(lease)) {
+      return terms.splitByGain(version.gain()).first();
+    }
+    // Only the rules can tell whether the state names a payment for it.
+    return c.lacksRules(contract)
+        ? null
+        : terms.splitByGain(PayingMoves.gainFrom(c, contract, version, lease)).first();
   }
 
   /** Whether the version that counts settles on this lease, or none that could stand names it. */
@@ -47,9 +54,12 @@ final class Endings {
 
   /** The shares at which this end releases the pot. After a freeze they include agreed ones. */
   static List<Long> releaseShares(
-      ContractState contract, Hash lease, LeaseTerms terms, long height) {
-    Long share = leftShare(contract, lease, terms);
-    if (share != null || !contract.isFrozen() || ContractThaws.isOut(contract, height)) {
+      ContractContext c, ContractState contract, Hash lease, LeaseTerms terms, long height) {
+    Long share = leftShare(c, contract, lease, terms);
+    if (share != null
+        || isDoneWith(contract, lease)
+        || !contract.isFrozen()
+        || ContractThaws.isOut(contract, height)) {
       return share == null ? List.of() : List.of(share);
     }
     return contract.asks.all().stream()

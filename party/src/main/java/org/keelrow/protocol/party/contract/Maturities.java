@@ -14,6 +14,7 @@ import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.ContractRules.Part;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Refusal;
 
 /** When a contract matures, which may wait for its publisher. */
 final class Maturities {
@@ -26,9 +27,17 @@ final class Maturities {
     return new Step(by, STEP_ID, Step.Kind.SETTLE, Blob.EMPTY, before.outcome(), Hash.ZERO);
   }
 
-  /** Other steps may have changed the outcome since a settlement at maturity was queued. */
-  static Step repriced(Step queued, ContractSteps before) {
-    return Contracts.isAtMaturity(queued) ? settlement(queued.by(), before) : queued;
+  /**
+   * Other steps may have changed the outcome, or put off the maturity, since a settlement was
+   * queued.
+   */
+  static Step repriced(
+      ContractContext c, ContractState contract, Step queued, ContractSteps before) {
+    if (!Contracts.isAtMaturity(queued)) {
+      return queued;
+    }
+    Refusal.WRONG_STATE.unless(ContractSteps.isMature(c, contract), "it has not matured");
+    return settlement(queued.by(), before);
   }
 
   /** Its maturity if that has come, and otherwise the next height at which it could. */
@@ -38,7 +47,7 @@ final class Maturities {
     // Late values give no more time in which to open.
     return contract.standing().lease().isZero()
         ? rules.maturity(params)
-        : rules.maturity(params, c.directory.fixings(), c.height());
+        : rules.maturity(params, contract.standing().state(), c.directory.fixings(), c.height());
   }
 
   /**

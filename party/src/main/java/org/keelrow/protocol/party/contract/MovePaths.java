@@ -34,7 +34,7 @@ final class MovePaths {
     LeaseFacts backing =
         contract.isOpened() ? c.port.lease(contract.versions.held().lease()) : null;
     List<Integer> old = backing == null ? List.of() : backing.hubs();
-    boolean resize = !stakes.equals(contract.funding.stakes());
+    boolean resize = isAResize(contract, stakes);
     boolean stays =
         backing != null
             && (resize || isCheaperAfresh(c, contract, backing))
@@ -89,7 +89,7 @@ final class MovePaths {
     return backing != null
             && !backing.isHandedOff()
             && contract.routing.attempts() == 0
-            && !stakes.equals(contract.funding.stakes())
+            && isAResize(contract, stakes)
         ? backing.hubs()
         : List.of();
   }
@@ -110,6 +110,12 @@ final class MovePaths {
       }
     }
     return hasRoomFor(c, hubs, stakes);
+  }
+
+  /** A move that only pays keeps its stakes, and has no more reason to leave its hubs. */
+  private static boolean isAResize(ContractState contract, Amounts stakes) {
+    return !stakes.equals(contract.funding.stakes())
+        || (ContractMoves.current(contract) instanceof Ask move && !move.step().isPathOnly());
   }
 
   /** That is so when one of its hubs has raised its rate and another has lowered its own. */

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.contract;
 import java.util.List;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Former;
@@ -28,6 +29,12 @@ final class StepEvents {
     for (Step step : steps) {
       if (!ContractRepeats.isMark(c, contract, step)) {
         events = ShortLived.add(events, of(c, contract, version, step, before, opens));
+      }
+      if (Portfolios.tradeId(c, contract, step) != null) {
+        long number = version.number();
+        events =
+            ShortLived.add(
+                events, new Untold(number, Event.Kind.TRADED, number, "", step.operation()));
       }
     }
     return events;
@@ -108,6 +115,18 @@ final class StepEvents {
         || event.kind() == Event.Kind.CONTRACT_FAILED
         || event.kind() == Event.Kind.ASK_FAILED) {
       c.book(event.kind(), contract, event.amount(), event.text());
+    } else if (event.kind() == Event.Kind.TRADED) {
+      String text =
+          c.lacksRules(contract)
+              ? ""
+              : c.rulesOf(contract).describe(contract.terms.params(), event.before());
+      c.journal.note(
+          event.kind(),
+          contract.address,
+          event.amount(),
+          Out.fitted(text, Event.MAX_TEXT),
+          ContractContext.bookingOf(contract),
+          new Former.Operation(event.before()));
     } else {
       Former former = event.before().size() == 0 ? null : new Former.State(event.before());
       c.journal.note(event.kind(), contract.address, event.amount(), event.text(), null, former);
@@ -124,7 +143,9 @@ final class StepEvents {
             followsPrices(c, contract) ? contract.terms.params() : Blob.EMPTY,
             contract.side,
             followsPrices(c, contract) && !last.lease().isZero() ? last.state() : Blob.EMPTY,
-            payout - contract.funding.stakes().of(contract.side),
+            payout
+                - contract.funding.stakes().of(contract.side)
+                + Portfolios.paid(c, contract, last),
             last.settled() ? contract.progressedAt() : c.height());
     c.journal.note(
         Event.Kind.CONTRACT_ENDED,

@@ -27,6 +27,7 @@ final class Trust {
     Policy.TrustLimits limits = c.policy().trustLimits();
     boolean open = contract.standing().lease().isZero();
     if (!isTrusted(c, contract)
+        || Portfolios.isOne(c, contract)
         || (open && !mayOpen(c, contract, limits))
         || !((limits.anyPrice() && !ContractRepeats.isMark(c, contract, step))
             || isFair(c, contract, step, markBand(c, contract)))) {

@@ -16,8 +16,8 @@ final class UntoldSteps extends Stored.Part {
   /**
    * One step's event.
    *
-   * @param before the rules' state before the step, or empty. An event that has one has no text, so
-   *     the two are stored in one place.
+   * @param before the rules' state before the step, or a trade's operation, or empty. An event that
+   *     has one has no text, so the two are stored in one place.
    * @param ifUndone whether it is the failure of an ask that the version has, and so is told only
    *     if a freeze kills the version. Its text then says only what was asked.
    */
@@ -62,7 +62,9 @@ final class UntoldSteps extends Stored.Part {
     }
 
     private static boolean changesTheState(Event.Kind kind) {
-      return kind == Event.Kind.CONTRACT_UPDATED || kind == Event.Kind.CONTRACT_MOVED;
+      return kind == Event.Kind.CONTRACT_UPDATED
+          || kind == Event.Kind.CONTRACT_MOVED
+          || kind == Event.Kind.TRADED;
     }
   }
 

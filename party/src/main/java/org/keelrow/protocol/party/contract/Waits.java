@@ -80,6 +80,14 @@ final class Waits extends Stored.Part {
     }
   }
 
+  /** A top-up that was signed in time has completed, after the state before it had matured. */
+  void notSettling() {
+    if (settlingSince.isPresent()) {
+      settlingSince = OptionalLong.empty();
+      save();
+    }
+  }
+
   /** Its last progress was its settlement, whose height a claim must not hide. */
   void keepSettlement() {
     settlingSince = Heights.of(since);

@@ -44,6 +44,12 @@ record LeaseReading(LeaseState lease, Params params, boolean upToDate) implement
   }
 
   @Override
+  public boolean isClosedForGood() {
+    return lease.verdict() instanceof Verdict.Closed
+        || (upToDate && lease.isClosed() && Grounds.counts(lease) && lease.pot() == null);
+  }
+
+  @Override
   public OptionalLong handOffSlot() {
     LeaseVersion.Active term = lease.active();
     OptionalLong failedAt = lease.ending.exit().failedAt();

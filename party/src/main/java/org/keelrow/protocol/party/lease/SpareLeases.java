@@ -110,7 +110,7 @@ final class SpareLeases {
 
   private static boolean hasMatured(LeaseState lease, ContractFacts contract) {
     return contract.standsOn(lease.address)
-        && lease.ending.closingSince().orElseThrow() >= contract.earliestMaturity();
+        && contract.wasDueBy(lease.ending.closingSince().orElseThrow());
   }
 
   /** One hand-off is enough, so the second end goes later. */

@@ -39,6 +39,9 @@ public interface ContractFacts {
 
   long earliestMaturity();
 
+  /** Whether its earliest maturity, or a portfolio's close-out, had come by a height. */
+  boolean wasDueBy(long height);
+
   /** When it last made progress other than by a mark. */
   long since();
 

@@ -27,6 +27,9 @@ public interface LeaseFacts {
   /** Whether it will never back a contract. */
   boolean isSpent();
 
+  /** Rule 3: whether its CLOSED version counts, so that nothing else can decide what it pays. */
+  boolean isClosedForGood();
+
   /** Whether the ledger shows a pot for it. */
   boolean isHandedOff();
 

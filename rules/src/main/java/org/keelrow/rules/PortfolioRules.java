@@ -1,0 +1,222 @@
+package org.keelrow.rules;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.LeasePayment;
+import org.keelrow.protocol.rules.Margin;
+import org.keelrow.protocol.rules.MarginRules;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * Two ends' forwards, netted under one lease whose stakes follow their margin. The rules are in
+ * docs/reference/portfolio.md.
+ */
+public final class PortfolioRules implements MarginRules {
+  public static final String NAME = "portfolio.1";
+
+  private record Known(Blob params, Blob state, long height, Margin margin) {}
+
+  private final boolean forOne;
+  private final Function<Blob, PortfolioTerms> terms;
+  private final Function<Blob, PortfolioState> states;
+
+  /** One contract's last margin, which each of its steps asks for many times. */
+  private @Nullable Known known;
+
+  PortfolioRules(boolean forOne) {
+    this.forOne = forOne;
+    terms = forOne ? new ParsedOnce<>(PortfolioTerms::of) : PortfolioTerms::of;
+    states = forOne ? new ParsedOnce<>(PortfolioState::of) : PortfolioState::of;
+  }
+
+  @Override
+  public String name() {
+    return NAME;
+  }
+
+  @Override
+  public int firstEdition() {
+    return Edition.WITH_PAYING_MOVES;
+  }
+
+  @Override
+  public MarginRules forOneContract() {
+    return new PortfolioRules(true);
+  }
+
+  @Override
+  public Blob start(Blob params) {
+    return terms.apply(params).opening().toBlob();
+  }
+
+  @Override
+  public Blob apply(Blob params, Blob state, Side by, Blob operation) {
+    return states
+        .apply(state)
+        .after(terms.apply(params), PortfolioOperation.of(operation))
+        .toBlob();
+  }
+
+  @Override
+  public Amounts stakes(Blob params, Blob state) {
+    return states.apply(state).stakes();
+  }
+
+  /** Lots have no price that both ends have signed. */
+  @Override
+  public long value(Blob params, Blob state) {
+    PortfolioState now = states.apply(state);
+    return now.lots().isEmpty() ? now.cash() : 0;
+  }
+
+  @Override
+  public long maturity(Blob params) {
+    PortfolioTerms its = terms.apply(params);
+    return its.cutOff(its.months() - 1);
+  }
+
+  @Override
+  public long maturity(Blob params, Blob state, Fixings fixings, long height) {
+    return margin(params, state, fixings, height).maturity();
+  }
+
+  @Override
+  public long latestMaturity(Blob params) {
+    return terms.apply(params).longStop();
+  }
+
+  @Override
+  public long outcome(Blob params, Blob state, Fixings fixings) {
+    Margin last = calls(params, state, fixings).at(latestMaturity(params));
+    return states.apply(state).within(last.value());
+  }
+
+  @Override
+  public @Nullable LeasePayment payment(Blob state) {
+    return states.apply(state).payment();
+  }
+
+  @Override
+  public String describe(Blob params, Blob operation) {
+    return PortfolioOperation.of(operation).describe(terms.apply(params));
+  }
+
+  @Override
+  public Manner manner(Blob operation) {
+    return Manner.NEGOTIATED;
+  }
+
+  @Override
+  public boolean isAcceptable(
+      Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
+    return false;
+  }
+
+  @Override
+  public List<Integer> publishers(Blob params) {
+    return List.of(terms.apply(params).publisher());
+  }
+
+  @Override
+  public long publishedValue(Blob params, Blob state, Fixings fixings) {
+    var prices = new PortfolioPrices(terms.apply(params), fixings);
+    long height = fixings.height();
+    return prices.worth(states.apply(state), prices.curveBy(height), height).value();
+  }
+
+  @Override
+  public boolean marksMaySetPayout() {
+    return false;
+  }
+
+  @Override
+  public long day(Blob params) {
+    return terms.apply(params).day();
+  }
+
+  @Override
+  public long correction(Blob params) {
+    return terms.apply(params).correction();
+  }
+
+  @Override
+  public Margin margin(Blob params, Blob state, Fixings fixings, long height) {
+    if (known instanceof Known last
+        && last.height == height
+        && last.state.equals(state)
+        && last.params.equals(params)) {
+      return last.margin;
+    }
+    Margin margin = calls(params, state, fixings).at(height);
+    if (forOne && height <= fixings.height()) {
+      known = new Known(params, state, height, margin);
+    }
+    return margin;
+  }
+
+  /** It opens with no lots, so a later curve than its first cannot have called it. */
+  @Override
+  public void requireOpenable(Blob params, Fixings fixings, long height) {
+    PortfolioTerms its = terms.apply(params);
+    Refusal.WRONG_STATE.unless(
+        its.since() <= new PortfolioPrices(its, fixings).curveBy(height)
+            && height < its.since() + its.life(),
+        "a portfolio opens at a curve that counts and is under 30 days old");
+  }
+
+  @Override
+  public Blob draft(Blob params, Blob state, Blob order, Hash lease, Fixings fixings, long height) {
+    return drafts(params, state, fixings, height).draft(PortfolioOrder.of(order), lease).toBlob();
+  }
+
+  @Override
+  public Blob orderOf(Blob operation) {
+    return PortfolioOperation.of(operation).order().toBlob();
+  }
+
+  @Override
+  public List<Blob> dueOrders(
+      Blob params, Blob state, Fixings fixings, long height, boolean onHubs) {
+    return drafts(params, state, fixings, height).due(onHubs).stream()
+        .map(PortfolioOrder::toBlob)
+        .toList();
+  }
+
+  @Override
+  public long since(Blob state) {
+    return states.apply(state).since();
+  }
+
+  @Override
+  public long paid(Blob state) {
+    return states.apply(state).paid();
+  }
+
+  @Override
+  public @Nullable String tradeId(Blob operation) {
+    PortfolioTrade trade = PortfolioOperation.of(operation).order().trade();
+    return trade == null ? null : trade.id();
+  }
+
+  private MarginCalls calls(Blob params, Blob state, Fixings fixings) {
+    PortfolioTerms its = terms.apply(params);
+    return new MarginCalls(its, states.apply(state), new PortfolioPrices(its, fixings));
+  }
+
+  private PortfolioDrafts drafts(Blob params, Blob state, Fixings fixings, long height) {
+    PortfolioTerms its = terms.apply(params);
+    return new PortfolioDrafts(
+        its,
+        states.apply(state),
+        new PortfolioPrices(its, fixings),
+        margin(params, state, fixings, height),
+        height);
+  }
+}

@@ -1,0 +1,254 @@
+package org.keelrow.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.YearMonth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.FixingBook;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Curves;
+import org.keelrow.protocol.rules.LeasePayment;
+import org.keelrow.protocol.rules.Margin;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.rules.RuleBook;
+
+class PortfolioRulesTest {
+  private static final int PUBLISHER = 9;
+  private static final long DAY = 24;
+  private static final long PRICE = 20_000_00;
+  private static final long LEAST = 1_000_00;
+  private static final YearMonth JUNE = YearMonth.of(2030, 6);
+  private static final PortfolioRules RULES = StandardRules.PORTFOLIO;
+  private static final PortfolioTerms TERMS =
+      new PortfolioTerms(
+          PUBLISHER,
+          List.of(new PortfolioTerms.Index("C5TC", LotUnit.DAY, 200_000)),
+          JUNE,
+          3,
+          1000,
+          DAY,
+          1_500_000,
+          LEAST,
+          10);
+  private static final Blob PARAMS = TERMS.toBlob();
+
+  private final FixingBook book = new FixingBook();
+  private Blob state = RULES.start(PARAMS);
+  private long revision;
+  private long leases;
+
+  PortfolioRulesTest() {
+    book.reach(10);
+    post("C5TC/F", Curves.dateOf(JUNE.plusMonths(1)), PRICE, "day/F");
+    curve(10, PRICE);
+    book.reach(14);
+  }
+
+  @Test
+  void aTradeRaisesTheStakesOnlyIfAnEndWouldBeShort() {
+    assertThat(carryOut(trade(0, 10, PRICE)).stakes()).isEqualTo(both(60_000_00));
+    assertThat(carryOut(trade(0, 5, PRICE)).stakes()).isNull();
+    assertThat(carryOut(trade(0, 1, PRICE)).stakes()).isEqualTo(both(96_000_00));
+  }
+
+  @Test
+  void aSpreadNeedsTheMarginOfItsLargerSide() {
+    carryOut(trade(0, 10, PRICE));
+    carryOut(trade(1, -12, PRICE));
+    assertThat(margin().required()).isEqualTo(48_000_00);
+  }
+
+  @Test
+  void aFlatBookPaysItsGainAndKeepsTheLeastStake() {
+    carryOut(trade(0, 10, PRICE));
+    carryOut(trade(0, -10, PRICE + 10_00));
+    assertThat(due(true)).containsExactly(PortfolioOrder.MARGIN_STEP);
+
+    assertThat(carryOut(PortfolioOrder.MARGIN_STEP).payment())
+        .extracting(LeasePayment::gain)
+        .isEqualTo(100_00L);
+    assertThat(RULES.stakes(PARAMS, state)).isEqualTo(both(LEAST));
+    assertThat(RULES.atRisk(PARAMS, state, Side.SECOND)).isEqualTo(LEAST + 100_00);
+    assertThat(due(true)).isEmpty();
+  }
+
+  @Test
+  void anUnmetCallClosesOutAtTheFirstCurveThatIsSealedAfterItsSixteenHours() {
+    carryOut(trade(0, 10, PRICE));
+    curve(30, PRICE * 85 / 100);
+    book.reach(33);
+    assertThat(margin().call()).isNull();
+    book.reach(34);
+    assertThat(margin().call()).isEqualTo(new Margin.Call(34, new Amounts(4_000_00, 0), 50, 0));
+
+    curve(49, PRICE);
+    book.reach(53);
+    assertThat(margin().isClosing()).isFalse();
+    assertThat(due(true)).containsExactly(PortfolioOrder.REFRESH, PortfolioOrder.MARGIN_STEP);
+    curve(54, PRICE / 100);
+    assertThatThrownBy(() -> carryOut(PortfolioOrder.WAIVER)).hasMessageContaining("closing");
+    curve(57, PRICE * 90 / 100);
+    book.reach(60);
+    assertThat(margin().maturity()).isEqualTo(61);
+    curve(61, PRICE * 2);
+    book.reach(99);
+    assertThat(margin().closedOut()).isTrue();
+    assertThat(margin().maturity()).isEqualTo(61);
+    assertThat(RULES.outcome(PARAMS, state, book)).isEqualTo(-20_000_00);
+  }
+
+  @Test
+  void aWaiverLastsUntilTheNextCurve() {
+    carryOut(trade(0, 10, PRICE));
+    curve(30, PRICE * 85 / 100);
+    book.reach(34);
+    assertThat(carryOut(PortfolioOrder.WAIVER).stakes()).isNull();
+    assertThat(margin().call()).isNull();
+    assertThat(due(false)).isEmpty();
+    curve(54, PRICE * 85 / 100);
+    book.reach(58);
+    assertThat(margin().call()).extracting(Margin.Call::at).isEqualTo(58L);
+    assertThat(due(false)).containsExactly(PortfolioOrder.MARGIN_STEP);
+  }
+
+  @Test
+  void aStateThatIsThirtyDaysOldIsCalled() {
+    carryOut(trade(0, 10, PRICE));
+    book.reach(10 + 30 * DAY);
+    assertThat(margin().call()).extracting(Margin.Call::shortfalls).isEqualTo(Amounts.NONE);
+    assertThatThrownBy(() -> carryOut(trade(0, 1, PRICE))).hasMessageContaining("30 days");
+    assertThatThrownBy(() -> RULES.requireOpenable(PARAMS, book, book.height()))
+        .hasMessageContaining("30 days");
+  }
+
+  @Test
+  void withNoCurvesItEndsWithItsLastMonthThatHasLots() {
+    carryOut(trade(0, 10, PRICE));
+    book.reach(900);
+    post("C5TC", Curves.dateOf(JUNE) + 2, PRICE + 7, "day");
+    book.reach(5000);
+    assertThat(margin().maturity()).isEqualTo(1000 + 6 * DAY);
+    assertThat(RULES.outcome(PARAMS, state, book)).isEqualTo(70);
+  }
+
+  @Test
+  void aMaturedMonthTradesOnlyAtItsFinalPriceAndIsFreed() {
+    curve(1100, PRICE);
+    book.reach(1104);
+    state = new PortfolioState(Lots.NONE, 0, both(LEAST), 1100, 0, null).toBlob();
+    carryOut(trade(0, 10, PRICE));
+    curve(1120, PRICE + 5);
+    book.reach(1000 + 6 * DAY);
+    assertThatThrownBy(() -> carryOut(trade(0, -10, PRICE))).hasMessageContaining("final price");
+    assertThat(margin().required()).isZero();
+    assertThat(due(false)).containsExactly(trade(0, -10, PRICE + 5));
+  }
+
+  @Test
+  void aMonthWithNoPriceCannotBeTraded() {
+    assertThatThrownBy(() -> carryOut(trade(2, 1, PRICE))).hasMessageContaining("C5TC 2030-08");
+    assertThatThrownBy(() -> carryOut(trade(3, 1, PRICE))).hasMessageContaining("no such");
+  }
+
+  @Test
+  void aPaymentIsAtMostTheStakeAndALeaseMakesOne() {
+    Hash lease = new Hash(1, 0, 0, 0);
+    assertThatThrownBy(() -> paying(lease, LEAST + 1)).hasMessageContaining("at most");
+    state = paying(lease, LEAST);
+    assertThatThrownBy(() -> paying(lease, 1)).hasMessageContaining("once");
+  }
+
+  @Test
+  void threeIndexesOfFifteenMonthsFitBesideTheLargestSums() {
+    Lots lots = Lots.NONE;
+    for (int index = 0; index < 3; index++) {
+      lots = lots.plus(new PortfolioTrade("", new Lots.Slot(index, 20), 15, 8191, 1));
+    }
+
+    long half = LeaseTerms.MAX_TOTAL / 2;
+    var longest =
+        new PortfolioState(
+            lots,
+            -In.MAX_CENTS,
+            both(half),
+            PortfolioTerms.LAST_HEIGHT,
+            In.MAX_CENTS,
+            new LeasePayment(Hash.ZERO, LeaseTerms.MAX_TOTAL));
+    assertThat(longest.toBlob().size() - lots.encode().length + Lots.MOST_BYTES)
+        .isEqualTo(ContractVersion.MAX_STATE);
+    assertThat(PortfolioState.of(longest.toBlob())).isEqualTo(longest);
+    assertThatThrownBy(
+            () -> longest.lots().plus(new PortfolioTrade("", new Lots.Slot(3, 0), 9, 1, 1)))
+        .hasMessageContaining("no room");
+  }
+
+  @Test
+  void anAbsurdCurveOverflowsNothing() {
+    carryOut(new PortfolioOrder(PortfolioOrder.Kind.WAIVING, trade(0, 1_000_000, 1).trade()));
+    curve(30, Long.MAX_VALUE);
+    curve(60, Long.MAX_VALUE);
+    book.reach(64);
+    assertThat(margin().closedOut()).isTrue();
+    assertThat(RULES.outcome(PARAMS, state, book)).isEqualTo(LEAST);
+  }
+
+  @Test
+  void theFourthEditionDoesNotEnforceItEvenIfItNamesIt() {
+    RuleBook rules = new RuleBook(List.of(), List.of(RULES));
+    assertThat(rules.inForce(PortfolioRules.NAME, rules.latest())).isSameAs(RULES);
+    assertThatThrownBy(() -> rules.inForce(PortfolioRules.NAME, rules.latest().numbered(4)))
+        .isInstanceOf(Refused.class);
+  }
+
+  private Blob paying(Hash lease, long gain) {
+    var operation =
+        new PortfolioOperation(PortfolioOrder.MARGIN_STEP, 10, null, new LeasePayment(lease, gain));
+    return RULES.apply(PARAMS, state, Side.FIRST, operation.toBlob());
+  }
+
+  private PortfolioOperation carryOut(PortfolioOrder order) {
+    Blob operation =
+        RULES.draft(
+            PARAMS, state, order.toBlob(), new Hash(++leases, 0, 0, 0), book, book.height());
+    state = RULES.apply(PARAMS, state, Side.FIRST, operation);
+    return PortfolioOperation.of(operation);
+  }
+
+  private List<PortfolioOrder> due(boolean onHubs) {
+    return RULES.dueOrders(PARAMS, state, book, book.height(), onHubs).stream()
+        .map(PortfolioOrder::of)
+        .toList();
+  }
+
+  private Margin margin() {
+    return RULES.margin(PARAMS, state, book, book.height());
+  }
+
+  private static PortfolioOrder trade(int month, long lots, long price) {
+    return PortfolioOrder.trading(new PortfolioTrade("", new Lots.Slot(0, month), 1, lots, price));
+  }
+
+  private static Amounts both(long cents) {
+    return new Amounts(cents, cents);
+  }
+
+  private void curve(long height, long june) {
+    book.reach(height);
+    post("C5TC/F", Curves.dateOf(JUNE), june, "day/F");
+    post(Curves.SEAL, Curves.SEAL_DATE, 1, Curves.SEAL_UNIT);
+  }
+
+  private void post(String index, int date, long value, String unit) {
+    book.add(
+        new Status.Fixing(PUBLISHER, index, date, ++revision, value, book.height(), unit, false));
+  }
+}
