@@ -62,6 +62,10 @@ final class Callers {
     }
   }
 
+  boolean isRevoked(long ticket) {
+    return byTicket.get(ticket) instanceof Revocable caller && caller.isRevoked().getAsBoolean();
+  }
+
   void answer(int account, Effects.Answered answered) {
     byAccount.addTo(account, -1);
     admitted.decrementAndGet();

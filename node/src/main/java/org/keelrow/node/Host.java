@@ -49,6 +49,7 @@ public interface Host {
    * The same for a client's request. New work waits for room, so it may be overtaken or refused.
    *
    * @param bulk whether an update is one of many, and gives way to the others
+   * @param callback may be {@link Revocable}
    */
   default void offer(
       int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {

@@ -291,6 +291,11 @@ final class Shard {
     }
 
     @Override
+    public boolean isRevoked(long ticket) {
+      return callers.isRevoked(ticket);
+    }
+
+    @Override
     public void wake() {
       seat.ready();
       outlets.saver.expectWrites();

@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Holds an engine's new work until it can be done: until this node has room, and the other end has
@@ -24,10 +25,15 @@ final class Admission {
   private static final Reply REFUSED =
       Reply.Failed.untaken("this node, the other end or a hub has more than it can do", RETRY_MS);
 
+  private static final Reply REVOKED =
+      new Reply.Failed(Refusal.NOT_READY, "the token was revoked while this try waited");
+
   /** The engine. */
   interface Owner {
     /** Whether this node can take one more command now. */
     boolean hasRoom();
+
+    boolean isRevoked(long ticket);
 
     void begin(int account, long ticket, String requestId, Command command);
 
@@ -180,9 +186,20 @@ final class Admission {
     }
   }
 
-  /** If nothing moves for long, the other end is away. Its party knows how to wait for that. */
+  /**
+   * Says whether the first has left the queue. If nothing moves for long, the other end is away.
+   * Its party knows how to wait for that.
+   */
   private boolean beginFirst(Flow flow) {
     Flow.Order order = flow.waiting.element();
+    Client client = flow.client;
+    if (owner.isRevoked(order.ticket())) {
+      flow.waiting.remove();
+      byTicket.remove(order.ticket());
+      client.credit.ended(order.ticket());
+      owner.refuse(client.account, order.ticket(), REVOKED);
+      return true;
+    }
     long latest = flow.movedAt + params.window() / 3;
     if (height >= latest) {
       flow.stalled = flow.underWay + 1;
@@ -190,7 +207,6 @@ final class Admission {
       return false;
     }
     byTicket.put(order.ticket(), flow);
-    Client client = flow.client;
     boolean mayBegin =
         switch (flow.key.kind()) {
           case LOCAL -> true;
@@ -201,16 +217,10 @@ final class Admission {
     if (mayBegin) {
       flow.underWay++;
       flow.waiting.remove();
-      owner.begin(client.account, order.ticket(), order.requestId(), aged(order));
+      Command command = new Waited(params, order.arrivedAt(), height).applyTo(order.command());
+      owner.begin(client.account, order.ticket(), order.requestId(), command);
     }
     return mayBegin;
-  }
-
-  /** A party forgets marks, and tells a forgotten one from a new one by its age. */
-  private Command aged(Flow.Order order) {
-    return height > order.arrivedAt() && order.command() instanceof Command.Update update
-        ? update.aged(update.ageMs() + (height - order.arrivedAt() - 1) * params.blockMs())
-        : order.command();
   }
 
   /** The oldest go, but for the first, which keeps the flow's place in the line for credit. */

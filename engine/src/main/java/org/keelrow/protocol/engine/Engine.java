@@ -374,6 +374,11 @@ public final class Engine {
     }
 
     @Override
+    public boolean isRevoked(long ticket) {
+      return ports.isRevoked(ticket);
+    }
+
+    @Override
     public void begin(int account, long ticket, String requestId, Command command) {
       room.onBegun();
       onCommand(account, ticket, requestId, command);

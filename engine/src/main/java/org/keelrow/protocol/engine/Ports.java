@@ -32,6 +32,11 @@ public interface Ports {
     return false;
   }
 
+  /** Whether the client of a request that has no reply yet has been shut out. */
+  default boolean isRevoked(long ticket) {
+    return false;
+  }
+
   /** Asks for a turn soon. Unlike the other calls, it may come from another engine's thread. */
   void wake();
 

@@ -12,8 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -23,6 +26,7 @@ class AdmissionTest {
   private static final int TICK_MS = 100;
   private static final int CAPACITY = 50;
   private static final Command.Update MARK = new Command.Update(Hash.ZERO, Blob.EMPTY);
+  private static final TokenLimit LIMIT = new TokenLimit("token", 100, _ -> 1);
 
   private record Begun(int account, long ticket, Command command) {}
 
@@ -37,6 +41,7 @@ class AdmissionTest {
   private CommandQueues queues = CommandQueues.EMPTY;
   private long millis;
   private long tickets;
+  private long revokedUpTo;
 
   @Test
   void aBurstOfAMinutesWorkIsDoneInOrderAndNotRefused() {
@@ -90,6 +95,59 @@ class AdmissionTest {
     assertThat(((Command.Update) done.getLast().command).ageMs()).isBetween(55_000L, 60_000L);
   }
 
+  @Test
+  void anAskEndsWhenItWouldHaveWithNoWait() {
+    add(busy, 100 * CAPACITY);
+    long lifetimeMs = 8L * PARAMS.blockMs();
+    var scope = new Ask.Scope(0, lifetimeMs);
+    for (Command ask :
+        List.of(
+            new Command.Open(3, "", Blob.EMPTY, "", Route.ANY, scope),
+            new Command.Update(Hash.ZERO, Blob.EMPTY, 0, scope),
+            new Command.Settle(Hash.ZERO, 0L, scope),
+            new Command.Reroute(Hash.ZERO, Route.ANY, scope))) {
+      admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", ask);
+    }
+    run(11, () -> 0);
+    // They were taken in block 4.
+    assertThat(done.subList(100 * CAPACITY, done.size()))
+        .hasSize(4)
+        .extracting(each -> scopeOf(each.command))
+        .containsOnly(new Ask.Scope(0, lifetimeMs / 2));
+  }
+
+  @Test
+  void anAskThatHasWaitedOutItsLifetimeCannotBeSigned() {
+    add(busy, 100 * CAPACITY);
+    var settle = new Command.Settle(Hash.ZERO, 0L, new Ask.Scope(0, PARAMS.blockMs()));
+    admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", new Command.Limited(settle, LIMIT));
+    run(11, () -> 0);
+    assertThat(done.getLast().command).isInstanceOf(Command.Limited.class);
+    assertThat(scopeOf(done.getLast().command).until()).isEqualTo(1);
+  }
+
+  @Test
+  void whatStillWaitsWhenItsTokenIsRevokedIsRefused() {
+    for (int i = 0; i < 200; i++) {
+      admission.add(busy, Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+    }
+    capacity = 0;
+    run(1, () -> 0);
+    revokedUpTo = 150;
+    capacity = CAPACITY;
+    run(5, () -> 0);
+    assertThat(refused).hasSize(150 - CAPACITY).startsWith(CAPACITY + 1L).endsWith(150L);
+    assertThat(done).hasSize(CAPACITY + 50);
+  }
+
+  private static Ask.Scope scopeOf(Command command) {
+    return switch (command.asGiven()) {
+      case Command.Update update -> update.scope();
+      case Command.Settle settle -> settle.scope();
+      default -> ((Command.Priced) command).scope();
+    };
+  }
+
   private Admission.Client client(int account) {
     return new Admission.Client(account, credits.open(account, new CreditsTest.Idle()));
   }
@@ -120,6 +178,11 @@ class AdmissionTest {
     @Override
     public boolean hasRoom() {
       return underWay.size() < CAPACITY;
+    }
+
+    @Override
+    public boolean isRevoked(long ticket) {
+      return ticket <= revokedUpTo;
     }
 
     @Override

@@ -65,7 +65,7 @@ public final class Caller {
     revoked = true;
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return revoked;
   }
 

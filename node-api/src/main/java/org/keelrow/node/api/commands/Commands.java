@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.Terms;
 import org.keelrow.node.Host;
+import org.keelrow.node.Revocable;
 import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
@@ -285,9 +287,15 @@ public final class Commands {
 
   private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
+    BooleanSupplier isRevoked = accepted.caller()::isStopped;
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host)
-          .submit(accepted.account(), request.getRequestId(), mark, request.getBulk(), callback);
+          .submit(
+              accepted.account(),
+              request.getRequestId(),
+              mark,
+              request.getBulk(),
+              new Revocable(isRevoked, callback));
       return;
     }
     boolean limited = TradingLimits.applyTo(accepted.caller()) && !Audit.isCounted(request);
@@ -300,7 +308,7 @@ public final class Commands {
                     ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
                     : command,
                 request.getBulk(),
-                reply);
+                new Revocable(isRevoked, reply));
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
       var _ =
           host.ledger()

@@ -28,8 +28,10 @@ import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.TokenId;
 import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
+import org.keelrow.node.Revocable;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.protocol.chain.Status;
@@ -84,6 +86,19 @@ class ResultsTest extends ScriptedApiTestBase {
     Result repeat = reader.calls().execute(open);
     assertThat(repeat.getOutcome()).isEqualTo(Result.Outcome.PENDING);
     assertThat(repeat.getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void theHostCanTellThatAWaitingTrysTokenIsRevoked() throws InterruptedException {
+    AccessToken token = token("alice", AccessToken.Role.ADMIN);
+    host.script = _ -> null;
+    host.submitted.clear();
+    var _ = client(token.getSecret()).calls().execute(open().setWaitMs(20).build());
+    Revocable waiting = (Revocable) host.submitted.take().callback();
+    assertThat(waiting.isRevoked().getAsBoolean()).isFalse();
+
+    var _ = operator.calls().revokeToken(TokenId.newBuilder().setId(token.getId()).build());
+    assertThat(waiting.isRevoked().getAsBoolean()).isTrue();
   }
 
   @Test

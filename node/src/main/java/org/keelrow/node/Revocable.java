@@ -1,0 +1,19 @@
+package org.keelrow.node;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.keelrow.protocol.command.Reply;
+
+/**
+ * A callback for {@link Host#offer}, of a client that can be shut out. What still waits for
+ * admission is then refused, and never reaches its party.
+ *
+ * @param isRevoked must not block, and any thread may ask it
+ */
+public record Revocable(BooleanSupplier isRevoked, Consumer<Reply> callback)
+    implements Consumer<Reply> {
+  @Override
+  public void accept(Reply reply) {
+    callback.accept(reply);
+  }
+}
