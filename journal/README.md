@@ -172,6 +172,7 @@ is a measurement, investigation or review, which decides no design.
 - [steps-by-interface](steps-by-interface.md): Payments, unwinds, top-ups and marks through each interface, and finding a contract by its reference. **Current.**
 - [opens-under-load](opens-under-load.md): What bounds a hub and the book, both directions in one channel version, and an open in 14 round trips. **Current.**
 - [saves-in-a-row](saves-in-a-row.md): An open in 15 round trips for 24, by signatures that need no save and mail that waits for none. **Current.**
+- [deltas](deltas.md): Saving a write in the middle of a round as a difference, and why not rows or a longer journal. **Current.**
 - [update-costs](update-costs.md): An update against its roofline, and writing a contract's terms only once. **Current.**
 - [update-latency](update-latency.md): Trading wake-ups for latency. **Replaced** by [engine](engine.md) and [commit-pace](commit-pace.md).
 - [short-waits](short-waits.md): What shorter waits cost in CPU. **Replaced** by [engine](engine.md) and [commit-pace](commit-pace.md).

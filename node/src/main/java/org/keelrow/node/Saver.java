@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
+import org.keelrow.node.store.Deltas;
 import org.keelrow.node.store.LateSaves;
 import org.keelrow.node.store.WriteBehindStore;
 import org.keelrow.protocol.party.ReferenceIndex;
@@ -32,7 +35,21 @@ import org.keelrow.protocol.store.Write;
 
 /** Takes writes to the keepers and, once they are saved there, into the local store. */
 final class Saver implements KeeperLog.Listener, AutoCloseable {
-  private static final long RESUME_POLL_MS = 10;
+  private static final long RESUME_POLL_NANOS = 2_000_000;
+  private static final int FOLDS_A_BATCH = 256;
+
+  /** A batch on its way. The last of an entry also gets what {@link #endEntry} adds. */
+  private static final class Unsaved {
+    final long ticket;
+    final List<Deltas.Change> changes;
+    final List<List<Digested>> written = new ArrayList<>(1);
+
+    Unsaved(long ticket, List<Digested> written, List<Deltas.Change> changes) {
+      this.ticket = ticket;
+      this.changes = changes;
+      this.written.add(written);
+    }
+  }
 
   final ReferenceIndex references = new ReferenceIndex();
   final LateSaves lateSaves;
@@ -45,7 +62,15 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private final BooleanSupplier seesLedger;
 
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
-  private final Queue<List<Digested>> unsaved = new ConcurrentLinkedQueue<>();
+  private final Queue<Unsaved> unsaved = new ConcurrentLinkedQueue<>();
+
+  /** Those of them that are in no entry yet. Guarded by this. */
+  private final Queue<Unsaved> uncommitted = new ArrayDeque<>();
+
+  private final Deltas deltas =
+      new Deltas(
+          Runtime.getRuntime().maxMemory() / 64,
+          key -> Objects.requireNonNull(this.log).lastSealed(key));
 
   private final NavigableMap<Long, CompletableFuture<Boolean>> awaited =
       new ConcurrentSkipListMap<>();
@@ -56,6 +81,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   private final CompletableFuture<Void> keepersLost = new CompletableFuture<>();
   private volatile @Nullable String waitingFor;
+  private long appended; // Guarded by this.
   private volatile long saved;
   private volatile boolean stopped;
 
@@ -80,20 +106,41 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   }
 
   /**
-   * Fences earlier copies of the node, and blocks until the store has caught up and holds no part
-   * of a batch without the rest.
+   * Fences earlier copies of the node, and blocks until the store has caught up, and holds no delta
+   * and no part of a batch without the rest.
    *
-   * @return whether that took any writes
+   * @return whether that took writes which the takeover's observer has not heard of
    */
   boolean open(Transport transport, LogKey key, WantedKeepers keepers, Cache cache, Takeover from)
       throws InterruptedException {
-    log = KeeperLog.open(transport, key, keepers, cache, from, store, this);
+    log = KeeperLog.open(transport, key, keepers, cache, from, store.stored(), this);
+    List<Write> folds = deltas.restore(store.stored());
+    if (!folds.isEmpty()) {
+      from.observer().onWrites(folds, () -> saveToDisk(folds));
+    }
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
-    while (saved < ticket[0] && !stopped) {
-      Thread.sleep(RESUME_POLL_MS);
+    awaitSaved(ticket[0]);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
     return ticket[0] > 0;
+  }
+
+  private void saveToDisk(List<Write> folds) {
+    long ticket = 0;
+    for (List<Write> some : Lists.partition(folds, FOLDS_A_BATCH)) {
+      ticket = appendPiece(some);
+    }
+    awaitSaved(ticket);
+    store.writeThrough();
+  }
+
+  /** Gives up if the node stops or its thread is interrupted. */
+  private void awaitSaved(long ticket) {
+    while (saved < ticket && !stopped && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(RESUME_POLL_NANOS);
+    }
   }
 
   /** Adds a batch of any size, to be saved whole or not at all, and returns its ticket. */
@@ -118,14 +165,39 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private long appendPiece(List<Write> batch) {
     KeeperLog open = Objects.requireNonNull(log);
     // Shards share no key, so each seals its own batches while the others go on.
-    Sealer.Batch sealed = open.seal(batch);
+    Deltas.Split split = deltas.split(batch);
+    Sealer.Batch sealed = open.seal(split.whole());
     tally.recordsWritten.add(batch.size());
     tally.bytesWritten.add(sealed.run().length);
     synchronized (this) {
       tally.saves.onAppended();
-      unsaved.add(sealed.written());
+      Unsaved next = new Unsaved(++appended, sealed.written(), split.changes());
+      unsaved.add(next);
+      uncommitted.add(next);
       return open.append(sealed);
     }
+  }
+
+  @Override
+  public List<Sealer.Batch> endEntry(long ticket) {
+    List<Deltas.Change> changes = new ArrayList<>();
+    Unsaved last = null;
+    synchronized (this) {
+      while (!uncommitted.isEmpty() && uncommitted.element().ticket <= ticket) {
+        last = uncommitted.remove();
+        changes.addAll(last.changes);
+      }
+    }
+    List<Sealer.Batch> more = new ArrayList<>();
+    if (last != null) {
+      KeeperLog open = Objects.requireNonNull(log);
+      last.changes.addAll(deltas.endEntry(changes, writes -> more.add(open.seal(writes))));
+      for (Sealer.Batch sealed : more) {
+        last.written.add(sealed.written());
+        tally.bytesWritten.add(sealed.run().length);
+      }
+    }
+    return more;
   }
 
   /** Some shard has work, which it will be given a turn for before the next commit. */
@@ -243,12 +315,16 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   public void onSaved(long ticket, byte[] watermark) {
     tally.saves.onSaved(ticket - saved);
     List<Digested> writes = new ArrayList<>();
+    List<Deltas.Change> changes = new ArrayList<>();
     for (long next = saved + 1; next <= ticket; next++) {
-      writes.addAll(unsaved.remove());
+      Unsaved batch = unsaved.remove();
+      batch.written.forEach(writes::addAll);
+      changes.addAll(batch.changes);
     }
     List<Write> clear = Lists.transform(writes, Digested::write);
     lateSaves.onSaved(clear);
-    references.onWrites(clear, () -> store.put(writes, watermark));
+    lateSaves.onSaved(Lists.transform(changes, Deltas.Change::write));
+    references.onWrites(clear, () -> store.put(writes, changes, watermark));
     saved = ticket;
     releaseSaved();
     whenSaved.accept(ticket);

@@ -72,7 +72,7 @@ public final class FollowedLog implements LogFollower.Host {
     var follower = new LogFollower(log, key, cache, backoff, copy.isPaired(), copy.hasJustBooted());
     follower.restore().observe(copy);
     try {
-      return log.run(follower, copy);
+      return log.run(follower, copy).observedBy(copy);
     } finally {
       log.links.values().forEach(each -> each.link.close());
     }

@@ -24,7 +24,13 @@ final class GroupCommit {
   private static final int ENTRY_BYTES = 1 << 20;
 
   /** The batches of one entry. */
-  record Group(List<Sealer.Batch> batches, long lastTicket) {}
+  record Group(List<Sealer.Batch> batches, long lastTicket) {
+    Group and(List<Sealer.Batch> more) {
+      List<Sealer.Batch> all = new ArrayList<>(batches);
+      all.addAll(more);
+      return new Group(all, lastTicket);
+    }
+  }
 
   private final ScheduledExecutorService scheduler;
   private final Consumer<Runnable> gather;

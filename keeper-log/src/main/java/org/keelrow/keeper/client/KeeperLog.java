@@ -1,6 +1,7 @@
 package org.keelrow.keeper.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
@@ -82,6 +83,9 @@ public interface KeeperLog extends AutoCloseable {
    *     #MAX_SEALED_BYTES}
    */
   Sealer.Batch seal(List<Write> batch);
+
+  /** A record as it was last sealed, whether or not that is saved yet. */
+  byte @Nullable [] lastSealed(byte[] key);
 
   /**
    * Adds a batch, which is kept whole or not at all.
@@ -171,6 +175,14 @@ public interface KeeperLog extends AutoCloseable {
      */
     default void gather(Runnable commit) {
       commit.run();
+    }
+
+    /**
+     * An entry is being made of the batches up to this ticket. It gives any more that the entry
+     * must have, sealed and not appended, of under 4 MB in all. They count as part of that ticket.
+     */
+    default List<Sealer.Batch> endEntry(long ticket) {
+      return List.of();
     }
 
     /** A newer copy of this node has started. Nothing more will be saved, so this one must stop. */

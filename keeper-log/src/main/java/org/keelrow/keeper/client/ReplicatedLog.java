@@ -169,6 +169,11 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public byte @Nullable [] lastSealed(byte[] key) {
+    return sealer.lastSealed(key);
+  }
+
+  @Override
   public long append(Sealer.Batch batch) {
     return commits.add(batch);
   }
@@ -345,7 +350,7 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   /** Only this moves the head of a log that is open, so it can hash and sign without the lock. */
-  private void commit(GroupCommit.Group group) {
+  private void commit(GroupCommit.Group appended) {
     Draft draft;
     Appender signing;
     synchronized (this) {
@@ -355,6 +360,7 @@ final class ReplicatedLog implements KeeperLog {
       draft = writer.draft();
       signing = requireNonNull(appender);
     }
+    GroupCommit.Group group = appended.and(listener.endEntry(appended.lastTicket()));
     Appender.Signed entry = signing.sign(draft, group.batches());
     synchronized (this) {
       if (!closed) {

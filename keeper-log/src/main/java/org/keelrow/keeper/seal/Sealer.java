@@ -88,6 +88,12 @@ public final class Sealer {
     return new Batch(run, change, written);
   }
 
+  /** A record as it was last sealed, whether or not that is saved yet. */
+  public byte @Nullable [] lastSealed(byte[] key) {
+    Digested last = unstored.get(new Blob(key));
+    return last != null ? last.write().value() : store.get(key);
+  }
+
   /** Reads the whole store, and seals it on all cores. */
   public StateDigest digestOfStore() {
     StateDigest digest = new StateDigest();

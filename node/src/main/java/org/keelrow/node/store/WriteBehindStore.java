@@ -10,13 +10,14 @@ import org.keelrow.keeper.seal.Digested;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
  * Saved records, the newest of them still on the heap. Most records are rewritten several times
  * within moments, and this way RocksDB sees only the last value.
  */
-public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable {
+public final class WriteBehindStore implements Store, AutoCloseable {
   private static final long FLUSH_BYTES = 8 << 20;
   private static final long FULL_BYTES = 48 << 20;
   private static final RecentWrites NONE = new RecentWrites(0);
@@ -24,8 +25,11 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
   private final RocksCache disk;
   private final HotRecords hot;
   private final KeyFilter keys;
+  private final Stored stored = new Stored();
+  private final WithDeltas withDeltas = new WithDeltas(stored);
   private final Duration interval;
   private final Thread flusher;
+  private final Object flushing = new Object();
   private volatile Layers layers = new Layers(new RecentWrites(0), NONE);
   private byte @Nullable [] newerWatermark; // Guarded by this.
   private volatile boolean closed;
@@ -55,14 +59,26 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
     flusher.start();
   }
 
-  /** Takes writes that are saved, in the order of the log, with the watermark that covers them. */
-  public synchronized void put(List<Digested> writes, byte[] watermark) {
+  /** The records as the keepers hold them, with no {@link Deltas} applied. */
+  public Sealer.Remembering stored() {
+    return stored;
+  }
+
+  /** Takes what is saved, in the order of the log, with the watermark that covers it. */
+  public synchronized void put(
+      List<Digested> writes, List<Deltas.Change> changes, byte[] watermark) {
     restored = true;
     layers.newer.add(writes);
+    withDeltas.onSaved(changes);
     newerWatermark = watermark;
     if (layers.newer.bytes() > FLUSH_BYTES) {
       LockSupport.unpark(flusher);
     }
+  }
+
+  /** Returns once the disk shows all that it was given before. */
+  public void writeThrough() {
+    flush();
   }
 
   /** Whether the disk has fallen so far behind that the node must hold back new work. */
@@ -72,27 +88,12 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Layers now = layers;
-    Digested recent = now.find(key);
-    if (recent != null) {
-      return recent.write().value();
-    }
-    byte[] value = hot.find(key);
-    return value != null || keys.isAbsent(key) ? value : readDisk(key, now);
-  }
-
-  @Override
-  public StateDigest.@Nullable Member memberOf(byte[] key) {
-    Digested recent = layers.find(key);
-    return recent != null ? recent.member() : hot.memberOf(key);
+    return withDeltas.get(key);
   }
 
   @Override
   public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    Layers now = layers;
-    var merge = new MergedScan(List.of(now.newer, now.older), prefix, from, visitor);
-    disk.scan(prefix, from, merge::visitStored);
-    merge.visitRecentUpTo(null);
+    withDeltas.scan(prefix, from, visitor);
   }
 
   /** Copies what is on the heap to the disk and stops. */
@@ -122,6 +123,12 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
   }
 
   private void flush() {
+    synchronized (flushing) {
+      flushNewer();
+    }
+  }
+
+  private void flushNewer() {
     RecentWrites older;
     byte[] watermark;
     synchronized (this) {
@@ -141,6 +148,33 @@ public final class WriteBehindStore implements Sealer.Remembering, AutoCloseable
     keys.onWritten(writes);
     synchronized (this) {
       layers = new Layers(layers.newer, NONE);
+    }
+  }
+
+  private final class Stored implements Sealer.Remembering {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      Layers now = layers;
+      Digested recent = now.find(key);
+      if (recent != null) {
+        return recent.write().value();
+      }
+      byte[] value = hot.find(key);
+      return value != null || keys.isAbsent(key) ? value : readDisk(key, now);
+    }
+
+    @Override
+    public StateDigest.@Nullable Member memberOf(byte[] key) {
+      Digested recent = layers.find(key);
+      return recent != null ? recent.member() : hot.memberOf(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+      Layers now = layers;
+      var merge = new MergedScan(List.of(now.newer, now.older), prefix, from, visitor);
+      disk.scan(prefix, from, merge::visitStored);
+      merge.visitRecentUpTo(null);
     }
   }
 }

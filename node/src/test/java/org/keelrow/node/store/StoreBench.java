@@ -30,7 +30,7 @@ public final class StoreBench {
 
   private StoreBench(WriteBehindStore store) {
     this.store = store;
-    this.sealer = new Sealer(new LogKey(Identity.generate()), store);
+    this.sealer = new Sealer(new LogKey(Identity.generate()), store.stored());
   }
 
   /** Takes an empty folder. */
@@ -76,7 +76,7 @@ public final class StoreBench {
     dueNanos += NANOS_A_WRITE;
     if (batch.size() == WRITES_A_BATCH) {
       Sealer.Batch sealed = sealer.seal(batch);
-      store.put(sealed.written(), new byte[1]);
+      store.put(sealed.written(), List.of(), new byte[1]);
       sealer.onStored(sealed);
       batch = new ArrayList<>();
     }

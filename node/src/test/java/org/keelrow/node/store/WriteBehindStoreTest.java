@@ -77,7 +77,7 @@ class WriteBehindStoreTest {
       disk.apply(List.of(new Write(key, new byte[] {1})), null);
       assertThat(store.get(key)).containsExactly(1);
       disk.apply(List.of(new Write(key, new byte[] {2})), null);
-      store.put(List.of(), new byte[1]);
+      store.put(List.of(), List.of(), new byte[1]);
       assertThat(store.get(key)).as("as the restore left it").containsExactly(2);
 
       disk.clear();
@@ -90,12 +90,16 @@ class WriteBehindStoreTest {
     try (RocksCache disk = new RocksCache(folder);
         WriteBehindStore store = new WriteBehindStore(disk, Duration.ofMillis(1), 1 << 20)) {
       for (int step = 0; step < 5000; step++) {
-        store.put(List.of(digested(anyWrite()), digested(anyWrite())), new byte[] {(byte) step});
+        store.put(
+            List.of(digested(anyWrite()), digested(anyWrite())),
+            List.of(),
+            new byte[] {(byte) step});
         byte[] key = anyKey();
         byte[] value = store.get(key);
         assertThat(value == null ? null : HEX.formatHex(value))
             .isEqualTo(model.get(HEX.formatHex(key)));
-        assertThat(store.memberOf(key)).isEqualTo(digested(new Write(key, value)).member());
+        assertThat(store.stored().memberOf(key))
+            .isEqualTo(digested(new Write(key, value)).member());
         byte[] prefix = Arrays.copyOf(key, random.nextInt(6));
         assertScanMatches(store, prefix, anyKey(), 1 + random.nextInt(20));
       }

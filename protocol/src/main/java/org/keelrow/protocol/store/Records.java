@@ -62,7 +62,8 @@ public final class Records {
     SEGMENT,
     AUDIT,
     WARNINGS,
-    NOTICES
+    NOTICES,
+    DELTAS
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -177,6 +178,18 @@ public final class Records {
     } catch (Malformed noAnswer) {
       return 0;
     }
+  }
+
+  /** Whether keepers would read the same answer in two values of a record, or none in either. */
+  public static boolean haveTheSameAnswer(byte[] key, byte[] one, byte[] other) {
+    int end = answerLength(key, one);
+    if (end == 0 || other.length == 0) {
+      return false;
+    }
+    int from = one[0] == UNSHOWN ? 1 : 0;
+    int otherFrom = other[0] == UNSHOWN ? 1 : 0;
+    int otherEnd = otherFrom + end - from;
+    return otherEnd <= other.length && Arrays.equals(one, from, end, other, otherFrom, otherEnd);
   }
 
   public static byte[] answerPart(byte[] value) {

@@ -32,7 +32,7 @@ public final class RecordCodecs {
       case EVENTS -> EventsRecord.encode(Journal.decode(value));
       case NEIGHBOUR_COSTS -> LeaseCodec.recodeCosts(value);
       case WARNINGS, NOTICES -> value;
-      case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK, SEGMENT, AUDIT ->
+      case NOTE, INSTALMENT, TOKEN_USE, BOOKMARK, SEGMENT, AUDIT, DELTAS ->
           throw new IllegalArgumentException("only a host has it written");
     };
   }

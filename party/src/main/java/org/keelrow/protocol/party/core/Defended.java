@@ -101,6 +101,11 @@ public abstract class Defended extends Stored {
   }
 
   @Override
+  final boolean isPassing() {
+    return awaitsShowing() || !isBatchSaved(signedIn);
+  }
+
+  @Override
   final boolean awaitsShowing() {
     return unshown != null;
   }

@@ -93,10 +93,15 @@ public abstract class Stored {
 
   /** What saves it, or deletes it. */
   protected List<Write> takeWrites(int account) {
-    return List.of(new Write(key(account), deleted ? null : encode()));
+    return List.of(new Write(key(account), deleted ? null : encode(), isPassing()));
   }
 
-  // Only a record that is Defended has use for the next four.
+  // Only a record that is Defended has use for the next five.
+
+  /** Whether it is in the middle of a round, whose next step will write it again. */
+  boolean isPassing() {
+    return false;
+  }
 
   /** Whether it needs another write before its newest complete version can count. */
   boolean awaitsShowing() {
