@@ -206,6 +206,7 @@ class CurvesOnNetworkTest {
             "index,month,price,currency\nC5TC,Q2-%1$d,24100,EUR\n", "not USD",
             "index,month,price,date\nC5TC,Q2-%1$d,24100,2026-01-05\n", "the curve is of",
             "index,month,price\nC5TC,Q2-%1$d,2410\n", "--confirm",
+            "index,month,price\nC5TC,Q4-%1$d,270000\n", "but $27,000.00 for " + year + "-09",
             "index,month,price\nC5TC,Q2-%1$d,100\nC5TC,%1$d-04,22000\n", "does not fit",
             "index,month,price\nC5TC,Q2-%1$d,24100\nC5TC,2020-04,22000\n", "is over");
     for (var fault : faults.entrySet()) {

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.account;
 
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -114,7 +115,7 @@ final class CurvePosts {
     Map<String, Price> nearer = new HashMap<>();
     for (Price price : prices) {
       doubts.add(doubtOfName(price, indexes));
-      Price neighbour = nearer.put(IndexNames.key(price.index()), price);
+      Price neighbour = monthBefore(price, nearer.put(IndexNames.key(price.index()), price));
       if (priceIn(earlier, price) instanceof Curves.Price before) {
         doubts.add(jump(price, before.value(), "on " + LocalDate.ofEpochDay(before.date())));
       } else if (neighbour != null && !isPosted(price)) {
@@ -123,6 +124,17 @@ final class CurvePosts {
     }
     doubts.remove("");
     return doubts;
+  }
+
+  /** The request may leave that month out, since the last curve has it. */
+  private @Nullable Price monthBefore(Price price, @Nullable Price given) {
+    YearMonth month = price.month().minusMonths(1);
+    if (last != null
+        && (given == null || given.month().isBefore(month))
+        && curves.price(last, price.index(), price.unit(), month) instanceof Curves.Price posted) {
+      return new Price(price.index(), price.unit(), month, posted.value());
+    }
+    return given;
   }
 
   private String doubtOfName(Price price, List<Series> indexes) {
