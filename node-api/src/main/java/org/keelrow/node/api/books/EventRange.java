@@ -39,8 +39,7 @@ public record EventRange(long after, long last, List<EventRange> gaps) {
             .filter(part -> part.after < part.last)
             .toList();
     if (parts.isEmpty()) {
-      long height = clock.between(startOf(first), startOf(Integer.MAX_VALUE)).getLast().first();
-      long at = from.isEmpty() ? after : from(height, views).after;
+      long at = from.isEmpty() ? after : from(clock.firstFrom(startOf(first)), views).after;
       return new EventRange(at, at);
     }
     List<EventRange> between =

@@ -17,6 +17,7 @@ public record BlockClock(long height, Instant now, int blockMs, BlockTimes times
   public static final String DISPUTED = "the ledger's time is over an hour from this node's clock";
 
   private static final long FARTHEST_MS = Duration.ofDays(365_000).toMillis();
+  private static final Instant LAST_TIME = Instant.EPOCH.plus(Duration.ofDays(Integer.MAX_VALUE));
   private static final Duration AGREED_WITHIN = Duration.ofHours(1);
 
   public BlockClock(long height, Instant now, int blockMs) {
@@ -54,6 +55,30 @@ public record BlockClock(long height, Instant now, int blockMs, BlockTimes times
     return times.of(height, blockMs).isPresent()
         ? times.between(from.toEpochMilli(), to.toEpochMilli(), blockMs)
         : List.of(new BlockTimes.Span(heightAt(from), heightAt(to)));
+  }
+
+  /**
+   * The block with which the ledger passed a time. If a clock was put back, it did so more than
+   * once. The last of those counts, unless it only ended a spell in which the clock was slow.
+   */
+  public long firstFrom(Instant time) {
+    List<BlockTimes.Span> spans = between(time, LAST_TIME);
+    int n = spans.size() - 1;
+    while (n > 0 && wasSlowBetween(spans.get(n - 1), spans.get(n), time.toEpochMilli())) {
+      n--;
+    }
+    return spans.get(n).first();
+  }
+
+  /**
+   * A slow clock is put right by a jump, and is until then no later than the block before both
+   * spans. If there are none, the shorter spell is taken for the wrong one.
+   */
+  private boolean wasSlowBetween(BlockTimes.Span earlier, BlockTimes.Span later, long timeMs) {
+    return epochMsOf(later.first()) >= timeMs + blockMs
+        && (earlier.first() > 0
+            ? epochMsOf(later.first() - 1) <= epochMsOf(earlier.first() - 1)
+            : later.first() - earlier.end() < earlier.end());
   }
 
   public String timeOf(long block) {

@@ -164,9 +164,7 @@ public final class DeskBook {
       if (day >= today()) {
         return Long.MAX_VALUE - 1;
       }
-      Instant next = Instant.ofEpochMilli((day + 1) * DAY_MS);
-      Instant far = Instant.ofEpochMilli(Integer.MAX_VALUE * DAY_MS);
-      return Math.max(0, clock.between(next, far).getLast().first()) - 1;
+      return Math.max(0, clock.firstFrom(Instant.ofEpochMilli((day + 1) * DAY_MS))) - 1;
     }
   }
 }
