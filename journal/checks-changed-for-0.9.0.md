@@ -12,6 +12,8 @@ The first model ran no check against a broken product.
   from an old backup can sign. And a change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
 - **The simulator of real processes** has no seed that is known to catch a keeper which confirms an entry before its sync. That mutation was dropped, and should
   come back with such a seed.
+- **`KeptMachineTest`** is the only test that a row with no price waits after a rise, and it now shows that only if the rise wins a race. A test of
+  `RowQuotes.pricedLate` should fix the order.
 
 ## Verdicts
 
@@ -44,6 +46,8 @@ The first model ran no check against a broken product.
 | `HubPriceTest` | Two tests that required [a dearer detour](bugs/firm-4.md) now forbid it. | Stricter. |
 | `TrustLimitsTest`, `MaturityTest`, `OnANetworkTest` | They post a value first, approve by hand, or trust any price. | As strict. The postings keep each refusal from passing for the new reason, and the lower limit leaves the same room. |
 | `KeptMachineTest` | A kept row must wait after a hub's rise, and open with `--accept-rate`. | As strict. It now checks the import too, and kept rows of 0.4.0 and 0.8.0 still open unaided. |
+| `KeptMachineTest`, the publisher | It makes a transfer after the upgrade, and the seller must see the value's unit. | Stricter, and the open must still succeed. It no longer meets a posting that races the upgrade, which then has no unit. |
+| `KeptMachineTest`, the kept row again | The row may wait, or have opened at the price from before the rise. | Weaker, with a sound reason: either order is right. A row that opens at the higher price still fails, but only in a run where the rise comes first. See above. |
 | `OneJvmNetwork` | Its replicas take a clock that a test can move. | As strict. The lag is 0 unless a test sets it. |
 | `SchedulesTest` | Six seeds are no longer expected to fail. | Stricter. Five run under every edition, and 7263069 only under the latest, as before. |
 | The ledger's `FaultsTest` | Its follower must be current [before the first fault](bugs/a-late-first-snapshot.md). | As strict in what it requires, and the count needs that wait. It no longer meets, by chance, a freeze before a follower's first snapshot. The cause was inferred from logs. |
