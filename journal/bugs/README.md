@@ -33,6 +33,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [a-late-first-snapshot](a-late-first-snapshot.md): `FaultsTest` once counted three of its four transfers.
 - [promises-1](promises-1.md): A settlement moved to a later day's result once its contract was claimed.
 - [promises-2](promises-2.md): A request that waited for admission was answered `FAILED`, and then paid.
+- [skeptic-1](skeptic-1.md): A curve's new month was not checked for a slip unless its file had the month before.
+- [skeptic-2](skeptic-2.md): Seconds of a slow ledger clock rewrote every earlier day's result.
 - [breaker-1](breaker-1.md): An offer that waited for admission outlived its lifetime.
 - [breaker-2](breaker-2.md): A revoked token's open was taken after its revocation.
 - [two-races-of-a-kept-machine](two-races-of-a-kept-machine.md): `KeptMachineTest` had two races with the new price limits.
