@@ -17,15 +17,17 @@ record Waited(Params params, long from, long to) {
     return switch (command) {
       case Command.Limited(Command.Once given, var limit) ->
           new Command.Limited((Command.Once) applyTo(given), limit);
-      case Command.Open open ->
+      case Command.Open(
+              var peer,
+              var rules,
+              var terms,
+              var reference,
+              var route,
+              var scope,
+              var confirmed,
+              var limit) ->
           new Command.Open(
-              open.peer(),
-              open.rules(),
-              open.params(),
-              open.reference(),
-              open.route(),
-              whatIsLeft(open.scope()),
-              open.confirmed());
+              peer, rules, terms, reference, route, whatIsLeft(scope), confirmed, limit);
       case Command.Update(var contract, var operation, long ageMs, var ageBy, var scope) ->
           new Command.Update(
               contract,

@@ -127,6 +127,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aWaitChangesNothingElseOfAnOpen() {
+    add(busy, 100 * CAPACITY);
+    var open = new Command.Open(3, "rules", Blob.EMPTY, "T-1", Route.ANY, Ask.Scope.USUAL, true, 7);
+    admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", open);
+    run(11, () -> 0);
+    assertThat(done.getLast().command)
+        .usingRecursiveComparison()
+        .ignoringFields("scope.lifetimeMs")
+        .isEqualTo(open);
+  }
+
+  @Test
   void whatStillWaitsWhenItsTokenIsRevokedIsRefused() {
     for (int i = 0; i < 200; i++) {
       admission.add(busy, Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
