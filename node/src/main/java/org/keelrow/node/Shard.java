@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -44,6 +45,8 @@ final class Shard {
   record Outlets(
       Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
 
+  private record Due(int account, Effects.Answered answered) {}
+
   private final Outlets outlets;
   private final Tally tally;
   private final Crew crew;
@@ -61,6 +64,9 @@ final class Shard {
 
   private final Mailbox mailbox;
   private final Callers callers;
+
+  /** They leave together when the turn ends, so that a client's stream is woken once for all. */
+  private final List<Due> replies = new ArrayList<>();
 
   /** Whether it has left work undone because the node was full. */
   private volatile boolean heldBack;
@@ -216,6 +222,7 @@ final class Shard {
 
   private Crew.Next turn(boolean atLeisure) {
     engine.release();
+    reply();
     boolean cutShort = run(fromLedger);
     cutShort |= run(fromClients);
     cutShort |= run(bulkFromClients);
@@ -231,6 +238,7 @@ final class Shard {
       tally.renewals.add(engine.renewals() - renewals);
     }
 
+    reply();
     hasBacklog = full || cutShort || next != Engine.Next.NEVER;
     boolean isBusy = cutShort || next != Engine.Next.NEVER || !mailbox.isEmpty();
     if (!(isBusy && log.unsealedWrites() >= WRITES_TO_HAND_OVER && crew.handOver(log::flush))) {
@@ -240,6 +248,11 @@ final class Shard {
       return Crew.Next.AT_ONCE;
     }
     return next == Engine.Next.AT_LEISURE ? Crew.Next.AT_LEISURE : Crew.Next.WHEN_READY;
+  }
+
+  private void reply() {
+    replies.forEach(due -> callers.answer(due.account, due.answered));
+    replies.clear();
   }
 
   /** Returns whether it may have left some for the next turn, as {@link #readMail} does. */
@@ -313,7 +326,7 @@ final class Shard {
 
     @Override
     public void reply(int account, Effects.Answered answered) {
-      callers.answer(account, answered);
+      replies.add(new Due(account, answered));
     }
 
     @Override

@@ -1,7 +1,11 @@
 package org.keelrow.node.store;
 
+import org.keelrow.protocol.store.Records.Kind;
+import org.keelrow.protocol.store.Records;
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -33,7 +37,9 @@ final class RecordPool {
   private static final int GRAIN_BYTES = 32;
 
   private static final int LONGEST_ENTRY = 8 << 10;
-  private static final int ABSENT = -1;
+  private static final int ABSENT = Places.ABSENT;
+  private static final VarHandle SHORT = byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG = byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final long seed;
   private final Part[] parts = new Part[PARTS];
@@ -90,26 +96,49 @@ final class RecordPool {
     }
   }
 
+  /** A contract is read with its terms, so their hashes differ only in the last bit. */
   private long hash(byte[] key) {
-    return KeyFilter.hash(key) * seed;
+    int kind = key[Integer.BYTES];
+    boolean isTerms = kind == Kind.TERMS.ordinal();
+    long hash = mix(Records.account(key), (long) (isTerms ? Kind.CONTRACT.ordinal() : kind) << 32);
+    int at = Integer.BYTES + 1;
+    for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
+      hash = mix(hash, (long) LONG.get(key, at));
+    }
+    for (; at < key.length; at++) {
+      hash = mix(hash, key[at]);
+    }
+    return mix(hash, key.length) & ~1L | (isTerms ? 1 : 0);
+  }
+
+  private long mix(long hash, long word) {
+    return ((hash ^ word) * seed) ^ Math.multiplyHigh(hash ^ word, seed);
+  }
+
+  private static int lengthAt(byte[] chunk, int at) {
+    return (short) SHORT.get(chunk, at);
+  }
+
+  private static long wordOf(byte[] chunk, int at, int word) {
+    return (long) LONG.get(chunk, at + word * Long.BYTES);
   }
 
   private Part partOf(long hash) {
     return parts[(int) Math.unsignedMultiplyHigh(hash, PARTS)];
   }
 
-  private static int valueAt(ByteBuffer chunk, int at) {
-    return at + KEY + chunk.getShort(at) + (chunk.getShort(at + MEMBER_BYTES) > 0 ? HASH_BYTES : 0);
+  private static int valueAt(byte[] chunk, int at) {
+    return at + KEY + lengthAt(chunk, at) + (lengthAt(chunk, at + MEMBER_BYTES) > 0 ? HASH_BYTES : 0);
   }
 
-  private static int grains(ByteBuffer chunk, int at) {
-    return Math.ceilDiv(valueAt(chunk, at) - at + chunk.getShort(at + VALUE_LENGTH), GRAIN_BYTES);
+  private static int grains(byte[] chunk, int at) {
+    return Math.ceilDiv(valueAt(chunk, at) - at + lengthAt(chunk, at + VALUE_LENGTH), GRAIN_BYTES);
   }
 
   /** When a part is full it empties its chunks in turn. */
   private final class Part {
-    private final List<ByteBuffer> chunks = new ArrayList<>();
-    private final Long2IntOpenHashMap addresses = new Long2IntOpenHashMap();
+    private final List<byte[]> chunks = new ArrayList<>();
+    private final Places addresses = new Places();
 
     /** By size in grains, the entries that records have left. */
     private final IntArrayList[] vacant = new IntArrayList[LONGEST_ENTRY / GRAIN_BYTES + 1];
@@ -119,7 +148,6 @@ final class RecordPool {
     private int filled = CHUNK_BYTES;
 
     Part() {
-      addresses.defaultReturnValue(ABSENT);
       Arrays.setAll(vacant, _ -> new IntArrayList());
     }
 
@@ -128,10 +156,10 @@ final class RecordPool {
       if (address == ABSENT) {
         return null;
       }
-      ByteBuffer chunk = chunks.get(address / CHUNK_BYTES);
+      byte[] chunk = chunks.get(address / CHUNK_BYTES);
       int at = address % CHUNK_BYTES;
       int from = valueAt(chunk, at);
-      return Arrays.copyOfRange(chunk.array(), from, from + chunk.getShort(at + VALUE_LENGTH));
+      return Arrays.copyOfRange(chunk, from, from + lengthAt(chunk, at + VALUE_LENGTH));
     }
 
     synchronized @Nullable Member memberOf(long hash, byte[] key) {
@@ -139,19 +167,19 @@ final class RecordPool {
       if (address == ABSENT) {
         return null;
       }
-      ByteBuffer chunk = chunks.get(address / CHUNK_BYTES);
+      byte[] chunk = chunks.get(address / CHUNK_BYTES);
       int at = address % CHUNK_BYTES;
-      int sealedBytes = chunk.getShort(at + MEMBER_BYTES);
-      chunk.position(at + KEY + key.length);
+      int sealedBytes = lengthAt(chunk, at + MEMBER_BYTES);
+      int from = at + KEY + key.length;
       return sealedBytes == 0
           ? null
           : new Member(
-              new Hash(chunk.getLong(), chunk.getLong(), chunk.getLong(), chunk.getLong()),
+              new Hash(wordOf(chunk, from, 0), wordOf(chunk, from, 1), wordOf(chunk, from, 2), wordOf(chunk, from, 3)),
               sealedBytes);
     }
 
     synchronized void put(long hash, byte[] key, byte @Nullable [] value, @Nullable Member member) {
-      int old = addresses.remove(hash);
+      int old = addresses.remove((int) hash);
       if (old != ABSENT) {
         vacant[grains(chunks.get(old / CHUNK_BYTES), old % CHUNK_BYTES)].push(old);
       }
@@ -160,14 +188,14 @@ final class RecordPool {
         return;
       }
       int address = allocate(Math.ceilDiv(header + value.length, GRAIN_BYTES));
-      ByteBuffer chunk = chunks.get(address / CHUNK_BYTES).position(address % CHUNK_BYTES);
-      chunk.putShort((short) key.length).putShort((short) value.length);
-      chunk.putShort((short) (member == null ? 0 : member.bytes())).put(key);
+      ByteBuffer entry = ByteBuffer.wrap(chunks.get(address / CHUNK_BYTES)).position(address % CHUNK_BYTES);
+      entry.putShort((short) key.length).putShort((short) value.length);
+      entry.putShort((short) (member == null ? 0 : member.bytes())).put(key);
       if (member != null) {
-        chunk.put(member.hash().encode());
+        entry.put(member.hash().encode());
       }
-      chunk.put(value);
-      addresses.put(hash, address);
+      entry.put(value);
+      addresses.put((int) hash, address);
     }
 
     synchronized void resize(int most) {
@@ -181,14 +209,14 @@ final class RecordPool {
     }
 
     private int addressOf(long hash, byte[] key) {
-      int address = addresses.get(hash);
+      int address = addresses.get((int) hash);
       if (address == ABSENT) {
         return ABSENT;
       }
-      ByteBuffer chunk = chunks.get(address / CHUNK_BYTES);
+      byte[] chunk = chunks.get(address / CHUNK_BYTES);
       int at = address % CHUNK_BYTES;
-      int end = at + KEY + chunk.getShort(at);
-      return Arrays.equals(chunk.array(), at + KEY, end, key, 0, key.length) ? address : ABSENT;
+      int end = at + KEY + lengthAt(chunk, at);
+      return Arrays.equals(chunk, at + KEY, end, key, 0, key.length) ? address : ABSENT;
     }
 
     private int allocate(int grains) {
@@ -200,14 +228,14 @@ final class RecordPool {
       }
       int address = filling * CHUNK_BYTES + filled;
       filled += grains * GRAIN_BYTES;
-      chunks.get(filling).putShort(filled, (short) 0);
+      SHORT.set(chunks.get(filling), filled, (short) 0);
       return address;
     }
 
     private void beginChunk() {
       if (chunks.size() < mostChunks) {
         filling = chunks.size();
-        chunks.add(ByteBuffer.allocate(CHUNK_BYTES));
+        chunks.add(new byte[CHUNK_BYTES]);
         bytes.addAndGet(CHUNK_BYTES);
       } else {
         filling = (filling + 1) % chunks.size();
@@ -217,12 +245,15 @@ final class RecordPool {
     }
 
     private void empty(int number) {
-      ByteBuffer chunk = chunks.get(number);
+      byte[] chunk = chunks.get(number);
       boolean[] swept = new boolean[vacant.length];
-      for (int at = 0; chunk.getShort(at) > 0; at += grains(chunk, at) * GRAIN_BYTES) {
-        byte[] key = Arrays.copyOfRange(chunk.array(), at + KEY, at + KEY + chunk.getShort(at));
+      for (int at = 0; lengthAt(chunk, at) > 0; at += grains(chunk, at) * GRAIN_BYTES) {
+        byte[] key = Arrays.copyOfRange(chunk, at + KEY, at + KEY + lengthAt(chunk, at));
         int grains = grains(chunk, at);
-        if (!addresses.remove(hash(key), number * CHUNK_BYTES + at) && !swept[grains]) {
+        int tag = (int) hash(key);
+        if (addresses.get(tag) == number * CHUNK_BYTES + at) {
+          addresses.remove(tag);
+        } else if (!swept[grains]) {
           swept[grains] = true;
           vacant[grains].removeIf((int address) -> address / CHUNK_BYTES == number);
         }

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Side;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -272,10 +274,13 @@ public final class ContractMachine extends Machine<ContractState> {
     return contract != null && contract.peer() == party && !contract.funding.leases().isEmpty();
   }
 
-  /** The other end, or -1 if there is no such contract. */
+  /** The other end, or -1 if there is no such contract. It loads none, since its use may wait. */
   public int peerOf(Hash address) {
-    ContractState contract = c.contracts.get(address);
-    return contract == null ? -1 : contract.peer();
+    if (c.contracts.peek(address) instanceof ContractState contract) {
+      return contract.isDeleted() ? -1 : contract.peer();
+    }
+    ContractTerms terms = ContractRecord.terms(c.store, c.account, address);
+    return terms == null ? -1 : terms.account(terms.first() == c.account ? Side.SECOND : Side.FIRST);
   }
 
   public Map<Integer, Stall> stalls() {
