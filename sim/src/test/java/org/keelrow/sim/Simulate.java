@@ -65,10 +65,14 @@ final class Simulate implements Callable<Integer> {
   public Integer call() throws InterruptedException, ReflectiveOperationException {
     if (test != null) {
       int at = test.indexOf('#');
-      Class<?> tests = Class.forName(Simulate.class.getPackageName() + "." + test.substring(0, at));
-      tests
-          .getDeclaredMethod(test.substring(at + 1))
-          .invoke(tests.getDeclaredConstructor().newInstance());
+      String name = test.substring(0, at);
+      Class<?> tests =
+          Class.forName(name.contains(".") ? name : Simulate.class.getPackageName() + "." + name);
+      var constructor = tests.getDeclaredConstructor();
+      var method = tests.getDeclaredMethod(test.substring(at + 1));
+      constructor.setAccessible(true);
+      method.setAccessible(true);
+      method.invoke(constructor.newInstance());
       return 0;
     }
     if (traced != null) {

@@ -86,6 +86,27 @@ class DeltasTest {
   }
 
   @Test
+  void aFoldNeverOvertakesALaterWrite() {
+    run.saveAll(
+        new Write(key(1), value(1, 1, new byte[0])),
+        new Write(key(1), value(1, 1, new byte[1]), true),
+        new Write(key(2), value(2, 1, new byte[0])));
+    for (int i = 0; i < 2 * Deltas.ENTRIES_UNTIL_FOLDED; i++) {
+      run.append(List.of(new Write(key(2), value(2, 1, new byte[] {(byte) i}), true)));
+    }
+    byte[] later = value(1, 1, new byte[2]);
+    run.append(List.of(new Write(key(1), later, true)));
+
+    while (!run.appended.isEmpty()) {
+      run.commit(1);
+      run.save(1);
+    }
+
+    assertThat(new Run(disk, 1 << 20).start(Integer.MAX_VALUE)).isTrue();
+    assertThat(disk.get(key(1))).isEqualTo(later);
+  }
+
+  @Test
   void pastItsBoundItWritesWhole() {
     run = new Run(disk, 10_000);
     for (int i = 0; i < 100; i++) {
