@@ -43,7 +43,8 @@ class StoredStateTest {
             Records.Kind.TOKEN_USE,
             Records.Kind.BOOKMARK,
             Records.Kind.SEGMENT,
-            Records.Kind.AUDIT);
+            Records.Kind.AUDIT,
+            Records.Kind.DELTAS);
     assertThat(refused).isPositive();
   }
 

@@ -1,12 +1,11 @@
 package org.keelrow.node.store;
 
-import org.keelrow.protocol.store.Records.Kind;
-import org.keelrow.protocol.store.Records;
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +15,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.StateDigest.Member;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Records.Kind;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -38,7 +39,8 @@ final class RecordPool {
 
   private static final int LONGEST_ENTRY = 8 << 10;
   private static final int ABSENT = Places.ABSENT;
-  private static final VarHandle SHORT = byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle SHORT =
+      byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG = byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final long seed;
@@ -128,7 +130,10 @@ final class RecordPool {
   }
 
   private static int valueAt(byte[] chunk, int at) {
-    return at + KEY + lengthAt(chunk, at) + (lengthAt(chunk, at + MEMBER_BYTES) > 0 ? HASH_BYTES : 0);
+    return at
+        + KEY
+        + lengthAt(chunk, at)
+        + (lengthAt(chunk, at + MEMBER_BYTES) > 0 ? HASH_BYTES : 0);
   }
 
   private static int grains(byte[] chunk, int at) {
@@ -174,7 +179,11 @@ final class RecordPool {
       return sealedBytes == 0
           ? null
           : new Member(
-              new Hash(wordOf(chunk, from, 0), wordOf(chunk, from, 1), wordOf(chunk, from, 2), wordOf(chunk, from, 3)),
+              new Hash(
+                  wordOf(chunk, from, 0),
+                  wordOf(chunk, from, 1),
+                  wordOf(chunk, from, 2),
+                  wordOf(chunk, from, 3)),
               sealedBytes);
     }
 
@@ -188,7 +197,8 @@ final class RecordPool {
         return;
       }
       int address = allocate(Math.ceilDiv(header + value.length, GRAIN_BYTES));
-      ByteBuffer entry = ByteBuffer.wrap(chunks.get(address / CHUNK_BYTES)).position(address % CHUNK_BYTES);
+      ByteBuffer entry =
+          ByteBuffer.wrap(chunks.get(address / CHUNK_BYTES)).position(address % CHUNK_BYTES);
       entry.putShort((short) key.length).putShort((short) value.length);
       entry.putShort((short) (member == null ? 0 : member.bytes())).put(key);
       if (member != null) {

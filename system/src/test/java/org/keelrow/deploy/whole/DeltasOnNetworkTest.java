@@ -57,7 +57,17 @@ class DeltasOnNetworkTest {
     var dates = PricingDates.of(List.of(30_000));
     var terms =
         new ForwardTerms(
-            Side.FIRST, "made-up", NEAR_HUB, dates, 1_000_000, 10, LotUnit.DAY, 10_000, 1, 50_000, 70_000);
+            Side.FIRST,
+            "made-up",
+            NEAR_HUB,
+            dates,
+            1_000_000,
+            10,
+            LotUnit.DAY,
+            10_000,
+            1,
+            50_000,
+            70_000);
     Route route = Route.via(List.of(NEAR_HUB, FAR_HUB));
     var open = new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), "", route);
     return network.run("alice", ALICE, "open", open).subject();

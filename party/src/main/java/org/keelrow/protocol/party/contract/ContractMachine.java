@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import org.keelrow.protocol.doc.ContractTerms;
-import org.keelrow.protocol.doc.Side;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -17,6 +15,8 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Stall;
 import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Machine;
@@ -280,7 +280,9 @@ public final class ContractMachine extends Machine<ContractState> {
       return contract.isDeleted() ? -1 : contract.peer();
     }
     ContractTerms terms = ContractRecord.terms(c.store, c.account, address);
-    return terms == null ? -1 : terms.account(terms.first() == c.account ? Side.SECOND : Side.FIRST);
+    return terms == null
+        ? -1
+        : terms.account(terms.first() == c.account ? Side.SECOND : Side.FIRST);
   }
 
   public Map<Integer, Stall> stalls() {
