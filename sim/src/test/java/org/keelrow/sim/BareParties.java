@@ -36,7 +36,7 @@ import org.keelrow.rules.StandardRules;
 
 /** Trusting traders and some hubs with no clock or fault, for counting their work. */
 final class BareParties {
-  private static final Policy TRUSTING =
+  static final Policy TRUSTING =
       new Policy(
           new Policy.Trading(true, List.of(), 0, 250_000, false),
           Policy.DEFAULT.lending(),
