@@ -11,7 +11,9 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Directory;
@@ -28,11 +30,16 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Objection;
+import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -47,6 +54,7 @@ class ExitWorkTest {
   private static final int DEAD_HUB = TRADERS + 1;
   private static final int RIGHT_HUB = TRADERS + 2;
   private static final int LEASES = 20 * PAIRS;
+  private static final String SMALL_BOOK = "small-book";
   private static final List<Integer> LIVE =
       IntStream.rangeClosed(0, RIGHT_HUB).filter(party -> party != DEAD_HUB).boxed().toList();
 
@@ -54,10 +62,12 @@ class ExitWorkTest {
       new BareParties(TRADERS, 3, Stamps::keyOf, _ -> Stamps.SCHEME);
   private final Map<String, Double> work = new TreeMap<>();
   private final List<Hash> contracts = new ArrayList<>();
+  private int book;
 
   @BeforeEach
-  void openTheBook() {
-    openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, DEAD_HUB, RIGHT_HUB);
+  void openTheBook(TestInfo test) {
+    book = test.getTags().contains(SMALL_BOOK) ? 4 * PAIRS : LEASES;
+    openFromEachEvenTraderToTheNext(book, LEFT_HUB, DEAD_HUB, RIGHT_HUB);
     run(parties.network.params().window() / 2 + 1);
   }
 
@@ -269,14 +279,25 @@ class ExitWorkTest {
     assertThat(work.get("versions")).isEqualTo(TRADERS);
   }
 
+  @Test
+  void manyRemovalsWaitForNoLaterBlock() {
+    closeChannelsOfTheDeadHub();
+    parties.rush = true;
+    run(1);
+
+    assertRepaidWithOneEventEach();
+  }
+
+  @Tag(SMALL_BOOK)
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void afterAFullBlockHalfOfTheChannelsWaitForTheNextAndNoLonger(boolean nextIsFull) {
+  void afterAFullBlockAFewRemovalsWaitForTheNextAndNoLonger(boolean nextIsFull) {
     closeChannelsOfTheDeadHub();
     parties.watcher = this::count;
     parties.rush = true;
     run(1);
-    assertThat(work.get("versions")).isEqualTo(TRADERS / 2);
+
+    assertThat(work.getOrDefault("versions", 0.0)).isZero();
     parties.get(LEFT_HUB).party().onCommand(0, "", new Command.Summarise(false));
     Summary summary = (Summary) parties.flush(LEFT_HUB).confirmations().getFirst().reply();
     assertThat(summary.height()).as("the totals lack some pots").isLessThan(parties.height());
@@ -284,6 +305,41 @@ class ExitWorkTest {
     parties.rush = nextIsFull;
     run(1);
     assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aShelvedLeaseAllowsNoOtherPayout() {
+    closeChannelsOfTheDeadHub();
+    parties.nextBlock();
+    Party hub = parties.get(RIGHT_HUB).party();
+    while (hub.hasWork()) {
+      parties.flush(RIGHT_HUB);
+    }
+    Party trader = parties.get(1).party();
+    var honest = (ChannelMessage.Propose) trader.flush(true, 0, 32).sends().getFirst().message();
+    List<Change> changes = new ArrayList<>(honest.proposal().changes());
+    Change due = changes.getFirst();
+    Amounts less = requireNonNull(due.pays()).plus(new Amounts(-1, 1));
+    changes.set(0, new Change(due.slot(), due.proxy(), less, null));
+    var forged =
+        new Proposal<>(honest.proposal().version(), changes, honest.proposal().signature());
+    hub.onMessage(1, new ChannelMessage.Propose(honest.height(), forged));
+
+    var answer = (ChannelMessage.Refuse) parties.flush(RIGHT_HUB).sends().getFirst().message();
+    assertThat(answer.objections()).containsExactly(new Objection(0, Refusal.INVALID));
+  }
+
+  @Test
+  void aPotThatItsSenderNeverClaimsIsJudgedForTheOthersWhoHaveBeenRepaid() {
+    closeChannelsOfTheDeadHub();
+    run(1);
+    assertRepaidWithOneEventEach();
+    parties.stop(LEFT_HUB);
+    parties.stop(RIGHT_HUB);
+    Margins margins = new Margins(parties.network.params());
+    run((int) (2 * margins.patience() + 3 * margins.window()));
+
+    assertThat(leases(0)).allMatch(lease -> parties.status(lease.address()).verdict() != null);
   }
 
   @Test
@@ -417,7 +473,7 @@ class ExitWorkTest {
       assertThat(channel(trader % 2 == 0 ? LEFT_HUB : RIGHT_HUB, trader).proxies()).isZero();
     }
     for (int party : LIVE) {
-      long leases = party < TRADERS ? LEASES / PAIRS : LEASES;
+      long leases = party < TRADERS ? book / PAIRS : book;
       assertThat(events(party, Event.Kind.HANDED_OFF)).isEqualTo(leases);
       assertThat(events(party, Event.Kind.UNLOCKED)).isEqualTo(leases);
     }

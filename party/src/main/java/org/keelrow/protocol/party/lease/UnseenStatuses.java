@@ -20,10 +20,16 @@ import org.keelrow.protocol.party.seam.LeaseToChannel.ProxyWanted;
  * removal, so that one version carries all that waits for a channel. A party that is several blocks
  * behind therefore needs fewer versions, which helps it to catch up.
  *
- * <p>While the ledger has more hand-offs than a block holds, each neighbour has its turn only in
- * every second block. That spares a third of the versions, and the last block waits for nothing.
+ * <p>While the ledger has more hand-offs than a block holds, a few pots wait for as long as blocks
+ * bring their neighbour more. Senders put a small channel's hand-offs together, so most channels
+ * then need one version. The last block waits for nothing.
  */
 final class UnseenStatuses {
+  /** So many removals cost more than their version does, and waiting would only leave them late. */
+  private static final int WORTH_A_VERSION = 8;
+
+  private static final int LONGEST_WAIT_BLOCKS = 2;
+
   /** What waits for one neighbour's turn. */
   private static final class Turn {
     /** Some of them may have been seen. */
@@ -31,6 +37,14 @@ final class UnseenStatuses {
 
     /** The removals of those. Each would otherwise get a version to itself. */
     final List<ProxyWanted> held = new ArrayList<>(0);
+
+    // The heights of its first and its latest status.
+    final long began;
+    long grew;
+
+    Turn(long height) {
+      began = height;
+    }
 
     Turn plus(Turn later) {
       leases.addAll(later.leases);
@@ -67,10 +81,11 @@ final class UnseenStatuses {
       return;
     }
     boolean canWait = isOnlyAPot(status);
-    (canWait ? putOff : due)
-        .computeIfAbsent(neighbourOf(status, height), _ -> new Turn())
-        .leases
-        .add(status.address());
+    Turn turn =
+        (canWait ? putOff : due)
+            .computeIfAbsent(neighbourOf(status, height), _ -> new Turn(height));
+    turn.leases.add(status.address());
+    turn.grew = height;
     dueLeases += canWait ? 0 : 1;
   }
 
@@ -85,7 +100,7 @@ final class UnseenStatuses {
         .entrySet()
         .removeIf(
             turn -> {
-              boolean now = !moreIsComing || hasItsTurn(turn.getKey(), height);
+              boolean now = !moreIsComing || hasItsTurn(turn.getKey(), turn.getValue(), height);
               if (now) {
                 dueLeases += turn.getValue().leases.size();
                 due.merge(turn.getKey(), turn.getValue(), Turn::plus);
@@ -157,10 +172,9 @@ final class UnseenStatuses {
     return -1 - Math.floorMod(height, 3);
   }
 
-  private boolean hasItsTurn(int neighbour, long height) {
-    return neighbour < 0
-        ? neighbour == nobodyIn(height - 2)
-        : (height + neighbour / 2 + account / 2) % 2 == 0;
+  private static boolean hasItsTurn(int neighbour, Turn turn, long height) {
+    return height >= turn.began + LONGEST_WAIT_BLOCKS
+        || (neighbour >= 0 && (turn.grew < height || turn.leases.size() >= WORTH_A_VERSION));
   }
 
   private int neighbourOf(Status.Lease status, long height) {
