@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.lease;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ContractFacts;
@@ -68,12 +69,28 @@ final class Bookings {
             || ((kind == Event.Kind.UNLOCKED || kind == Event.Kind.PROXY_PAID)
                 && !(Grounds.likelyVerdict(lease, c.params) instanceof Verdict.HandedOff));
     Placed placed = lease.isFirst() && kind == Event.Kind.PROXY_PAID ? lease.proxies.on(0) : null;
+    long reserve = placed == null ? 0 : placed.proxy().reserve();
+    return of(lease, referenceOf(c, lease), returnsStake, amount, reserve, term);
+  }
+
+  /** Only at an end. */
+  static Booking of(
+      Holding lease,
+      String reference,
+      boolean returnsStake,
+      long amount,
+      long reserve,
+      LeaseVersion.@Nullable Active term) {
     return new Booking(
-        lease.terms.contract(),
-        referenceOf(c, lease),
+        lease.terms().contract(),
+        reference,
         lease.otherEnd(),
-        returnsStake ? amount - lease.terms.stakes().of(lease.endSide()) : 0,
-        placed == null ? 0 : placed.proxy().reserve(),
+        returnsStake ? amount - lease.terms().stakes().of(lease.endSide()) : 0,
+        reserve,
         term);
+  }
+
+  static void handedOff(LeaseContext c, Hash lease, int hop, String text) {
+    c.journal.note(Event.Kind.HANDED_OFF, lease, hop, text);
   }
 }

@@ -16,15 +16,15 @@ final class Crossings {
   private final Int2LongMap gainsByChannel = new Int2LongOpenHashMap(0);
 
   /** Only for a hub's lease. */
-  void add(LeaseState lease, int sign) {
+  void add(Holding lease, Exposure counted, int sign) {
     for (int hop : lease.hops()) {
-      if (lease.inFlight.counted.crosses(hop)) {
-        int place = hop < lease.position ? hop : hop + 1;
-        Counts.sum(totalByNeighbour, lease.partyAt(place), sign * lease.terms.total());
-        long gain = lease.inFlight.counted.gains().of(lease.sideOn(hop).other());
-        Counts.sum(gainsByChannel, lease.terms.channels().get(hop), sign * gain);
-        if (place >= 1 && place <= lease.terms.hubs()) {
-          Counts.sum(betweenHubs, lease.terms.channels().get(hop), sign);
+      if (counted.crosses(hop)) {
+        int place = hop < lease.position() ? hop : hop + 1;
+        Counts.sum(totalByNeighbour, lease.partyAt(place), sign * lease.terms().total());
+        long gain = counted.gains().of(lease.sideOn(hop).other());
+        Counts.sum(gainsByChannel, lease.terms().channels().get(hop), sign * gain);
+        if (place >= 1 && place <= lease.terms().hubs()) {
+          Counts.sum(betweenHubs, lease.terms().channels().get(hop), sign);
         }
       }
     }

@@ -128,7 +128,7 @@ record Exposure(
         right == null ? 0 : Math.max(0, lease.mandates.reserveWanted() - right.proxy().funded()));
   }
 
-  private static Exposure after(LeaseState lease, Verdict verdict) {
+  static Exposure after(Holding lease, Verdict verdict) {
     long owed = 0;
     long withInterest = 0;
     int hops = 0;
@@ -147,7 +147,7 @@ record Exposure(
     boolean unpaidEnd = !lease.isHub() && !lease.isCollected();
     long inPot =
         unpaidEnd && verdict instanceof Verdict.HandedOff
-            ? lease.terms.stakes().of(lease.endSide())
+            ? lease.terms().stakes().of(lease.endSide())
             : 0;
     if (hops != 0) {
       return new Exposure(
@@ -172,7 +172,7 @@ record Exposure(
   }
 
   /** The sender's reserve stays until the pot is judged, since its bond is out until then. */
-  private Exposure withUnjudgedPot(boolean own) {
+  Exposure withUnjudgedPot(boolean own) {
     return new Exposure(
         stage,
         principal,

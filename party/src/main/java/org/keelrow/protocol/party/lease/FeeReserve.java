@@ -28,18 +28,18 @@ final class FeeReserve {
     this.params = params;
   }
 
-  void add(LeaseState lease, int sign) {
-    forLeases += lease.inFlight.counted.mayNeedTheLedger() ? sign * forLease(lease) : 0;
-    potBonds += sign * params.bond() * lease.inFlight.counted.potBonds();
-    if (lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
+  void add(Holding lease, Exposure counted, int sign) {
+    forLeases += counted.mayNeedTheLedger() ? sign * forLease(lease) : 0;
+    potBonds += sign * params.bond() * counted.potBonds();
+    if (counted.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
-        Counts.sum(leasesByChannel, lease.terms.channels().get(hop), sign);
+        Counts.sum(leasesByChannel, lease.terms().channels().get(hop), sign);
       }
     }
   }
 
   /** A lease has one window open at a time, and an end may have one on its contract as well. */
-  long forLease(LeaseState lease) {
+  long forLease(Holding lease) {
     return STEPS_PER_LEASE * params.fee() + (lease.isHub() ? 1 : 2) * params.bond();
   }
 

@@ -20,16 +20,16 @@ final class HubTotals {
   private final Map<HubFigures.Cause, Long> refused = new LinkedHashMap<>();
 
   /** Only for a hub's lease. */
-  void add(LeaseState lease, int sign) {
+  void add(Holding lease, Exposure counted, int sign) {
     Int2LongMap byChannel =
-        switch (lease.inFlight.counted.stage()) {
+        switch (counted.stage()) {
           case ACTIVE, LEAVING -> armed;
           case INSTALLING, RECOVERING, ENDED -> unarmed;
         };
     for (int hop : lease.hops()) {
-      if (lease.inFlight.counted.crosses(hop)) {
-        long own = lease.terms.stakes().of(lease.sideOn(hop));
-        Counts.sum(byChannel, lease.terms.channels().get(hop), sign * own);
+      if (counted.crosses(hop)) {
+        long own = lease.terms().stakes().of(lease.sideOn(hop));
+        Counts.sum(byChannel, lease.terms().channels().get(hop), sign * own);
       }
     }
   }

@@ -17,7 +17,6 @@ import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.LeasePort;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.party.seam.Removals;
-import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** All that the lease machine's rules can reach. They are functions of it and a lease. */
@@ -76,22 +75,15 @@ final class LeaseContext extends MachineContext {
     port.send(new LeaseToChannel.ClaimWanted(channel.id(), reason));
   }
 
-  /** Its channels' records save a part of a lease that is being handed off. */
-  LeaseState decode(Hash address, byte[] stored) {
-    LeaseState lease = LeaseRecord.decode(account, address, stored, params);
-    lease.inFlight.stored = stored;
-    ImpliedSignatures.onLoad(lease);
-    Repayments.onLoad(lease, this::removalsIn, params);
-    HandOffsUnderWay.onLoad(this, lease);
-    return lease;
-  }
-
+  /** Its channels' records, or the shelf, hold a part of a lease that is being handed off. */
   private @Nullable LeaseState load(Hash address) {
-    LeaseState waiting = shelved.take(this, address);
-    if (waiting != null) {
-      return waiting;
+    LeaseState lease = LeaseRecord.load(store, account, address, params);
+    if (lease != null) {
+      ImpliedSignatures.onLoad(lease);
+      Repayments.onLoad(lease, this::removalsIn, params);
+      HandOffsUnderWay.onLoad(this, lease);
+      shelved.take(this, lease);
     }
-    byte[] stored = store.get(Records.key(account, Records.Kind.LEASE, address));
-    return stored == null ? null : decode(address, stored);
+    return lease;
   }
 }

@@ -8,9 +8,6 @@ final class LeaseInFlight {
   /** What {@link LeaseTotals} has counted for it. */
   Exposure counted = Exposure.NONE;
 
-  /** The record that it was read from, while that lacks nothing but a pot and removals. */
-  byte @Nullable [] stored;
-
   /** The text of a hand-off's event, until the batch that writes its status. */
   @Nullable String handOffNote;
 

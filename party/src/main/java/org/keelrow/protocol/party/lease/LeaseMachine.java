@@ -229,6 +229,9 @@ public final class LeaseMachine extends Machine<LeaseState> {
       }
       case ChannelToLease.ForLease e -> {
         catchUp(e.lease());
+        if (isTakenOnTheShelf(e)) {
+          return;
+        }
         LeaseState lease = c.leases.get(e.lease());
         // A refusal may come after the lease has been forgotten.
         if (lease != null || !(e instanceof ChannelToLease.NoCapacity)) {
@@ -293,7 +296,8 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   /** After the channels, whose records must not drop a removal before its lease is written. */
   public void flush(long batch, List<Write> writes) {
-    c.leases.flush(c.account, batch, writes, this::beforeWrite, c.shelved::shelve);
+    c.leases.flush(
+        c.account, batch, writes, this::beforeWrite, lease -> c.shelved.shelve(c, lease));
   }
 
   /** Whether its keepers need no longer hold the lease. */
@@ -309,6 +313,9 @@ public final class LeaseMachine extends Machine<LeaseState> {
   }
 
   public @Nullable ProxyFacts proxyFacts(Hash address) {
+    if (c.shelved.read(address) instanceof Repayable shelved) {
+      return new RepayableReading(c, shelved);
+    }
     LeaseState lease = c.leases.get(address);
     return lease == null ? null : new ProxyReading(c, lease);
   }
@@ -407,6 +414,13 @@ public final class LeaseMachine extends Machine<LeaseState> {
       case ChannelToLease.RemovalSigned _ -> lease.abandonIfUnsigned("refunded", c.height());
       case ChannelToLease.ProxyCounts e -> ProxyMoney.onCounts(c, lease, e);
     }
+  }
+
+  /** A shelved lease is signed, so a signature on its removal changes nothing. */
+  private boolean isTakenOnTheShelf(ChannelToLease.ForLease event) {
+    return event instanceof ChannelToLease.ProxyCounts counts
+        ? c.shelved.remove(c, counts)
+        : event instanceof ChannelToLease.RemovalSigned && c.shelved.has(event.lease());
   }
 
   /** A lease with a later posting waits for that, since its status says what was yet to happen. */

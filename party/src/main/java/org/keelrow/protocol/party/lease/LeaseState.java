@@ -9,8 +9,6 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.doc.Proxy;
-import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Defended;
@@ -20,7 +18,7 @@ import org.keelrow.protocol.store.Records;
  * One party's state of a lease: its {@link Role}, the {@link Agreement} so far, and the parts that
  * hold its round, its proxies and its {@link Exit}. {@link LeaseRecord} is its stored form.
  */
-final class LeaseState extends Defended {
+final class LeaseState extends Defended implements Holding {
   final Hash address;
   final LeaseTerms terms;
   final int position;
@@ -90,11 +88,23 @@ final class LeaseState extends Defended {
     return role;
   }
 
-  boolean isFirst() {
-    return role instanceof Role.First;
+  @Override
+  public LeaseTerms terms() {
+    return terms;
   }
 
-  boolean isHub() {
+  @Override
+  public int position() {
+    return position;
+  }
+
+  @Override
+  public @Nullable Placed placedOn(int hop) {
+    return proxies.on(hop);
+  }
+
+  @Override
+  public boolean isHub() {
     return role instanceof Role.Hub;
   }
 
@@ -110,54 +120,9 @@ final class LeaseState extends Defended {
     return role instanceof Role.End end && end.released();
   }
 
-  boolean isCollected() {
+  @Override
+  public boolean isCollected() {
     return role instanceof Role.End end && end.collected();
-  }
-
-  /** Not for a hub. */
-  Side endSide() {
-    return isFirst() ? Side.FIRST : Side.SECOND;
-  }
-
-  /** Not for a hub. */
-  int otherEnd() {
-    return isFirst() ? terms.parties().getLast() : partyAt(0);
-  }
-
-  int partyAt(int at) {
-    return terms.parties().get(at);
-  }
-
-  /** The hops next to this party: two for a hub and one for an end. */
-  int[] hops() {
-    return isHub() ? new int[] {position - 1, position} : new int[] {Math.max(0, position - 1)};
-  }
-
-  /** This party's hop that the channel carries, or -1. */
-  int hopIn(int channel) {
-    for (int hop : hops()) {
-      if (terms.channels().get(hop) == channel) {
-        return hop;
-      }
-    }
-    return -1;
-  }
-
-  /** First if this party is the hop's left party. */
-  Side sideOn(int hop) {
-    return hop == position ? Side.FIRST : Side.SECOND;
-  }
-
-  /** The hop's proxy, until it is removed or paid. */
-  @Nullable Proxy proxy(int hop) {
-    Placed placed = proxies.on(hop);
-    return placed == null || placed.paid() ? null : placed.proxy();
-  }
-
-  /** What a hop's proxy has yet to pay this party of the stakes, by that verdict. */
-  long principalDue(int hop, Verdict verdict) {
-    Proxy proxy = proxy(hop);
-    return proxy == null ? 0 : proxy.principal(terms, hop, verdict).of(sideOn(hop));
   }
 
   // What is agreed.

@@ -51,28 +51,35 @@ final class LeaseTotals {
   void update(LeaseState lease, Params params) {
     Exposure now = lease.isDeleted() ? Exposure.NONE : Exposure.of(lease, params);
     if (!now.equals(lease.inFlight.counted)) {
-      add(lease, -1);
+      replace(lease, lease.inFlight.counted, now);
       lease.inFlight.counted = now;
-      add(lease, 1);
     }
   }
 
+  void replace(Holding lease, Exposure before, Exposure now) {
+    add(lease, before, -1);
+    add(lease, now, 1);
+  }
+
   void add(LeaseState lease, int sign) {
-    Exposure exposure = lease.inFlight.counted;
+    add(lease, lease.inFlight.counted, sign);
+  }
+
+  private void add(Holding lease, Exposure exposure, int sign) {
     reserved += sign * exposure.reserve();
     inPots += sign * exposure.inPot();
     unjudgedPots += sign * exposure.unjudgedPots();
-    reserve.add(lease, sign);
+    reserve.add(lease, exposure, sign);
     if (lease.isHub()) {
-      unarmed.add(lease, sign);
-      unpaid.add(lease, sign);
-      crossings.add(lease, sign);
-      hub.add(lease, sign);
+      unarmed.add(lease, exposure, sign);
+      unpaid.add(lease, exposure, sign);
+      crossings.add(lease, exposure, sign);
+      hub.add(lease, exposure, sign);
     } else if (lease.isFirst()
         && exposure.stage() != LeaseView.Stage.RECOVERING
         && exposure.stage() != LeaseView.Stage.ENDED) {
-      Counts.sum(borrowed, lease.terms.channels().getFirst(), sign * lease.terms.total());
-      Counts.sum(lacking, lease.terms.channels().getFirst(), sign * exposure.reserveLacking());
+      Counts.sum(borrowed, lease.terms().channels().getFirst(), sign * lease.terms().total());
+      Counts.sum(lacking, lease.terms().channels().getFirst(), sign * exposure.reserveLacking());
     }
     switch (exposure.stage()) {
       case INSTALLING -> {

@@ -22,9 +22,7 @@ final class Pots {
     lease.inFlight.contractKnowsOfPot &= !repeat;
     if (verdict instanceof Verdict.HandedOff
         && lease.verdict() == null
-        && (lease.inFlight.contractKnowsOfPot
-            || (c.height() > lease.terms.armBy() + c.margins.window()
-                && !mayAwaitConsent(c, lease)))) {
+        && contractNeedsNothing(c, lease)) {
       // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
       return;
     }
@@ -51,6 +49,12 @@ final class Pots {
       long share = verdict.principalOn(lease.terms, 0).of(lease.endSide());
       collected(c, lease, share, lease.inFlight.recovered.orElse(share));
     }
+  }
+
+  /** Whether an end's contract has nothing to do about a pot until that is judged. */
+  static boolean contractNeedsNothing(LeaseContext c, LeaseState lease) {
+    return lease.inFlight.contractKnowsOfPot
+        || (c.height() > lease.terms.armBy() + c.margins.window() && !mayAwaitConsent(c, lease));
   }
 
   /** Whether its owner may have been asked to accept a higher price, which a pot makes needless. */

@@ -20,23 +20,23 @@ final class ProxyMoney {
 
   private ProxyMoney() {}
 
-  static Movement movement(LeaseState lease, ChannelFacts channel, Change change) {
+  static Movement movement(Holding lease, ChannelFacts channel, Change change) {
     int hop = lease.hopIn(channel.id());
-    Placed placed = lease.proxies.on(hop);
-    Amounts before = placed == null ? Amounts.NONE : placed.proxy().locks(lease.terms);
+    Placed placed = lease.placedOn(hop);
+    Amounts before = placed == null ? Amounts.NONE : placed.proxy().locks(lease.terms());
     Amounts pays = change.pays();
     Amounts after;
     long toLeft;
     if (pays == null) {
-      after = change.proxy().locks(lease.terms);
+      after = change.proxy().locks(lease.terms());
       toLeft = (placed == null ? 0 : placed.proxy().paid()) - change.proxy().paid();
       Side repaid = change.proxy().repaid();
       if (repaid != null) {
-        toLeft += repaid.pick(lease.terms.stakes().second(), -lease.terms.stakes().first());
+        toLeft += repaid.pick(lease.terms().stakes().second(), -lease.terms().stakes().first());
       }
     } else {
       // A hand-off took the stakes out of the channel but out of neither side's deposits.
-      after = pays.total() < before.total() ? lease.terms.stakes() : Amounts.NONE;
+      after = pays.total() < before.total() ? lease.terms().stakes() : Amounts.NONE;
       toLeft = pays.first() - (before.first() - after.first());
     }
     Side left = channel.status().sideOf(lease.partyAt(hop));
@@ -46,8 +46,8 @@ final class ProxyMoney {
   }
 
   /** This party's money in a proxy, by the lease's verdict if it has one. */
-  static long lockedIn(Proxy proxy, LeaseState lease, int hop, @Nullable Verdict verdict) {
-    return (verdict == null ? proxy.locks(lease.terms) : proxy.pays(lease.terms, hop, verdict))
+  static long lockedIn(Proxy proxy, Holding lease, int hop, @Nullable Verdict verdict) {
+    return (verdict == null ? proxy.locks(lease.terms()) : proxy.pays(lease.terms(), hop, verdict))
         .of(lease.sideOn(hop));
   }
 
@@ -98,25 +98,46 @@ final class ProxyMoney {
     c.port.send(new LeaseToChannel.ProxyEnded(channel));
   }
 
+  static void bookRemoval(
+      LeaseContext c,
+      Holding lease,
+      ChannelFacts channel,
+      Change change,
+      Verdict by,
+      String reference) {
+    int hop = lease.hopIn(channel.id());
+    Side side = lease.sideOn(hop);
+    Amounts stakes = change.proxy().principal(lease.terms(), hop, by);
+    boolean stub = change.proxy().isStub();
+    long principal = stakes.of(side);
+    c.journal.money(
+        stub ? Event.Kind.INTEREST : Event.Kind.UNLOCKED,
+        change.lease(),
+        channel.id(),
+        movement(lease, channel, change).freed(channel.side()),
+        interestIn(requireNonNull(change.pays()), stakes, side),
+        principal,
+        stub ? "" : describe(by),
+        lease.isHub()
+            ? null
+            : Bookings.of(
+                lease, reference, !stub && !(by instanceof Verdict.HandedOff), principal, 0, null));
+  }
+
   private static void book(LeaseContext c, LeaseState lease, ChannelFacts channel, Change change) {
+    if (change.pays() != null) {
+      Verdict verdict = Grounds.likelyVerdict(lease, c.params);
+      Verdict by = verdict == null ? new Verdict.Voided() : verdict;
+      bookRemoval(c, lease, channel, change, by, Bookings.referenceOf(c, lease));
+      return;
+    }
     int hop = lease.hopIn(channel.id());
     long freed = movement(lease, channel, change).freed(channel.side());
     Placed before = lease.proxies.on(hop);
     Side side = lease.sideOn(hop);
-    if (change.proxy().isStub() && change.pays() == null) {
+    if (change.proxy().isStub()) {
       long principal = change.proxy().repaid() == side ? lease.terms.total() : 0;
       Bookings.money(c, Event.Kind.UNLOCKED, lease, channel.id(), freed, 0, principal, Event.STUB);
-    } else if (change.pays() != null && change.proxy().isStub()) {
-      long interest = interestIn(change.pays(), Amounts.NONE, side);
-      Bookings.money(c, Event.Kind.INTEREST, lease, channel.id(), freed, interest, 0, "");
-    } else if (change.pays() != null) {
-      Verdict verdict = Grounds.likelyVerdict(lease, c.params);
-      Verdict by = verdict == null ? new Verdict.Voided() : verdict;
-      Amounts stakes = by.principalOn(lease.terms, hop);
-      long interest = interestIn(change.pays(), stakes, side);
-      long principal = stakes.of(side);
-      Bookings.money(
-          c, Event.Kind.UNLOCKED, lease, channel.id(), freed, interest, principal, describe(by));
     } else if (before == null) {
       long stake = lease.terms.stakes().of(side);
       Bookings.money(c, Event.Kind.LOCKED, lease, channel.id(), freed, 0, stake, "");

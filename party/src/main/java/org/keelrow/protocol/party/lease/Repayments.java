@@ -6,7 +6,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.ChannelToLease;
@@ -25,7 +24,7 @@ import org.keelrow.protocol.party.seam.Removals.Removal;
  * lease is used. Its event is noted in the batch that saves the status, and so exactly once.
  */
 final class Repayments {
-  /** A shelved lease takes under a kilobyte of heap, and a neighbour may be slow to remove it. */
+  /** A shelved lease takes about 400 bytes of heap, and a neighbour may be slow to remove it. */
   private static final int MOST_IN_MEMORY = 65_536;
 
   private Repayments() {}
@@ -47,8 +46,9 @@ final class Repayments {
             && Grounds.toRemove(c, lease) instanceof Verdict.HandedOff;
     if (onlyAFirmPot
         && c.leases.inMemory().size() + c.shelved.size() <= MOST_IN_MEMORY
-        && awaitsRemoval(c, lease)) {
+        && removalsToCome(c, lease) > 0) {
       lease.inFlight.repaying = true;
+      Bookings.referenceOf(c, lease);
       c.leases.defer(lease);
       return;
     }
@@ -150,7 +150,6 @@ final class Repayments {
 
   /** This batch writes the lease, after its channels. */
   static void onWrite(LeaseContext c, LeaseState lease) {
-    lease.inFlight.stored = null;
     noteHandOff(c, lease);
     for (int hop : lease.hops()) {
       OptionalInt slot = lease.proxies.unwrittenSlot(hop);
@@ -187,7 +186,7 @@ final class Repayments {
   static void noteHandOff(LeaseContext c, LeaseState lease) {
     Status.Pot pot = lease.pot();
     if (lease.inFlight.handOffNote != null && pot != null) {
-      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.inFlight.handOffNote);
+      Bookings.handedOff(c, lease.address, pot.hop(), lease.inFlight.handOffNote);
       lease.inFlight.handOffNote = null;
     }
   }
@@ -222,12 +221,11 @@ final class Repayments {
         false);
   }
 
-  private static boolean awaitsRemoval(LeaseContext c, LeaseState lease) {
+  static int removalsToCome(LeaseContext c, LeaseState lease) {
+    int count = 0;
     for (int hop : lease.hops()) {
-      if (lease.proxy(hop) != null && c.channelOf(lease, hop).isUsable()) {
-        return true;
-      }
+      count += lease.proxy(hop) != null && c.channelOf(lease, hop).isUsable() ? 1 : 0;
     }
-    return false;
+    return count;
   }
 }

@@ -1,15 +1,25 @@
 package org.keelrow.protocol.party.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.party.seam.Removals.Removal;
 
 /**
- * The leases that wait for their proxies' removal after a fast hand-off. Between its steps each is
- * kept as its stored bytes and the few numbers that those lack. A decoded lease is dozens of
- * objects, and copying a block's worth of them paused a node for hundreds of milliseconds.
+ * The leases that wait for nothing but their proxies' removal after a fast hand-off. Each is kept
+ * as an encoded {@link Repayable}, from which its removals are proposed, checked and booked. Any
+ * other use takes it off the shelf, and reads its record again.
+ *
+ * <p>A decoded lease is dozens of objects, and copying a block's worth of them paused a node for
+ * hundreds of milliseconds.
  */
 final class ShelvedLeases {
   private static final long NEVER = Long.MAX_VALUE;
@@ -18,22 +28,30 @@ final class ShelvedLeases {
   private static final int QUIET_BLOCKS = 2;
 
   private static final class Entry {
-    final byte[] stored;
-    final Removal pot;
-    final Exposure counted;
-    final boolean deferred;
+    final long since;
+
+    /** Once its removals are done, it has nothing to do before this height. */
+    final long restsUntil;
+
+    byte[] lease;
+    int removalsToCome;
+
+    /** Whether no record has the pot yet. */
+    boolean deferred;
+
+    @Nullable String handOffNote;
     final boolean contractKnowsOfPot;
-    final @Nullable String handOffNote;
     long wake;
 
-    Entry(byte[] stored, Removal pot, LeaseState lease) {
-      this.stored = stored;
-      this.pot = pot;
-      counted = lease.inFlight.counted;
-      deferred = lease.isDeferred();
-      handOffNote = lease.inFlight.handOffNote;
-      contractKnowsOfPot = lease.inFlight.contractKnowsOfPot;
-      wake = lease.heldWake();
+    Entry(LeaseContext c, Repayable brief, LeaseState whole) {
+      since = whole.since();
+      restsUntil = Math.min(since + c.margins.patience(), EndedLeases.horizon(whole, c.margins));
+      lease = brief.encode();
+      removalsToCome = Repayments.removalsToCome(c, whole);
+      deferred = whole.isDeferred();
+      handOffNote = whole.inFlight.handOffNote;
+      contractKnowsOfPot = whole.inFlight.contractKnowsOfPot;
+      wake = whole.heldWake();
     }
   }
 
@@ -48,37 +66,85 @@ final class ShelvedLeases {
     return entries.containsKey(address);
   }
 
-  /** Takes a lease that has nothing to write, if these few numbers can bring it back as it is. */
-  boolean shelve(LeaseState lease) {
-    byte[] stored = lease.inFlight.stored;
+  /** Takes a lease that has nothing to write, if a {@link Repayable} can stand for it. */
+  boolean shelve(LeaseContext c, LeaseState lease) {
     Removal pot = lease.inFlight.repaying ? Repayments.noteOf(lease, 0, true) : null;
-    if (stored == null || pot == null) {
+    String reference = lease.isHub() ? "" : lease.reference();
+    if (pot == null
+        || reference == null
+        || !waitsOnlyForRemovals(c, lease)
+        || !(Grounds.toRemove(c, lease) instanceof Verdict.HandedOff verdict)) {
       return false;
     }
-    entries.put(lease.address, new Entry(stored, pot, lease));
+    var brief =
+        new Repayable(
+            lease.address,
+            lease.terms,
+            lease.position,
+            lease.placedOn(lease.position - 1),
+            lease.placedOn(lease.position),
+            verdict,
+            pot,
+            reference);
+    assert brief.exposure().equals(lease.inFlight.counted);
+    entries.put(lease.address, new Entry(c, brief, lease));
     return true;
   }
 
-  /** Gives a lease back, if it is here. */
-  @Nullable LeaseState take(LeaseContext c, Hash address) {
-    Entry entry = entries.isEmpty() ? null : entries.remove(address);
-    if (entry == null) {
-      return null;
+  /** Null unless the lease is here. */
+  @Nullable Repayable read(Hash address) {
+    Entry entry = entries.isEmpty() ? null : entries.get(address);
+    return entry == null ? null : Repayable.read(address, new In(entry.lease));
+  }
+
+  /** Books a removal that counts, if its lease is here and its channel's record can note it. */
+  boolean remove(LeaseContext c, ChannelToLease.ProxyCounts counts) {
+    Repayable lease = read(counts.lease());
+    Change change = counts.change();
+    int channel = counts.channel().id();
+    if (lease == null
+        || !counts.channel().isUsable()
+        || !change.equals(lease.removalIn(channel))
+        || !counts.channel().removals().hasRoomFor(change.slot())) {
+      return false;
     }
-    if (entries.isEmpty()) {
-      entries = new HashMap<>();
+    Entry entry = requireNonNull(entries.get(lease.address()));
+    if (entry.handOffNote != null) {
+      Bookings.handedOff(c, lease.address(), lease.pot().potHop(), entry.handOffNote);
     }
-    LeaseState lease = c.decode(address, entry.stored);
+    ProxyMoney.bookRemoval(c, lease, counts.channel(), change, lease.verdict(), lease.reference());
+    Removal note = lease.pot().madeBy(counts.version());
+    c.port.send(new LeaseToChannel.RemovalUnwritten(channel, change.slot(), note));
+    Repayable rest = lease.without(lease.hopIn(channel));
+    c.totals.replace(lease, lease.exposure(), rest.exposure());
+    onRemoval(c.height());
+    if (--entry.removalsToCome > 0) {
+      entry.lease = rest.encode();
+      entry.handOffNote = null;
+      entry.deferred = false;
+    } else {
+      drop(lease.address());
+      c.agenda.add(Math.max(entry.restsUntil, c.height() + 1), lease.address());
+    }
+    return true;
+  }
+
+  /** If a lease that has just been read is here, it gets back what its records lack. */
+  void take(LeaseContext c, LeaseState lease) {
+    Repayable brief = read(lease.address);
+    if (brief == null) {
+      return;
+    }
+    Entry entry = drop(lease.address);
     if (entry.deferred) {
-      lease.potSavedByChannel(Repayments.statusAfter(lease, entry.pot), entry.pot.since());
+      lease.potSavedByChannel(Repayments.statusAfter(lease, brief.pot()), entry.since);
       c.leases.defer(lease);
     }
-    lease.inFlight.counted = entry.counted;
+    lease.inFlight.counted = brief.exposure();
     lease.inFlight.handOffNote = entry.handOffNote;
     lease.inFlight.contractKnowsOfPot = entry.contractKnowsOfPot;
     lease.inFlight.repaying = true;
     lease.holdWake(entry.wake);
-    return lease;
   }
 
   void onRemoval(long height) {
@@ -100,10 +166,28 @@ final class ShelvedLeases {
     long wait = leastWait(c);
     entries.forEach(
         (address, entry) -> {
-          if (c.height() >= Math.max(entry.wake, entry.pot.since() + wait)) {
+          if (c.height() >= Math.max(entry.wake, entry.since + wait)) {
             entry.wake = NEVER;
             c.agenda.add(c.height(), address);
           }
         });
+  }
+
+  /** Whether {@link Leases#advance} would find nothing new to do after a removal. */
+  private static boolean waitsOnlyForRemovals(LeaseContext c, LeaseState lease) {
+    return lease.round.hasSigned()
+        && !lease.ending.isClosing()
+        && !lease.ending.isDue()
+        && !lease.isCollected()
+        && (lease.isHub() || Pots.contractNeedsNothing(c, lease))
+        && Repayments.removalsToCome(c, lease) > 0;
+  }
+
+  private Entry drop(Hash address) {
+    Entry entry = requireNonNull(entries.remove(address));
+    if (entries.isEmpty()) {
+      entries = new HashMap<>();
+    }
+    return entry;
   }
 }

@@ -23,8 +23,8 @@ final class UnarmedLeases {
 
   /** The leases that come to a hub from one neighbour and go on through one channel. */
   private record Flow(int from, int channel) {
-    static Flow of(LeaseState lease) {
-      return new Flow(lease.partyAt(lease.position - 1), onwardChannel(lease));
+    static Flow of(Holding lease) {
+      return new Flow(lease.partyAt(lease.position() - 1), onwardChannel(lease));
     }
   }
 
@@ -55,16 +55,16 @@ final class UnarmedLeases {
   private final Map<Integer, Map<Integer, Long>> failedAt = new HashMap<>();
 
   /** Only for a hub's lease. */
-  void add(LeaseState lease, int sign) {
+  void add(Holding lease, Exposure counted, int sign) {
     Flow flow = Flow.of(lease);
-    LeaseView.Stage stage = lease.inFlight.counted.stage();
+    LeaseView.Stage stage = counted.stage();
     if (stage == LeaseView.Stage.INSTALLING) {
       Counts.sum(countFrom, flow.from, sign);
-      Counts.sum(totalFrom, flow.from, sign * lease.terms.total());
-      sum(stakesByFlow, flow, lease.terms.stakes(), sign);
-      sum(stakesByChannel, flow.channel, lease.terms.stakes(), sign);
+      Counts.sum(totalFrom, flow.from, sign * lease.terms().total());
+      sum(stakesByFlow, flow, lease.terms().stakes(), sign);
+      sum(stakesByChannel, flow.channel, lease.terms().stakes(), sign);
     } else if (stage == LeaseView.Stage.ACTIVE || stage == LeaseView.Stage.LEAVING) {
-      Counts.sum(credit, flow.from, sign * lease.terms.total());
+      Counts.sum(credit, flow.from, sign * lease.terms().total());
     }
   }
 
@@ -158,8 +158,8 @@ final class UnarmedLeases {
     return new Amounts(free.first() / 2, free.second() / 2);
   }
 
-  private static int onwardChannel(LeaseState lease) {
-    return lease.terms.channels().get(lease.position);
+  private static int onwardChannel(Holding lease) {
+    return lease.terms().channels().get(lease.position());
   }
 
   private static <K> void sum(Map<K, Amounts> sums, K key, Amounts stakes, int sign) {

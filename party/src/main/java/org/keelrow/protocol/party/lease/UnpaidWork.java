@@ -77,12 +77,12 @@ final class UnpaidWork {
   }
 
   /** Only for a hub's lease. */
-  void add(LeaseState lease, int sign) {
-    if (isSmall(lease) && lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
+  void add(Holding lease, Exposure counted, int sign) {
+    if (isSmall(lease) && counted.stage() != LeaseView.Stage.ENDED) {
       Counts.add(smallFrom, neighbour(lease), sign);
       small += sign;
     }
-    if (lease.inFlight.counted.coversNoFee()) {
+    if (counted.coversNoFee()) {
       Counts.add(coverNoFee, neighbour(lease), sign);
     }
   }
@@ -147,11 +147,11 @@ final class UnpaidWork {
     return so;
   }
 
-  private boolean isSmall(LeaseState lease) {
-    return lease.terms.total() / fee < SMALL_IN_FEES;
+  private boolean isSmall(Holding lease) {
+    return lease.terms().total() / fee < SMALL_IN_FEES;
   }
 
-  private static int neighbour(LeaseState lease) {
-    return lease.partyAt(lease.position - 1);
+  private static int neighbour(Holding lease) {
+    return lease.partyAt(lease.position() - 1);
   }
 }

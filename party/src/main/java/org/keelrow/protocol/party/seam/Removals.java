@@ -22,7 +22,12 @@ public interface Removals {
       boolean sentByLeft,
       long potHeight,
       long since,
-      boolean proxyStays) {}
+      boolean proxyStays) {
+    /** The same pot, with the proxy removed. */
+    public Removal madeBy(long removedIn) {
+      return new Removal(removedIn, potHop, sentByLeft, potHeight, since, false);
+    }
+  }
 
   /**
    * The removal of the proxy that this version put in this slot, and not of a slot's earlier one.
