@@ -6,13 +6,21 @@ import org.keelrow.protocol.chain.Params;
 /**
  * Tells an overload from a burst, for one queue. A burst comes once, and a client with a window
  * keeps its queue level. Only an overload makes a queue longer than ever, beat after beat, while
- * work gets done. That queue then holds what is done in two beats, and refuses the rest.
+ * work gets done. So does a node that is cold or starved for a moment, which is why the queue must
+ * also be long, and the work no longer gaining speed. That queue then holds what is done in two
+ * beats, and refuses the rest.
  *
  * <p>A beat is a second, or half a block if that is longer.
  */
 final class Pressure {
-  /** After so many beats of growth a queue is overloaded. */
+  /** It takes so many beats of growth to overload a queue. */
   private static final int BEATS_OF_GROWTH = 5;
+
+  /** By the last of them it must hold more than is done in so many beats. */
+  private static final int BEATS_BORNE = 10;
+
+  /** Work is gaining speed if a beat does so many times the usual. */
+  private static final double GAINING = 1.1;
 
   private static final int BEATS_HELD = 2;
 
@@ -49,6 +57,7 @@ final class Pressure {
       return;
     }
     double rate = (double) done * beatNanos / (nanos - sinceNanos);
+    boolean isHopeless = waiting > BEATS_BORNE * Math.max(rate, aBeat) && rate <= GAINING * aBeat;
     aBeat = aBeat == 0 ? rate : (aBeat + rate) / 2;
     sinceNanos = nanos;
     done = 0;
@@ -60,7 +69,7 @@ final class Pressure {
       growths = 0;
     } else if (waiting > longest + aBeat / 20) {
       longest = waiting;
-      growths++;
+      growths = Math.min(growths + 1, isHopeless ? BEATS_OF_GROWTH : BEATS_OF_GROWTH - 1);
       refusedNanos = nanos;
     }
   }

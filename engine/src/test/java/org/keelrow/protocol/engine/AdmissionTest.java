@@ -67,6 +67,37 @@ class AdmissionTest {
   }
 
   @Test
+  void aColdNodeRefusesNothingThatItCanDoOnceItIsWarm() {
+    for (double speed = 2; speed < CAPACITY; speed *= 1.2) {
+      capacity = (int) Math.round(speed);
+      run(1, () -> CAPACITY * 7 / 10);
+    }
+    capacity = CAPACITY;
+    run(40, () -> CAPACITY * 7 / 10);
+    assertThat(refused).isEmpty();
+    assertThat(queues).isEqualTo(CommandQueues.EMPTY);
+  }
+
+  @Test
+  void norDoesOneThatIsStarvedForAWhile() {
+    capacity = CAPACITY / 2;
+    run(20, () -> CAPACITY * 7 / 10);
+    capacity = CAPACITY;
+    run(20, () -> CAPACITY * 7 / 10);
+    assertThat(refused).isEmpty();
+    assertThat(queues).isEqualTo(CommandQueues.EMPTY);
+  }
+
+  @Test
+  void aSlightOverloadThatLastsIsRefusedBeforeAnyoneWaitsLong() {
+    for (int seconds = 0; seconds < 90; seconds += 2) {
+      run(2, () -> CAPACITY * 12 / 10);
+      assertThat(queues.oldestNanos()).isLessThan(Duration.ofSeconds(11).toNanos());
+    }
+    assertThat(queues.refusing()).isTrue();
+  }
+
+  @Test
   void anOverloadCostsOnlyItsExcessAndEndsWithIt() {
     run(30, () -> 5 * CAPACITY);
     assertThat(done).hasSize(299 * CAPACITY);
