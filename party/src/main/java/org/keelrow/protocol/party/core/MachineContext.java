@@ -117,8 +117,13 @@ public class MachineContext {
    * bounded.
    */
   public final long afterGrace(long due, long blocks) {
-    long read = Math.min(time.unreadAt() + margins.window(), due + margins.patience());
-    return Math.max(read, afterGrace(due, blocks, resumedAt()));
+    return Math.max(
+        afterOldMail(due, due + margins.patience()), afterGrace(due, blocks, resumedAt()));
+  }
+
+  /** When to act on what is due at a height, given that the answer may lie unread in this node. */
+  public final long afterOldMail(long due, long latest) {
+    return Math.max(due, Math.min(time.unreadAt() + margins.window(), latest));
   }
 
   private long afterGrace(long due, long blocks, long resumedAt) {

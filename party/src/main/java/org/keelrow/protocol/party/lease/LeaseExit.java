@@ -118,6 +118,9 @@ final class LeaseExit {
       if (giveUp >= term.deadline()) {
         giveUp = Math.max(giveUp, c.afterWaking(term.deadline()));
       }
+    } else {
+      // The next term may be in its own mail. Most of the time that is left stays for a hand-off.
+      giveUp = c.afterOldMail(giveUp, giveUp + (term.deadline() - giveUp) / 4);
     }
     if (lease.ending.isClosing()) {
       giveUp = Math.min(giveUp, c.outOfPatience(lease.ending.closingSince().orElseThrow()));
