@@ -64,6 +64,7 @@ public final class Binder implements ClassFileTransformer {
           FileCalls.class,
           Rocks.class,
           Libraries.class,
+          Votes.class,
           Weather.class);
 
   private static final List<String> TIMED_JDK =

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Program extends Process implements Executor {
   static final int KILLED = 137;
+  private static final long DYING_NANOS = 100_000_000;
   private static final int TERMINATED = 143;
 
   /** Whose step is under way. */
@@ -39,6 +40,7 @@ final class Program extends Process implements Executor {
   private final List<Held> held = new ArrayList<>();
   private final CompletableFuture<Process> exit = new CompletableFuture<>();
   private @Nullable Integer code;
+  private boolean dying;
   private boolean paused;
   private boolean due;
   private boolean stepBegins;
@@ -175,7 +177,23 @@ final class Program extends Process implements Executor {
 
   @Override
   public Process destroyForcibly() {
-    end(KILLED, isAlive() && Weather.cutsPower(this));
+    if (dying) {
+      return this;
+    }
+    boolean powerLost = isAlive() && Weather.cutsPower(this);
+    if (powerLost && Votes.isKeeper(host)) {
+      // Its disk stops first, so that a sync is under way as it dies.
+      dying = true;
+      host.diskHangs = true;
+      World.after(
+          DYING_NANOS,
+          () -> {
+            host.diskHangs = false;
+            end(KILLED, true);
+          });
+    } else {
+      end(KILLED, powerLost);
+    }
     return this;
   }
 
