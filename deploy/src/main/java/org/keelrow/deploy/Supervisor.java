@@ -158,6 +158,7 @@ public final class Supervisor {
     private @Nullable Role role;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
+    private boolean tried;
     private boolean retired;
     private @Nullable Fingerprint startedAs;
     private boolean recorded;
@@ -202,6 +203,7 @@ public final class Supervisor {
               ? FIRST_PAUSE
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
+      tried = true;
       new Upgrade(site, LOG::info).beforeStartOf(home);
       if (startedAs == null && home.config().standby() != null) {
         // The other copy may have gone on while nothing here kept this one running.
@@ -237,7 +239,7 @@ public final class Supervisor {
     }
 
     Duration age() {
-      return Duration.ofNanos(System.nanoTime() - startedAt);
+      return tried ? Duration.ofNanos(System.nanoTime() - startedAt) : Duration.ZERO;
     }
 
     Duration cpu() {

@@ -1,5 +1,7 @@
 package org.keelrow.keeper;
 
+import static java.util.function.Predicate.not;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -12,8 +14,8 @@ import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Fingerprint;
 
 /**
- * Compares each node's records with their seal, at the start and then now and again. Checksums do
- * not show a table that the database has forgotten.
+ * Compares each node's records with their seal now and again, and at the start those that may have
+ * lost something. Checksums do not show a table that the database has forgotten.
  *
  * <p>A node that signs a wrong seal causes a difference too. So only that node's records are taken
  * to be damaged, and not the disk, which other nodes need.
@@ -23,6 +25,9 @@ final class SealCheck implements AutoCloseable {
 
   /** It cannot rest within a node's records, since it keeps replaced files on the disk. */
   private static final int REST_PER_WORK = 99;
+
+  /** It sets the first rest, in which the machine gets over its start. */
+  private static final long USUAL_NANOS_A_BYTE = 10;
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("seal-check").factory());
@@ -41,12 +46,15 @@ final class SealCheck implements AutoCloseable {
     CheckQueue.Check check =
         (log, yieldPoint) -> loop.execute(vault.compareWithSeal(log, yieldPoint));
     try {
+      List<Fingerprint> all = smallestFirst(vault);
+      new CheckQueue(all.stream().filter(not(vault::isSound)).toList(), isUrgent, check).run();
+      long workNanos = USUAL_NANOS_A_BYTE * all.stream().mapToLong(vault::bytes).sum();
       while (true) {
+        Thread.sleep(Duration.ofNanos(Math.max(LEAST_REST_NANOS, REST_PER_WORK * workNanos)));
+        vault.findOlderEntries();
         long began = System.nanoTime();
         new CheckQueue(smallestFirst(vault), isUrgent, check).run();
-        vault.findOlderEntries();
-        long rest = Math.max(LEAST_REST_NANOS, REST_PER_WORK * (System.nanoTime() - began));
-        Thread.sleep(Duration.ofNanos(rest));
+        workNanos = System.nanoTime() - began;
       }
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();

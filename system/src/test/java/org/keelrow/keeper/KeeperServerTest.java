@@ -16,6 +16,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Replica;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -265,6 +274,43 @@ class KeeperServerTest {
     MapCache copied = new MapCache();
     Keepers.await("its own copy is whole", () -> copiesFrom(0, copied));
     assertThat(copied.records).isEqualTo(latest.records);
+  }
+
+  @Test
+  void aKeeperThatFindsTheTablesItLeftNeedsNoCheckBeforeItCounts() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = keepers.startNode(latest)) {
+      node.save(20);
+      Position saved = latest.end();
+      Keepers.await("keeper 0 has it all", () -> keepers.committed(0).equals(saved));
+    }
+    keepers.stop(0);
+    keepers.start(0); // A start moves its log into tables.
+    Keepers.await("it has compared them", () -> keepers.get(0).isCurrent(keepers.node.fingerprint()));
+    keepers.stop(0);
+    assertThat(conditionAtAStart()).isEqualTo(Replica.Condition.SOUND);
+
+    // Another program deletes a record, which makes a table at the next start.
+    Path records = keepers.data(0).resolve("records");
+    try (Options options = new Options()) {
+      List<ColumnFamilyHandle> handles = new ArrayList<>();
+      var families =
+          RocksDB.listColumnFamilies(options, records.toString()).stream()
+              .map(ColumnFamilyDescriptor::new)
+              .toList();
+      try (RocksDB db = RocksDB.open(records.toString(), families, handles)) {
+        db.delete(handles.get(1), new byte[] {1});
+        handles.forEach(ColumnFamilyHandle::close);
+      }
+    }
+    assertThat(conditionAtAStart()).isEqualTo(Replica.Condition.UNCHECKED);
+    assertThat(conditionAtAStart()).as("until it is checked").isEqualTo(Replica.Condition.UNCHECKED);
+  }
+
+  private Replica.Condition conditionAtAStart() throws IOException {
+    try (Vault vault = new Vault(keepers.data(0), Limits.DEFAULT)) {
+      return vault.replica(keepers.node.fingerprint()).condition();
+    }
   }
 
   /** How many of the keys it has, once it counts. */

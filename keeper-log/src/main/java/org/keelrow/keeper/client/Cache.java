@@ -3,6 +3,8 @@ package org.keelrow.keeper.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Position;
@@ -25,6 +27,14 @@ public interface Cache extends Store {
   default Position end() {
     byte[] stored = watermark();
     return stored == null ? Position.START : Watermark.positionIn(stored);
+  }
+
+  /**
+   * Whether the records pass a comparison with their watermark. One that can show that it has lost
+   * no write since they last did may say so at once. It then compares them in the background.
+   */
+  default boolean passes(BiPredicate<Store, byte[]> comparison) {
+    return comparison.test(this, Objects.requireNonNull(watermark()));
   }
 
   /** Who had the log, if the config has left them while this was empty. */

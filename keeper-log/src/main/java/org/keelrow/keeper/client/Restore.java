@@ -21,6 +21,7 @@ import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,12 +186,18 @@ public final class Restore {
               + ", so it may be another node's disk. Nothing was changed. Restore the right keys or"
               + " disk. To go on from the keepers' records, move this node's data away, and keep it");
     }
-    if (!new Sealer(key.at(reached().epoch()), cache)
-        .digestOfStore()
-        .total()
-        .equals(at.digest().total())) {
+    if (!cache.passes(this::matches)) {
       setAsideDamaged();
     }
+  }
+
+  /** On any thread. */
+  private boolean matches(Store records, byte[] watermark) {
+    Watermark then = Watermark.decode(key.id(), watermark);
+    return new Sealer(key.at(then.position().epoch()), records)
+        .digestOfStore()
+        .total()
+        .equals(then.digest().total());
   }
 
   /** The note then remembers how far those records were saved. */

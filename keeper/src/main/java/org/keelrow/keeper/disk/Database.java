@@ -52,6 +52,10 @@ final class Database implements AutoCloseable {
   private static final ThreadLocal<byte[]> ANSWER_PARTS =
       ThreadLocal.withInitial(() -> new byte[Records.ANSWER_PART]);
   private static final byte[] EMPTY = new byte[0];
+
+  /** In the default family, before all spaces. */
+  private static final byte[] TABLE_LIST = {0};
+
   private static final String NEW_FILE = ".new";
   private static final int RECORDS_BETWEEN_YIELDS = 4096;
 
@@ -97,6 +101,7 @@ final class Database implements AutoCloseable {
   private final ColumnFamilyHandle accountKeys;
 
   private final Map<Integer, IntSet> accountsBySpace = new ConcurrentHashMap<>();
+  private final Set<Integer> sound = ConcurrentHashMap.newKeySet();
   private final AtomicLong filesWritten = new AtomicLong();
 
   Database(Path folder, Limits limits) throws IOException {
@@ -122,7 +127,15 @@ final class Database implements AutoCloseable {
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
     ColumnFamilyHandle counts = handles.get(Family.COUNT + 1);
-    merges = new Merges(db, families, counts, tuning, limits);
+    if (Rocks.call(() -> db.get(TABLE_LIST)) instanceof byte[] stored) {
+      TableList last = TableList.decode(stored);
+      if (last.tables().equals(TableList.of(db, families, sound).tables())) {
+        sound.addAll(last.sound());
+      } else {
+        listTables(); // At once, since new tables may get the names of lost ones.
+      }
+    }
+    merges = new Merges(db, families, counts, tuning, limits, this::listTables);
     merges.makeFit();
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
@@ -146,7 +159,7 @@ final class Database implements AutoCloseable {
    * @param afterStep gets the bytes written so far, after each megabyte
    */
   void add(Stage stage, LongConsumer afterStep) {
-    add(stage, afterStep, () -> {});
+    add(stage, afterStep, this::listTables);
   }
 
   /** The same, and no {@link #read} sees the records before {@code then} has run. */
@@ -198,8 +211,10 @@ final class Database implements AutoCloseable {
 
   /** Stores the checkpoints and drops the spaces, in one step and on disk. */
   synchronized void commit(List<Checkpoint> checkpoints, Collection<Integer> dropped) {
+    sound.removeAll(dropped);
     write(
         batch -> {
+          batch.put(TABLE_LIST, TableList.of(db, families, sound).encode());
           for (Checkpoint checkpoint : checkpoints) {
             batch.put(key(CHECKPOINTS, checkpoint.node().bytes()), checkpoint.encode());
           }
@@ -216,6 +231,26 @@ final class Database implements AutoCloseable {
       }
       merges.review();
     }
+  }
+
+  /** Whether a space is known to have lost nothing since it was found to match its seal. */
+  boolean isSound(int space) {
+    return sound.contains(space);
+  }
+
+  /** For a space that is empty or was proven as it came. The next {@link #commit} stores that. */
+  void noteNew(int space) {
+    sound.add(space);
+  }
+
+  void noteCompared(int space, boolean matches) {
+    if (matches ? sound.add(space) : sound.remove(space)) {
+      listTables();
+    }
+  }
+
+  private synchronized void listTables() {
+    write(batch -> batch.put(TABLE_LIST, TableList.of(db, families, sound).encode()));
   }
 
   /** Makes a database of the same files in a new folder. No {@link #commit} comes in between. */

@@ -38,6 +38,7 @@ final class Merges implements AutoCloseable {
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
   private final Tuning tuning;
+  private final Runnable onMerged;
 
   /** A scan holds all of them open. A third of the room is left for those that wait for a merge. */
   private final int mostFiles;
@@ -69,7 +70,9 @@ final class Merges implements AutoCloseable {
       List<ColumnFamilyHandle> families,
       ColumnFamilyHandle garbageCounts,
       Tuning tuning,
-      Limits limits) {
+      Limits limits,
+      Runnable onMerged) {
+    this.onMerged = onMerged;
     this.db = db;
     this.families = families;
     this.tuning = tuning;
@@ -140,6 +143,7 @@ final class Merges implements AutoCloseable {
     if (!files.isEmpty()) {
       List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
       db.compactFiles(tuning.merge, family, names, 0, 0, null);
+      onMerged.run();
       sweep(files.stream().map(file -> Path.of(file.path(), file.fileName())).toList());
     }
     noteGarbage(need.family(), -freed);

@@ -234,6 +234,7 @@ public final class Vault implements AutoCloseable {
   public void install(Fingerprint node, IncomingCopy copy, Position at) {
     Shelf shelf = shelf(node);
     shelf.install(copy.keep(), at);
+    database.noteNew(shelf.space());
     copy.accounts().forEach(account -> accounts.note(shelf, account));
     observers.forEach(observer -> observer.onCopy(shelf));
     checkpointWanted = true;
@@ -402,6 +403,11 @@ public final class Vault implements AutoCloseable {
     database.close();
   }
 
+  /** Whether a node's records are known to be those of their seal. Any thread may call it. */
+  public boolean isSound(Fingerprint node) {
+    return shelves.get(node) instanceof Shelf shelf && database.isSound(shelf.space());
+  }
+
   /** The nodes that it holds a log of. Any thread may call it. */
   public List<Fingerprint> nodes() {
     return List.copyOf(shelves.keySet());
@@ -426,6 +432,7 @@ public final class Vault implements AutoCloseable {
     }
     // The list of accounts has no seal, and may have lost a table too.
     boolean sound = contents.matchesSeal(account -> accounts.note(shelf, account), yieldPoint);
+    database.noteCompared(contents.checkpoint().space(), sound);
     return () -> {
       if (shelf.space() == contents.checkpoint().space()) {
         shelf.replica.setCondition(sound ? Replica.Condition.SOUND : Replica.Condition.DAMAGED);
@@ -525,6 +532,12 @@ public final class Vault implements AutoCloseable {
     long highest = 0;
     for (Checkpoint checkpoint : database.checkpoints(Checkpoint::decode)) {
       addShelf(checkpoint);
+      // The checkpoints are in tables of their own, which may have been lost too.
+      if (checkpoint.committed().isSealed()
+          && !(seal(checkpoint.space()) instanceof Seal seal
+              && seal.position().equals(checkpoint.committed()))) {
+        database.noteCompared(checkpoint.space(), false);
+      }
       highest = Math.max(highest, checkpoint.address());
     }
     log.replay(highest, this::replay);
@@ -533,7 +546,7 @@ public final class Vault implements AutoCloseable {
     awaitStored();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
-      if (shelf.replica.committed().isSealed()) {
+      if (shelf.replica.committed().isSealed() && !database.isSound(shelf.space())) {
         shelf.replica.setCondition(Replica.Condition.UNCHECKED);
       }
       database.accounts(shelf.space()).forEach(account -> accounts.note(shelf, account));
@@ -601,6 +614,7 @@ public final class Vault implements AutoCloseable {
     if (shelf == null) {
       shelf = addShelf(node, newSpace());
       shelf.install(shelf.space(), Position.START);
+      database.noteNew(shelf.space());
     }
     return shelf;
   }

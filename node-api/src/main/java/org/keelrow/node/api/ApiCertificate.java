@@ -9,6 +9,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
@@ -39,9 +40,24 @@ public final class ApiCertificate implements TlsProvider {
   private volatile TlsKeyPair pair;
   private volatile boolean stopped;
 
+  /** What the pair was made from. Making it again costs far more than reading them. */
+  private Texts texts;
+
+  private record Texts(String key, ByteBuffer certificate) {
+    static Texts of(ProcessConfig.ApiTls files) {
+      String key = PrivateFiles.read(files.key());
+      try {
+        return new Texts(key, ByteBuffer.wrap(Files.readAllBytes(files.certificate())));
+      } catch (IOException e) {
+        throw unusable(files, e);
+      }
+    }
+  }
+
   ApiCertificate(ProcessConfig.ApiTls files) {
     this.files = files;
-    this.pair = read(files);
+    this.texts = Texts.of(files);
+    this.pair = parse(texts, files);
   }
 
   @Override
@@ -69,9 +85,10 @@ public final class ApiCertificate implements TlsProvider {
    */
   private void reload(Problems problems) {
     try {
-      TlsKeyPair next = read(files);
-      if (!next.equals(pair)) {
-        pair = next;
+      Texts now = Texts.of(files);
+      if (!now.equals(texts)) {
+        pair = parse(now, files);
+        texts = now;
         LOG.info("The API has a new certificate, which expires at {}", expiresAt());
       }
       problems.clear(UNREADABLE);
@@ -106,19 +123,23 @@ public final class ApiCertificate implements TlsProvider {
 
   /** Throws {@link ConfigException} if a start would refuse these files. */
   public static void check(ProcessConfig.ApiTls files) {
-    var _ = read(files);
+    var _ = parse(Texts.of(files), files);
   }
 
-  private static TlsKeyPair read(ProcessConfig.ApiTls files) {
-    byte[] key = PrivateFiles.read(files.key()).getBytes(StandardCharsets.UTF_8);
-    try (InputStream certificate = Files.newInputStream(files.certificate())) {
+  private static TlsKeyPair parse(Texts texts, ProcessConfig.ApiTls files) {
+    byte[] key = texts.key().getBytes(StandardCharsets.UTF_8);
+    try (InputStream certificate = new ByteArrayInputStream(texts.certificate().array())) {
       TlsKeyPair read = TlsKeyPair.of(new ByteArrayInputStream(key), certificate);
       requireMatch(read);
       requireServable(read);
       return read;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-      throw new ConfigException(files.certificate(), "is not a PEM certificate with its key: " + e);
+      throw unusable(files, e);
     }
+  }
+
+  private static ConfigException unusable(ProcessConfig.ApiTls files, Exception why) {
+    return new ConfigException(files.certificate(), "is not a PEM certificate with its key: " + why);
   }
 
   /** The TLS library knows fewer kinds of key than the JDK, and Armeria asks it only at a hello. */

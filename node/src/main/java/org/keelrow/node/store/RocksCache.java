@@ -23,6 +23,7 @@ import org.keelrow.net.ConfigException;
 import org.keelrow.net.Descriptors;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.StoreClosed;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -77,6 +78,11 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final Damage damage;
   private final LastSaveFile lastSave;
   private volatile Scrubber scrubber;
+  private volatile WriteChain chain;
+
+  /** The comparison that a start has left to the scrubber. */
+  private volatile @Nullable BiPredicate<Store, byte[]> putOff;
+
   private volatile @Nullable OpenFiles guarded;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
@@ -113,6 +119,7 @@ public final class RocksCache implements Cache, AutoCloseable {
     this.lastSave = LastSaveFile.in(damage.data());
     RocksDB opened = openUndamaged();
     this.db = opened;
+    this.chain = chainOf(opened);
     this.scrubber = scrub(opened);
   }
 
@@ -226,6 +233,24 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   @Override
+  public boolean passes(BiPredicate<Store, byte[]> comparison) {
+    if (chain.isUnbroken()) {
+      putOff = comparison;
+      return true;
+    }
+    LOG.info("Comparing all of this disk's records with their digest");
+    if (!Cache.super.passes(comparison)) {
+      return false;
+    }
+    use(
+        _ -> {
+          chain.anchor(unsynced);
+          return null;
+        });
+    return true;
+  }
+
+  @Override
   public Path spareFile() {
     return folder.resolveSibling(folder.getFileName() + ".copy");
   }
@@ -246,7 +271,7 @@ public final class RocksCache implements Cache, AutoCloseable {
             if (watermark != null) {
               batch.put(WATERMARK_KEY, watermark);
             }
-            db.write(unsynced, batch);
+            chain.write(unsynced, batch);
           }
           return null;
         });
@@ -269,7 +294,7 @@ public final class RocksCache implements Cache, AutoCloseable {
           try (WriteBatch batch = new WriteBatch()) {
             batch.delete(WATERMARK_KEY);
             batch.deleteRange(new byte[0], END_OF_RECORDS);
-            db.write(unsynced, batch);
+            chain.write(unsynced, batch);
           }
           db.compactRange();
           return null;
@@ -295,6 +320,8 @@ public final class RocksCache implements Cache, AutoCloseable {
       }
       RocksDB opened = openUndamaged();
       db = opened;
+      chain = chainOf(opened);
+      putOff = null;
       guardFiles(guarded != null);
       scrubber = scrub(opened);
     } catch (IOException e) {
@@ -382,12 +409,42 @@ public final class RocksCache implements Cache, AutoCloseable {
         pass -> {
           try {
             pass.check(opened);
-          } catch (RocksDBException e) {
+            compareIfPutOff(opened, pass);
+          } catch (RocksDBException | IOException e) {
             if (!isReplaced()) {
               throw e;
             }
           }
         });
+  }
+
+  private void compareIfPutOff(RocksDB opened, Scrubber pace) throws IOException {
+    if (putOff instanceof BiPredicate<Store, byte[]> comparison) {
+      try (var records = new PacedSnapshot(opened, pace)) {
+        if (records.get(WATERMARK_KEY) instanceof byte[] watermark) {
+          if (!comparison.test(records, watermark)) {
+            throw new Damage.Found(folder + ": its records are not those that it saved");
+          }
+          putOff = null;
+        }
+      } catch (UncheckedIOException e) {
+        throw Objects.requireNonNull(e.getCause());
+      }
+    }
+  }
+
+  /** Without a watermark no records count, so none can be missing. */
+  private WriteChain chainOf(RocksDB opened) {
+    try {
+      WriteChain found = new WriteChain(opened);
+      if (opened.get(WATERMARK_KEY) == null) {
+        found.anchor(unsynced);
+      }
+      return found;
+    } catch (RocksDBException e) {
+      damage.note(e);
+      throw new UncheckedIOException("cannot use " + folder, new IOException(e));
+    }
   }
 
   /** A damaged cache is set aside, and the keepers then fill an empty one. */
@@ -458,7 +515,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   /** The first key beyond all those that start with the prefix. */
-  private static byte[] after(byte[] prefix) {
+  static byte[] after(byte[] prefix) {
     for (int last = prefix.length - 1; last >= 0; last--) {
       if (prefix[last] != (byte) 0xFF) {
         byte[] end = Arrays.copyOf(prefix, last + 1);

@@ -10,6 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import org.keelrow.keeper.damage.Damage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +169,59 @@ class RocksCacheTest {
       assertThat(cache.get(LOST)).isNull();
     }
     assertThat(running.resolve("damaged")).isDirectoryRecursivelyContaining("glob:**.sst");
+  }
+
+  @Test
+  void aStartThatHasLostNothingComparesItsRecordsOnlyLater() throws Exception {
+    var compared = new CompletableFuture<List<byte[]>>();
+    try (RocksCache cache = new RocksCache(startedThrice())) {
+      assertThat(
+              cache.passes(
+                  (store, _) -> {
+                    List<byte[]> keys = new ArrayList<>();
+                    store.scan(new byte[0], new byte[0], (key, _) -> keys.add(key));
+                    compared.complete(keys);
+                    return false;
+                  }))
+          .isTrue();
+      assertThat(compared.get(1, TimeUnit.MINUTES)).hasSize(3);
+    }
+    assertThat(new Damage(running).isNoted()).isTrue();
+  }
+
+  @Test
+  void oneThatHasLostATableComparesThemAtOnceUntilTheyPass() throws IOException {
+    Path records = startedThrice();
+    try (RocksCache cache = new RocksCache(records)) {
+      cache.apply(List.of(), LATER);
+    }
+    Path manifest = records.resolve(Files.readString(records.resolve("CURRENT")).strip());
+    try (FileChannel file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 100);
+    }
+
+    for (boolean passes : List.of(false, false, true)) {
+      try (RocksCache cache = new RocksCache(records)) {
+        assertThat(cache.get(new byte[] {2})).isNull();
+        assertThat(cache.watermark()).isEqualTo(LATER);
+        assertThat(cache.passes((_, _) -> passes)).isEqualTo(passes);
+        cache.apply(List.of(), LATER);
+      }
+    }
+    try (RocksCache cache = new RocksCache(records)) {
+      assertThat(cache.passes((_, _) -> false)).isTrue();
+    }
+  }
+
+  /** Each start moves the log before it into a table. */
+  private Path startedThrice() {
+    Path records = running.resolve("records");
+    for (byte start = 0; start < 3; start++) {
+      try (RocksCache cache = new RocksCache(records)) {
+        cache.apply(List.of(new Write(new byte[] {start}, KEPT)), KEPT);
+      }
+    }
+    return records;
   }
 
   @Test
