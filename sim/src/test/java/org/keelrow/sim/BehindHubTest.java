@@ -33,6 +33,7 @@ class BehindHubTest {
     world.run(3 * WINDOW);
     assertThat(term().deadline()).isGreaterThan(deadline);
     assertThat(lease().stage()).isEqualTo(LeaseView.Stage.ACTIVE);
+    world.run(4 * LEASE);
     scene.awaitTheEnd();
     scene.audit();
   }

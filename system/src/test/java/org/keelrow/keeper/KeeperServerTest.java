@@ -12,19 +12,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.ArrayList;
-import org.keelrow.keeper.disk.Limits;
-import org.keelrow.keeper.disk.Vault;
-import org.keelrow.keeper.quorum.Replica;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,9 +29,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.history.RemoteHolders;
 import org.keelrow.keeper.history.SegmentFiles;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.wire.Download;
@@ -50,6 +44,10 @@ import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.opentest4j.MultipleFailuresError;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 @Timeout(120)
 @Execution(CONCURRENT)
@@ -286,7 +284,8 @@ class KeeperServerTest {
     }
     keepers.stop(0);
     keepers.start(0); // A start moves its log into tables.
-    Keepers.await("it has compared them", () -> keepers.get(0).isCurrent(keepers.node.fingerprint()));
+    Keepers.await(
+        "it has compared them", () -> keepers.get(0).isCurrent(keepers.node.fingerprint()));
     keepers.stop(0);
     assertThat(conditionAtAStart()).isEqualTo(Replica.Condition.SOUND);
 
@@ -304,7 +303,9 @@ class KeeperServerTest {
       }
     }
     assertThat(conditionAtAStart()).isEqualTo(Replica.Condition.UNCHECKED);
-    assertThat(conditionAtAStart()).as("until it is checked").isEqualTo(Replica.Condition.UNCHECKED);
+    assertThat(conditionAtAStart())
+        .as("until it is checked")
+        .isEqualTo(Replica.Condition.UNCHECKED);
   }
 
   private Replica.Condition conditionAtAStart() throws IOException {

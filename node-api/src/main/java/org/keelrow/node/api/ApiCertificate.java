@@ -139,7 +139,8 @@ public final class ApiCertificate implements TlsProvider {
   }
 
   private static ConfigException unusable(ProcessConfig.ApiTls files, Exception why) {
-    return new ConfigException(files.certificate(), "is not a PEM certificate with its key: " + why);
+    return new ConfigException(
+        files.certificate(), "is not a PEM certificate with its key: " + why);
   }
 
   /** The TLS library knows fewer kinds of key than the JDK, and Armeria asks it only at a hello. */
