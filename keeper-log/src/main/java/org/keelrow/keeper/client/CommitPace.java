@@ -26,6 +26,9 @@ final class CommitPace {
   /** Each save raises the quickest one by this much, in case the keepers have moved. */
   private static final long FORGETTING_NANOS = 2000;
 
+  /** A single core that is still at work at the next commit adds one part in so many to the gap. */
+  private static final int STEPS_WHEN_BEHIND = 8;
+
   private final boolean hasOneCore;
   private long quickestNanos = Long.MAX_VALUE / 2;
   private long gapNanos;
@@ -35,7 +38,7 @@ final class CommitPace {
 
   /**
    * @param cores of the machine. A single one pays for commits with its parties' time, so it starts
-   *     at the longest gap, and backs off as saves queue. See
+   *     at the longest gap, and backs off as saves or its own work queue. See
    *     journal/takeover-and-exit-on-a-hundred.md.
    */
   CommitPace(int cores, long nowNanos) {
@@ -58,6 +61,13 @@ final class CommitPace {
           QUEUEINGS_A_GAP * (tookNanos - quickestNanos), LONGEST_NANOS, LONGEST_ON_ONE_CORE_NANOS);
     } else {
       stepTowards(tookNanos * 3 / 2, SHORTEST_NANOS, LONGEST_NANOS);
+    }
+  }
+
+  /** The node has been at work ever since the last commit was due. */
+  void onBehind() {
+    if (hasOneCore) {
+      gapNanos = Math.min(gapNanos + gapNanos / STEPS_WHEN_BEHIND, LONGEST_ON_ONE_CORE_NANOS);
     }
   }
 

@@ -39,6 +39,9 @@ final class GroupCommit {
   /** Whether a gathering that has not begun yet is sure to come. */
   private volatile boolean wanted;
 
+  /** Whether the node has yet to finish the turns that the last gathering began. */
+  private volatile boolean atWork;
+
   private volatile long waitingBytes;
 
   // Guarded by this.
@@ -91,7 +94,12 @@ final class GroupCommit {
     pace.onSaved(tookNanos);
   }
 
-  private synchronized long gatherNanos() {
+  /** Returns how long it may take. */
+  private synchronized long beginGathering() {
+    if (atWork) {
+      pace.onBehind();
+    }
+    atWork = true;
     return pace.gatherNanos();
   }
 
@@ -112,9 +120,10 @@ final class GroupCommit {
             commit(began);
           }
         };
-    Future<?> limit = later(commit, gatherNanos());
+    Future<?> limit = later(commit, beginGathering());
     gather.accept(
         () -> {
+          atWork = false;
           if (limit != null) {
             limit.cancel(false);
           }

@@ -10,6 +10,7 @@ class CommitPaceTest {
 
   private CommitPace pace = new CommitPace(8, 0);
   private long now;
+  private boolean behind;
 
   @Test
   void theStepsOfALoneOpenDoNotWait() {
@@ -53,6 +54,21 @@ class CommitPaceTest {
   }
 
   @Test
+  void aSingleCoreAlsoBacksOffWhileItIsBehindWithItsOwnWork() {
+    pace = new CommitPace(1, 0);
+    behind = true;
+    assertThat(settledCommitsInASecond(MILLI)).isBetween(17, 18);
+    behind = false;
+    assertThat(longAfterCommitsInASecond(MILLI)).isEqualTo(143);
+  }
+
+  @Test
+  void severalCoresThatAreAlwaysAtWorkDoNot() {
+    behind = true;
+    assertThat(settledCommitsInASecond(2 * MILLI)).isBetween(320, 345);
+  }
+
+  @Test
   void aSingleCoreLearnsThatItsKeepersHaveMoved() {
     pace = new CommitPace(1, 0);
     settledCommitsInASecond(20 * MILLI);
@@ -91,6 +107,9 @@ class CommitPaceTest {
     int commits = 0;
     for (long end = now + SECOND; now < end; commits++) {
       now += Math.max(MILLI / 10, pace.waitNanos(now));
+      if (behind) {
+        pace.onBehind();
+      }
       pace.onCommit(now);
       pace.onSaved(saveNanos);
     }
