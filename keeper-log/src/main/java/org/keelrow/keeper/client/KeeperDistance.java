@@ -9,16 +9,29 @@ final class KeeperDistance {
 
   private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** Each save moves the usual time by one part in so many, which finds their median. */
+  private static final int STEPS = 16;
+
+  private static final long QUICKEST_NANOS = Duration.ofMillis(1).toNanos() / 2;
+
+  private long usualNanos = QUICKEST_NANOS;
   private boolean wasEverNear;
   private long lastNearNanos;
   private volatile boolean far;
 
   void onSaved(long sentNanos, long nowNanos) {
+    long step = Long.signum(nowNanos - sentNanos - usualNanos) * usualNanos / STEPS;
+    usualNanos = Math.max(QUICKEST_NANOS, usualNanos + step);
     if (nowNanos - sentNanos < FAR_NANOS) {
       wasEverNear = true;
       lastNearNanos = nowNanos;
     }
     far = !wasEverNear || nowNanos - lastNearNanos > MEMORY_NANOS;
+  }
+
+  /** A save that has taken this long waits for a keeper that is slower than usual. */
+  long lateAfterNanos() {
+    return 2 * usualNanos;
   }
 
   boolean isFar() {

@@ -2,6 +2,7 @@ package org.keelrow.keeper.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -84,6 +86,7 @@ final class ReplicatedLog implements KeeperLog {
   private final KeeperLinks links;
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
   private @Nullable Future<?> ticker;
+  private @Nullable Future<?> lateSave;
   private boolean closed;
   private boolean stranded;
   private boolean hasNews;
@@ -285,6 +288,7 @@ final class ReplicatedLog implements KeeperLog {
 
   @Override
   public synchronized void resign() {
+    writer.hurry();
     writer.keepers().forEach(keeper -> links.send(keeper, new Message.Resign(writer.epoch())));
   }
 
@@ -367,7 +371,26 @@ final class ReplicatedLog implements KeeperLog {
         unsaved.add(new Unsaved(group, entry.after(), entry.writes().length, System.nanoTime()));
         unsavedBytes.addAndGet(entry.writes().length);
         writer.append(draft, entry.writes());
+        watchOldestSave();
       }
+    }
+  }
+
+  /** If it takes longer than usual, the keepers that were spared are needed after all. */
+  private void watchOldestSave() {
+    if (lateSave == null && unsaved.peek() instanceof Unsaved oldest) {
+      long left = oldest.sentNanos() + distance.lateAfterNanos() - System.nanoTime();
+      try {
+        lateSave = transport.scheduler().schedule(this::onLateSave, left, NANOSECONDS);
+      } catch (RejectedExecutionException stopped) {
+        // Its connections are closed too.
+      }
+    }
+  }
+
+  private synchronized void onLateSave() {
+    if (!closed) {
+      writer.hurry();
     }
   }
 
@@ -430,6 +453,11 @@ final class ReplicatedLog implements KeeperLog {
     done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
     commits.onSaved(savedNanos - last.sentNanos());
     distance.onSaved(last.sentNanos(), savedNanos);
+    if (lateSave != null) {
+      lateSave.cancel(false);
+      lateSave = null;
+    }
+    watchOldestSave();
     lastSave.note(last.after().position());
     if (done.stream().anyMatch(entry -> !entry.group().batches().isEmpty())) {
       confirmed = last.after().position();

@@ -23,6 +23,9 @@ final class Follower {
   /** Whether it has had a proof checked or all keepers asked again, since the last tick. */
   boolean hasCausedWork;
 
+  /** The last save did without it, so its entries gather until it is next asked. */
+  boolean isSpare;
+
   /** It has promised a later epoch than the writer's. */
   boolean overtaken;
 

@@ -15,6 +15,9 @@ import org.keelrow.net.Fingerprint;
  *
  * <p>One keeper may lie. The node believes a later epoch only with its own proof, and adopts only
  * what its own disk holds, so it can always refill keepers that lack it.
+ *
+ * <p>An entry goes at once only to the quorum that saved the last one. The other keepers get theirs
+ * together within two ticks, and then race for the next. See journal/quiet-nodes.md.
  */
 public final class Writer {
   /** How often a keeper is asked for its state when there is nothing to tell it. */
@@ -207,8 +210,17 @@ public final class Writer {
       members = draft.members();
       membersSince = backlog.head().seq();
       findFollowers();
+      hurry();
     }
     followers.all().forEach(this::stream);
+  }
+
+  /** A save is late, or there will be no other, so every keeper is sent what it lacks. */
+  public void hurry() {
+    for (Follower keeper : followers.all()) {
+      keeper.isSpare = false;
+      stream(keeper);
+    }
   }
 
   /** Whether the next entry would change the keepers, so that one is due even with no writes. */
@@ -264,6 +276,7 @@ public final class Writer {
   public void onDisconnected(Endpoint keeper) {
     if (followers.get(keeper) != null) {
       followers.reset(keeper, false);
+      hurry();
     }
   }
 
@@ -399,6 +412,7 @@ public final class Writer {
         saved = matched;
         savedMembers = saved >= membersSince ? members : savedMembers;
         phase = Phase.WRITING;
+        followers.all().forEach(each -> each.isSpare = isDispensable(each));
       }
     }
     long droppable = Math.max(Math.min(needed, saved), backlog.oldest() - 1);
@@ -406,6 +420,10 @@ public final class Writer {
       droppable++;
     }
     backlog.dropUpTo(droppable);
+  }
+
+  private boolean isDispensable(Follower keeper) {
+    return saved > membersSince && keeper.state.matched() < saved;
   }
 
   private boolean isVoted(Predicate<Follower> votes) {
@@ -426,7 +444,7 @@ public final class Writer {
 
   /** Sends a keeper what it lacks, as far as its window allows. */
   private void stream(Follower keeper) {
-    if (keeper.sent + 1 < backlog.oldest()) {
+    if (keeper.isSpare || keeper.sent + 1 < backlog.oldest()) {
       return;
     }
     long unanswered = backlog.bytesAfter(Math.min(keeper.state.matched(), saved));
@@ -453,7 +471,14 @@ public final class Writer {
     if (keeper.connected && phase == Phase.FENCING) {
       network.send(keeper.endpoint, new Fence(stamp, promise, keepers()));
     } else if (keeper.connected && phase != Phase.FENCED) {
-      send(keeper, List.of());
+      long sent = keeper.sent;
+      if (keeper.isSpare) {
+        keeper.isSpare = false;
+        stream(keeper);
+      }
+      if (keeper.sent == sent) {
+        send(keeper, List.of());
+      }
     }
   }
 
