@@ -32,3 +32,40 @@ A node has 32 first pings in hand, and earns two a second. A ping to a node that
 The drill began the book's opens strictly in order, so one full node stopped the opens of all others. Up to 128 calls for each lane may now be passed. This changes the
 load and not the system, so **a book's time is comparable only between runs with the same drill**. Our first version let the last, slowest lane take its own queue for the
 network's distance, and widen. `BulkTest` caught that.
+
+## A full core commits less often
+
+On one core the gap between commits followed only the time that saves spend in queues. A node that is short of time itself, with quick keepers, kept the least gap of
+7 ms. At about twelve packets a commit, that can be a third of such a core. Now the gap also grows by an eighth, up to 60 ms, whenever the node has been at work from one
+commit to the next. A crew of several threads is always at work under load, so the rule is for one core only. `CommitPaceTest` has 143 commits a second fall to 17. **It was not timed on a real machine alone.**
+
+The machine's own figure for its load lost as a signal, since compilers and scrubbers fill a core at a low priority. So did "the commit had to go without waiting for all turns", which a long
+gap makes true by itself.
+
+## An entry goes at once only to a quorum
+
+A slow machine's keeper took every commit of a dozen nodes, which is 135 syncs a second, although no save waited for it. Now a keeper that the last save did without is *spare*. Its entries gather
+until the node would ask after it anyway, within 200 ms, and it then races for the next. A save that takes twice the usual time goes to all at once, and so does one after a lost connection.
+
+One warm run on four busy cores switched this every 6 s. It had three nodes, four equal keepers on the same disk, and no audit. Each cell has the three periods.
+
+| | every entry to all | sparing one |
+|---|---|---|
+| 2,000 updates a second: the keepers' network threads, cores | 0.61, 0.65, 0.59 | 0.46, 0.51, 0.52 |
+| All processes, cores | 2.8, 2.5, 2.5 | 2.5, 2.4, 2.3 |
+| p50; p99, ms | 15, 11, 15; 69, 42, 44 | 19, 13, 14; 61, 150, 52 |
+| 100 opens a second: the keepers' network threads, cores | 0.70, 0.70, 0.67 | 0.63, 0.61, 0.46 |
+| All processes, cores | 2.6, 2.4, 2.3 | 2.4, 2.2, and 2.7 with a merge |
+| p50; p99, ms | 40, 40, 41; 80, 91, 75 | 43, 40, 80; 85, 217, 342 |
+
+So among equal keepers it saves about 6% of all processor time, and the tail was worse in five pairs of six. A save now waits for the slowest of three, and not for the third of four.
+
+**Choice.** A node spares keepers only while its saves usually take 4 ms or more, since it or they are then loaded or far apart. A quicker network has time to spare, and keeps its tail.
+That threshold is a judgement, and the gain for a really slow keeper is arithmetic: at most ten rounds a second for each node, where it had up to 143.
+
+| option that lost | why |
+|---|---|
+| A keeper gets nothing more until it has answered. | It needs no timer, but spares nobody whose node commits less often than the keeper answers. |
+| No timer, so that a late save waits for the next tick. | A keeper's pause would then stop a quiet node for up to 200 ms. |
+
+No promise rests on the fourth keeper. A confirmed entry is on three, of which two are honest and answer for it, and a spare one whose node dies fetches the rest from them.

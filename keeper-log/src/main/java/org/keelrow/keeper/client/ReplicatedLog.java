@@ -378,7 +378,7 @@ final class ReplicatedLog implements KeeperLog {
 
   /** If it takes longer than usual, the keepers that were spared are needed after all. */
   private void watchOldestSave() {
-    if (lateSave == null && unsaved.peek() instanceof Unsaved oldest) {
+    if (lateSave == null && writer.isSparing() && unsaved.peek() instanceof Unsaved oldest) {
       long left = oldest.sentNanos() + distance.lateAfterNanos() - System.nanoTime();
       try {
         lateSave = transport.scheduler().schedule(this::onLateSave, left, NANOSECONDS);
@@ -453,6 +453,7 @@ final class ReplicatedLog implements KeeperLog {
     done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
     commits.onSaved(savedNanos - last.sentNanos());
     distance.onSaved(last.sentNanos(), savedNanos);
+    writer.spareKeepers(distance.areSavesSlow());
     if (lateSave != null) {
       lateSave.cancel(false);
       lateSave = null;

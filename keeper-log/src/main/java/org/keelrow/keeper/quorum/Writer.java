@@ -16,8 +16,8 @@ import org.keelrow.net.Fingerprint;
  * <p>One keeper may lie. The node believes a later epoch only with its own proof, and adopts only
  * what its own disk holds, so it can always refill keepers that lack it.
  *
- * <p>An entry goes at once only to the quorum that saved the last one. The other keepers get theirs
- * together within two ticks, and then race for the next. See journal/quiet-nodes.md.
+ * <p>An entry may go at once only to the quorum that saved the last one. The other keepers get
+ * theirs together within two ticks, and then race for the next. See journal/quiet-nodes.md.
  */
 public final class Writer {
   /** How often a keeper is asked for its state when there is nothing to tell it. */
@@ -62,6 +62,7 @@ public final class Writer {
   private Promise promise;
   private boolean late;
   private boolean yields;
+  private boolean spares = true;
   private int adoptingTicks;
   private int strandedTicks;
 
@@ -213,6 +214,15 @@ public final class Writer {
       hurry();
     }
     followers.all().forEach(this::stream);
+  }
+
+  /** Whether to spare the keepers that a save did without. If not, all race for every entry. */
+  public void spareKeepers(boolean wanted) {
+    spares = wanted;
+  }
+
+  public boolean isSparing() {
+    return followers.all().stream().anyMatch(each -> each.isSpare);
   }
 
   /** A save is late, or there will be no other, so every keeper is sent what it lacks. */
@@ -423,7 +433,7 @@ public final class Writer {
   }
 
   private boolean isDispensable(Follower keeper) {
-    return saved > membersSince && keeper.state.matched() < saved;
+    return spares && saved > membersSince && keeper.state.matched() < saved;
   }
 
   private boolean isVoted(Predicate<Follower> votes) {
