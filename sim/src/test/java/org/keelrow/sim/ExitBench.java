@@ -51,6 +51,7 @@ import org.keelrow.rules.StandardRules;
  */
 final class ExitBench {
   private static final int FULL_SIZE = 390_000;
+  private static final int MOST_BLOCKS = 100;
   private static final int DEAD_HUB = 0;
   private static final com.sun.management.ThreadMXBean THREAD =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -156,7 +157,7 @@ final class ExitBench {
     do {
       pots.add(nextBlock());
       settle();
-    } while (pots.getLast() > 0 && pots.stream().mapToLong(n -> n).sum() < leases);
+    } while (pots.size() < MOST_BLOCKS && pots.stream().mapToLong(n -> n).sum() < leases);
     long all = THREAD.getCurrentThreadCpuTime() - began;
     long atLedger = requireNonNull(counts.remove("ledger"));
     counts.put("reads", reads);
@@ -195,7 +196,13 @@ final class ExitBench {
       parties.get(account).onBlock(block.height(), statuses.getOrDefault(account, List.of()));
       busy.add(account);
     }
-    return block.statuses().stream().filter(Status.Lease.class::isInstance).count();
+    return block.statuses().stream()
+        .filter(
+            status ->
+                status instanceof Status.Lease lease
+                    && lease.pot() instanceof Status.Pot pot
+                    && pot.height() == block.height())
+        .count();
   }
 
   private void settle() {
@@ -308,7 +315,7 @@ final class ExitBench {
     for (int account = 0; account < hubs + traders; account++) {
       Profile.Offer offer = account < hubs ? new Profile.Offer(20_000, 1, In.MAX_CENTS) : null;
       Profile profile = new Profile("party-" + account, "simulated:1", Hash.ZERO, offer);
-      accounts.add(new Genesis.Account(Stamps.keyOf(account).publicKey(), profile, 1L << 34));
+      accounts.add(new Genesis.Account(Stamps.keyOf(account).publicKey(), profile, 1L << 28));
     }
     List<Genesis.Channel> channels = new ArrayList<>();
     needs.forEach(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -125,6 +126,44 @@ class ExitWorkTest {
         .hasSize(LEASES)
         .allMatch(lease -> lease.status() != null && lease.status().unjudged() != null);
     assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aCrowdOfYoungerLeasesWaitsForTheClaimAndThenGoesFast() {
+    List<Item> sent = closeWithYoungLeases(LEASES);
+    run(2);
+
+    assertThat(sent).filteredOn(Item.HandOff.class::isInstance).hasSizeBetween(1, 8 + LEASES / 4);
+    assertThat(leases(LEFT_HUB)).hasSize(2 * LEASES).allMatch(lease -> lease.status() != null);
+  }
+
+  @Test
+  void theyWaitOnlyUntilTheyAreOldEnoughIfTheClaimIsLate() {
+    parties.ledgerIsFull = true;
+    List<Item> sent = closeWithYoungLeases(LEASES);
+    run(parties.network.params().window() / 2 + 1);
+
+    assertThat(sent.stream().filter(item -> !(item instanceof Item.ClaimChannel)).distinct())
+        .hasSizeGreaterThanOrEqualTo(2 * LEASES);
+  }
+
+  @Test
+  void aFewYoungLeasesDoNotWait() {
+    openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, DEAD_HUB, RIGHT_HUB);
+    run(parties.network.params().window() / 2 + 1);
+
+    assertThat(closeWithYoungLeases(PAIRS))
+        .filteredOn(Item.HandOff.class::isInstance)
+        .hasSize(PAIRS);
+  }
+
+  /** The list gets all that is submitted from now on. */
+  private List<Item> closeWithYoungLeases(int count) {
+    openFromEachEvenTraderToTheNext(count, LEFT_HUB, DEAD_HUB, RIGHT_HUB);
+    List<Item> sent = new ArrayList<>();
+    parties.watcher = effects -> sent.addAll(itemsIn(effects));
+    closeChannelsOfTheDeadHub();
+    return sent;
   }
 
   @Test
@@ -517,6 +556,12 @@ class ExitWorkTest {
       add("versions", send.message() instanceof ChannelMessage.Propose ? 1 : 0);
     }
     effects.submissions().forEach(submission -> add("ledger bytes", submission.encode().length));
+  }
+
+  private static List<Item> itemsIn(Effects effects) {
+    return effects.submissions().stream()
+        .flatMap(one -> one instanceof Tx tx ? tx.items().stream() : Stream.empty())
+        .toList();
   }
 
   private void add(String what, long count) {

@@ -12,8 +12,55 @@ final class FastHandOffs {
   /** About as many complete hand-offs as one transaction holds. */
   static final int MANY = 48;
 
+  /** A smaller channel's complete hand-offs take under ten places, and are done a block sooner. */
+  private static final int WORTH_A_BLOCK = 10 * MANY;
+
+  /** Up to here, their complete form takes fewer blocks than a small hub's claim may wait for. */
+  private static final int OLD_FOR_A_YOUNG = 4;
+
+  private static final int FEW_YOUNG = 8;
+
   private long height = -1;
   private int inThisBlock;
+
+  // The leases of each age that have not waited, since the last claim of a large channel.
+  private long claimedAt = -1;
+  private int old;
+  private int young;
+
+  /**
+   * Whether a lease is to wait for the next block. A young one can go fast only once the ledger
+   * shows its channel's claim, and a busy hub has tens of thousands of those. A few do not wait,
+   * since in a rush that claim may take several blocks.
+   */
+  boolean awaitsItsClaim(LeaseContext c, LeaseState lease) {
+    for (int hop : lease.hops()) {
+      ChannelFacts channel = c.channelOf(lease, hop);
+      if (!channel.isUsable()
+          && channel.status().isUsable()
+          && channel.proxies() > WORTH_A_BLOCK
+          && lease.pot() == null
+          && c.params.itemsPerTx() > MANY
+          && c.directory.edition().hasTail()) {
+        return isOneTooMany(c.height() <= c.params.lastJoin(lease.terms.armBy()), channel);
+      }
+    }
+    return false;
+  }
+
+  private boolean isOneTooMany(boolean isYoung, ChannelFacts channel) {
+    if (channel.claimedAt() > claimedAt) {
+      claimedAt = channel.claimedAt();
+      old = 0;
+      young = 0;
+    }
+    if (isYoung && young >= FEW_YOUNG + old / OLD_FOR_A_YOUNG) {
+      return true;
+    }
+    young += isYoung ? 1 : 0;
+    old += isYoung ? 0 : 1;
+    return false;
+  }
 
   /** Counts a hand-off, and says whether it is to be a fast one. */
   boolean choose(LeaseContext c, LeaseState lease, LeaseVersion.Active term, ChannelFacts channel) {

@@ -40,7 +40,9 @@ final class Leases {
       }
       LeaseRounds.advance(c, lease, repeat);
       LeaseVersion.Active term = lease.active();
-      if (term != null) {
+      if (term != null && c.fastHandOffs.awaitsItsClaim(c, lease)) {
+        lease.wakeBy(c.height() + 1);
+      } else if (term != null) {
         LeaseExit.advance(c, lease, term, repeat);
       }
     }
