@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Warnings;
 import org.keelrow.node.NodeData;
 import org.slf4j.Logger;
@@ -47,9 +46,6 @@ public final class Supervisor {
   private final Warnings complaints = new Warnings(LOG);
   private long ticks;
   private @Nullable Agent agent;
-
-  private final HeadStart headStart = new HeadStart();
-  private boolean nodesOnly = Runtime.getRuntime().availableProcessors() == 1;
 
   public Supervisor(Site site) {
     this.site = site;
@@ -106,7 +102,7 @@ public final class Supervisor {
 
   /** It comes after the processes, whose start is more urgent. */
   private void startAgent() {
-    if (agent == null && !slots.isEmpty() && !nodesOnly && Agent.isSetUp(site)) {
+    if (agent == null && !slots.isEmpty() && Agent.isSetUp(site)) {
       try {
         agent = new Agent(site);
       } catch (RuntimeException e) {
@@ -129,12 +125,9 @@ public final class Supervisor {
       }
     }
     homes.forEach(home -> slots.computeIfAbsent(home, Slot::new));
-    nodesOnly = nodesOnly && isANodeStarting();
     for (Slot slot : slots.values()) {
       try {
-        if (!nodesOnly || !slot.isKeeper()) {
-          slot.tend();
-        }
+        slot.tend();
       } catch (RuntimeException e) {
         // A full disk or a wrong file must not take down the other processes.
         slot.complaints.warn("{}: {}", slot.home.name(), e.getMessage());
@@ -142,30 +135,18 @@ public final class Supervisor {
     }
   }
 
-  private boolean isANodeStarting() {
-    return slots.values().stream()
-        .filter(slot -> slot.isNode)
-        .findFirst()
-        .filter(node -> !headStart.isOver(node.age(), node.cpu(), node::listens))
-        .isPresent();
-  }
-
   private final class Slot {
     private final Home home;
-    private final boolean isNode;
     private final Warnings complaints = new Warnings(LOG);
     private @Nullable Child child;
-    private @Nullable Role role;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
-    private boolean tried;
     private boolean retired;
     private @Nullable Fingerprint startedAs;
     private boolean recorded;
 
     Slot(Home home) {
       this.home = home;
-      this.isNode = home.isNode();
     }
 
     void tend() {
@@ -203,7 +184,6 @@ public final class Supervisor {
               ? FIRST_PAUSE
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
-      tried = true;
       new Upgrade(site, LOG::info).beforeStartOf(home);
       if (startedAs == null && home.config().standby() != null) {
         // The other copy may have gone on while nothing here kept this one running.
@@ -222,28 +202,6 @@ public final class Supervisor {
       recorded = false;
       RunLock.record(home, running.pid());
       recorded = true;
-    }
-
-    /** A node opens its ports last. Asking its monitor would take much more of the core. */
-    boolean listens() {
-      return child != null
-          && Ports.accepts(child.config().listen())
-          && Ports.accepts(child.config().nodeSettings().api());
-    }
-
-    boolean isKeeper() {
-      if (role == null) {
-        role = home.config().role();
-      }
-      return role == Role.KEEPER;
-    }
-
-    Duration age() {
-      return tried ? Duration.ofNanos(System.nanoTime() - startedAt) : Duration.ZERO;
-    }
-
-    Duration cpu() {
-      return child == null ? Duration.ZERO : child.cpu();
     }
 
     /** The process appends, so its log can be emptied under it. */
