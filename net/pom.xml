@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -30,7 +30,7 @@ import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.watch.Watchtower;
 import org.keelrow.protocol.watch.Watchtower.Found;
@@ -108,9 +108,8 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   }
 
   @Override
-  public boolean takeEarly(long height, List<Status> statuses) {
-    locked(() -> tower.onStatuses(height, statuses));
-    return true;
+  public void onAlarms(long height, List<Alarm> alarms) {
+    locked(() -> tower.onAlarms(height, alarms));
   }
 
   @Override

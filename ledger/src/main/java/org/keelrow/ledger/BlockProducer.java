@@ -36,6 +36,7 @@ final class BlockProducer {
   private final Chain chain;
   private final Feed feed;
   private final Ticker ticker;
+  private final OldLedgerHold hold;
 
   /** A view can get as old as two probes take, and a party signs nothing on a stale one. */
   private final Duration probeLimit;
@@ -50,7 +51,9 @@ final class BlockProducer {
       Desk desk,
       Chain chain,
       Feed feed,
-      Ticker ticker) {
+      Ticker ticker,
+      OldLedgerHold hold) {
+    this.hold = hold;
     this.params = params;
     this.log = log;
     this.links = links;
@@ -82,7 +85,7 @@ final class BlockProducer {
     }
     failedRounds = 0;
     Thread.sleep(ticker.untilDue(System.nanoTime()));
-    if (desk.hold.isOn()) {
+    if (hold.isOn()) {
       Thread.sleep(GLANCE);
     } else if (log.leads()) {
       int ration = Capacity.rationedClaimsPerBlock(params);

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.archive.Archive;
+import org.keelrow.ledger.client.BlockHeader;
 import org.keelrow.ledger.client.BlockSizes;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Held;
@@ -45,8 +47,7 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** Works out the reply to each kind of request. */
 final class Desk implements AutoCloseable {
-  final KeeperRoll keepers;
-  final UpgradeHold hold;
+  final Followers followers;
   final InstantSource clock;
 
   private final ReplicatedLog<?> log;
@@ -76,13 +77,13 @@ final class Desk implements AutoCloseable {
       Archive archive,
       DiskColdStore cold,
       Feed feed,
+      Followers followers,
       Upgrades upgrades,
       SeatChanges seats) {
     this.clock = clock;
     this.seats = seats;
-    this.keepers = upgrades.hold().keepers;
+    this.followers = followers;
     this.upgrades = upgrades;
-    this.hold = upgrades.hold();
     this.log = log;
     this.batcher = batcher;
     this.intake = in;
@@ -121,20 +122,13 @@ final class Desk implements AutoCloseable {
                 return _ -> {};
               });
       case Request.Probe _ -> probe();
-      case Request.AskKeepers _ -> CompletableFuture.supplyAsync(keepers::report, reader);
-      case Request.RequireKeepers _ -> keepers.requireAll().<Writable>thenApply(_ -> _ -> {});
+      case Request.AskFollowers _ ->
+          CompletableFuture.supplyAsync(followers::forAnotherReplica, reader);
+      case Request.TakeCensus _ ->
+          sync().thenApplyAsync(_ -> followers.take(), Thread::startVirtualThread);
       case Request.AskApproval(var change) ->
           CompletableFuture.<Writable>completedFuture(
               out -> out.flag(seats.approvals().has(change)));
-      case Request.AskAttendance _ ->
-          CompletableFuture.supplyAsync(
-              () -> {
-                UpgradeHold.Report report = hold.report();
-                return (Writable) out -> out.maybe(report);
-              },
-              reader);
-      case Request.LiftHold(var forsaken) ->
-          sync().thenApplyAsync(_ -> hold.liftWithout(forsaken), Thread::startVirtualThread);
       case Request.AskTime _ -> CompletableFuture.completedFuture(time());
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
@@ -206,7 +200,11 @@ final class Desk implements AutoCloseable {
     return batcher.sync(Batcher.PROMPTLY);
   }
 
-  Subscription subscribe(Connection connection, long requestId, Request.Follow request) {
+  /**
+   * @param mayGoOn is asked before each part, which may be the first of a new edition
+   */
+  Subscription subscribe(
+      Connection connection, long requestId, Request.Follow request, BooleanSupplier mayGoOn) {
     requireHeight(request);
     Bookmark seen = request.seen();
     Refusal.WRONG_STATE.unless(
@@ -215,14 +213,24 @@ final class Desk implements AutoCloseable {
         request.after() == null || request.pages() == null || feed.goesOnFrom(request.after()),
         "it needs a snapshot");
     connection.send(Frames.reply(requestId, _ -> {}));
+    boolean isChained = !request.isForWindows();
     return new Subscription(
         feed,
         snapshots,
         connection,
-        part ->
-            Frames.reply(
-                requestId, out -> out.put(part).put(log.bookmark()).maybe(feed.headerAfter(part))),
+        part -> {
+          BlockHeader header = isChained ? feed.headerAfter(part) : null;
+          if (mayGoOn.getAsBoolean()) {
+            connection.send(
+                Frames.reply(requestId, out -> out.put(part).put(log.bookmark()).maybe(header)));
+          }
+        },
         request);
+  }
+
+  /** The number of the one in force. */
+  int edition() {
+    return chain.rules().edition().number();
   }
 
   private void requireHeight(Request.Follow request) {

@@ -20,6 +20,7 @@ import org.keelrow.ledger.raft.Loops;
 import org.keelrow.ledger.raft.Membership;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.SenderQuotas;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
@@ -55,7 +56,7 @@ public final class LedgerServer implements AutoCloseable {
   private final DiskColdStore cold;
   private final Chain chain;
   private final ReplicatedLog<Chain.Applied> log;
-  private final UpgradeHold hold;
+  private final OldLedgerHold hold;
   private final Desk desk;
   private final Problems problems = new Problems();
   private final Monitor monitor;
@@ -117,7 +118,8 @@ public final class LedgerServer implements AutoCloseable {
     var batcher = new Batcher(log, signer, chain.applying::nanos);
     var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
     var approvals = new Approvals(links);
-    this.hold = new UpgradeHold(config.data(), links, chain, log::caughtUp);
+    var followers = new Followers(links, chain);
+    this.hold = new OldLedgerHold(chain, followers, log::caughtUp);
     this.desk =
         new Desk(
             genesis.params(),
@@ -129,7 +131,8 @@ public final class LedgerServer implements AutoCloseable {
             archive,
             cold,
             feed,
-            new Upgrades(links, log, chain, approvals, hold),
+            followers,
+            new Upgrades(links, log, chain, approvals),
             new SeatChanges(membership, links, log, approvals, archive::isWhole, chain::editions));
     var admission = new Admission(transport.capacity(), chain.listedNodes::contains);
     var figures = new Figures(chain, intake, archive);
@@ -148,7 +151,7 @@ public final class LedgerServer implements AutoCloseable {
         new Port(
             links,
             admission,
-            hold,
+            followers,
             config.threads(),
             from -> new Session(from, network, links, desk, allowances, admission));
     transport.listen(config.listen(), _ -> true, port);
@@ -157,7 +160,7 @@ public final class LedgerServer implements AutoCloseable {
       loops.repeat("intake-" + i, intake::checkNext);
     }
     loops.repeat("deferred-answers", intake::replicateDeferred);
-    var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
+    var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker, hold);
     loops.repeat("blocks", producer::makeNext);
     loops.repeat("upgrade-hold", hold::review);
     loops.repeat("health", this::checkHealth);
@@ -216,6 +219,7 @@ public final class LedgerServer implements AutoCloseable {
     archive.checkHealth();
     cold.checkHealth();
     links.logChanges();
+    EditionInForce.hear(desk.edition());
     Seats seats = desk.seats();
     if (!Objects.equals(told, seats)) {
       told = seats;

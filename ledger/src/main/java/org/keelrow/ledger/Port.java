@@ -7,6 +7,7 @@ import org.keelrow.ledger.wire.Frames;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Greeting;
 
 /** A replica's one port, for clients and other replicas alike: a {@link Session} for each. */
 final class Port implements FrameHandler {
@@ -15,7 +16,7 @@ final class Port implements FrameHandler {
 
   private final ReplicaLinks links;
   private final Admission admission;
-  private final UpgradeHold hold;
+  private final Followers followers;
   private final int threads;
   private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
@@ -23,12 +24,12 @@ final class Port implements FrameHandler {
   Port(
       ReplicaLinks links,
       Admission admission,
-      UpgradeHold hold,
+      Followers followers,
       int threads,
       Function<Connection, Session> opener) {
     this.links = links;
     this.admission = admission;
-    this.hold = hold;
+    this.followers = followers;
     this.threads = threads;
     this.opener = opener;
   }
@@ -73,9 +74,21 @@ final class Port implements FrameHandler {
     }
   }
 
+  /**
+   * A session refuses what its peer is too old for. Under its own edition 0.8.0 can follow, though
+   * not as a replica, so its keepers defend their nodes until that ends.
+   */
   @Override
-  public void onOtherRelease(String host) {
-    hold.onOtherRelease(host);
+  public boolean talksTo(Connection connection) {
+    Greeting theirs = connection.greeting();
+    if (theirs.goesByEditions()) {
+      return true;
+    } else if (links.isReplica(connection.peer())) {
+      return false;
+    } else if (!theirs.equals(Greeting.OF_080)) {
+      followers.onTooOld(connection);
+    }
+    return theirs.equals(Greeting.OF_080);
   }
 
   @Override

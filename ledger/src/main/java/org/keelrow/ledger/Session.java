@@ -1,7 +1,6 @@
 package org.keelrow.ledger;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,7 +12,7 @@ import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Pass;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
-import org.keelrow.net.Endpoint;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -46,6 +45,7 @@ final class Session {
   private @Nullable Subscription subscription;
   private @Nullable Long seatsWatch;
   private @Nullable Seats seatsTold;
+  private int editionTold;
 
   Session(
       Connection connection,
@@ -71,6 +71,7 @@ final class Session {
       Refusal.INVALID.unless(
           replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
       Request request = Frames.readRequest(in, network);
+      requireRelease(request);
       if (request instanceof Request.AmongReplicas restricted) {
         links.require(connection.peer(), restricted);
       }
@@ -80,8 +81,8 @@ final class Session {
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         follow(id, follow, frame.length);
-      } else if (request instanceof Request.ListKeepers(List<Endpoint> keepers)) {
-        desk.keepers.add(connection, keepers);
+      } else if (request instanceof Request.ListKeepers) {
+        return;
       } else if (request instanceof Request.ShowPass(Pass shown)) {
         if (pass != null || !links.dialBack.isMeant(shown)) {
           connection.close();
@@ -97,6 +98,39 @@ final class Session {
       }
     } catch (Refused | Malformed e) {
       refuse(id, e);
+    }
+  }
+
+  private void requireRelease(Request request) {
+    if (lacksEdition() && !request.isFrozen()) {
+      if (request instanceof Request.Follow) {
+        tellEdition();
+        desk.followers.onTooOld(connection);
+      }
+      throw Refusal.DECLINED.because(
+          "this program " + EditionInForce.tooOld(connection.greeting().release(), desk.edition()));
+    }
+  }
+
+  private boolean lacksEdition() {
+    return connection.greeting().highest() < desk.edition();
+  }
+
+  /** A follower that is too old for the next block hears why when it dials again. */
+  private boolean mayGoOn(boolean frozen) {
+    tellEdition();
+    if (frozen || !lacksEdition()) {
+      return true;
+    }
+    connection.close();
+    return false;
+  }
+
+  private void tellEdition() {
+    int inForce = desk.edition();
+    if (editionTold != inForce && connection.greeting().goesByEditions()) {
+      editionTold = inForce;
+      send(Frames.reply(Frames.EDITION, out -> out.count(inForce)));
     }
   }
 
@@ -175,8 +209,11 @@ final class Session {
             () -> {
               if (connection.isOpen()) {
                 tellSeats();
-                subscription = desk.subscribe(connection, id, request);
-                desk.keepers.add(connection, List.of());
+                tellEdition();
+                requireRelease(request);
+                boolean frozen = request.isFrozen();
+                subscription = desk.subscribe(connection, id, request, () -> mayGoOn(frozen));
+                desk.followers.add(connection, request);
                 if (admission.hasRoomToSpare(desk.listedNodes())) {
                   send(Frames.reply(Frames.ROOM_TO_SPARE, _ -> {}));
                 }
@@ -219,7 +256,7 @@ final class Session {
   }
 
   void close() {
-    desk.keepers.remove(connection);
+    desk.followers.remove(connection);
     if (subscription != null) {
       subscription.close();
     }

@@ -13,8 +13,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Puts the edition of this replica's program in force, once every replica has it. */
-record Upgrades(
-    ReplicaLinks links, ReplicatedLog<?> log, Chain chain, Approvals approvals, UpgradeHold hold) {
+record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain, Approvals approvals) {
   /** Gives the rules in force afterwards. A repeat changes nothing. */
   CompletableFuture<Status.Rules> upgrade(List<NamedIssuer> issuers) {
     Status.Rules now = chain.rules();
@@ -31,9 +30,6 @@ record Upgrades(
             next.issuers().stream().filter(issuer -> !before.contains(issuer)).toList());
     // Any program that follows the rules in force can follow other issuers.
     boolean newRules = !now.edition().includes(supported);
-    Refusal.NOT_READY.unless(
-        hold.liftWithout(List.of()).parties().isEmpty(),
-        "some members' keepers do not follow the ledger yet");
     return CompletableFuture.allOf(
             links.others().stream()
                 .filter(_ -> newRules)

@@ -27,6 +27,7 @@ public final class Connection {
 
   private final Channel channel;
   private final Fingerprint peer;
+  private final Greeting greeting;
   private final FrameHandler handler;
   private final PeerBudget.Share share;
   private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
@@ -47,6 +48,7 @@ public final class Connection {
   Connection(
       Channel channel,
       Fingerprint peer,
+      Greeting greeting,
       FrameHandler handler,
       PeerBudget.Share share,
       Liveness liveness) {
@@ -54,6 +56,7 @@ public final class Connection {
     this.share = share;
     this.channel = channel;
     this.peer = peer;
+    this.greeting = greeting;
     this.handler = handler;
   }
 
@@ -61,12 +64,12 @@ public final class Connection {
     return peer;
   }
 
-  /** The other end's IP address. A connection that has closed may have none. */
-  public String host() {
-    return hostOf(channel);
+  public Greeting greeting() {
+    return greeting;
   }
 
-  static String hostOf(Channel channel) {
+  /** The other end's IP address. A connection that has closed may have none. */
+  public String host() {
     return channel.remoteAddress() instanceof InetSocketAddress remote
         ? remote.getHostString()
         : "";

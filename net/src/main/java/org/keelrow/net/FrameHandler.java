@@ -21,8 +21,13 @@ public interface FrameHandler {
   /** Comes once after each {@link #onOpen}. Frames not yet received by the peer are lost. */
   default void onClose(Connection connection) {}
 
-  /** A process at this host has been refused for its greeting, which is that of another release. */
-  default void onOtherRelease(String host) {}
+  /**
+   * Whether to talk to a peer that has greeted. It is asked again when the edition in force
+   * changes. Only the ledger and its clients need other rules, to keep an old keeper at its watch.
+   */
+  default boolean talksTo(Connection connection) {
+    return Greeting.own().sharesAnEditionWith(connection.greeting());
+  }
 
   /** A link's dial has failed. Returns whether to report that, should it last. */
   default boolean onDialFailed() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -23,14 +25,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one connection above TLS. Each end checks the other's fingerprint and only then sends its
- * greeting, which carries the format version. After that come frames, each behind a 4-byte length;
- * a length of -1 is a keep-alive, for which {@link Liveness} has the rules.
+ * {@link Greeting}, the dialler first. After that come frames, each behind a 4-byte length; a
+ * length of -1 is a keep-alive, for which {@link Liveness} has the rules.
  */
 final class FrameReader extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
-  private static final int FORMAT = 4;
-  private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
   private static final AttributeKey<Throwable> FAILURE = AttributeKey.valueOf("keelrow.failure");
 
@@ -44,6 +44,10 @@ final class FrameReader extends ByteToMessageDecoder {
   private @Nullable Connection connection;
   private @Nullable Future<?> ticker;
   private boolean failed;
+  private boolean dialled;
+
+  /** The edition in force when the handler last agreed to talk. */
+  private int agreedUnder;
 
   FrameReader(
       Predicate<Fingerprint> admits,
@@ -77,14 +81,17 @@ final class FrameReader extends ByteToMessageDecoder {
   public void userEventTriggered(ChannelHandlerContext context, Object event)
       throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      var session = context.pipeline().get(SslHandler.class).engine().getSession();
-      Fingerprint shown = Fingerprint.of(session.getPeerCertificates()[0]);
+      var tls = context.pipeline().get(SslHandler.class).engine();
+      Fingerprint shown = Fingerprint.of(tls.getSession().getPeerCertificates()[0]);
       if (admits.test(shown)) {
         peer = shown;
         if (handler.isTrusted(shown)) {
           share.release();
         }
-        writeInt(context, GREETING);
+        dialled = tls.getUseClientMode();
+        if (dialled) {
+          greet(context, Greeting.own());
+        }
       } else {
         exceptionCaught(context, new ProtocolException("unexpected identity " + shown));
       }
@@ -108,19 +115,45 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private void readGreeting(ChannelHandlerContext context, ByteBuf in, Fingerprint peer)
       throws ProtocolException {
-    if (in.readInt() != GREETING) {
-      handler.onOtherRelease(Connection.hostOf(context.channel()));
-      throw new ProtocolException("the peer does not speak format " + FORMAT);
+    ByteBuffer bytes = in.nioBuffer().slice();
+    Greeting theirs = Greeting.take(bytes);
+    if (theirs == null) {
+      return;
+    }
+    in.skipBytes(bytes.position());
+    var greeted = new Connection(context.channel(), peer, theirs, handler, share, liveness);
+    agreedUnder = EditionInForce.number();
+    boolean talks = handler.talksTo(greeted);
+    if (!dialled) {
+      greet(context, talks && theirs.equals(Greeting.OF_080) ? theirs : Greeting.own());
+    }
+    if (!talks) {
+      throw new ProtocolException(Greeting.own().refusalOf(theirs));
     }
     if (handler.mayRest(peer)) {
       liveness.rest(handler.closesWhenUnused());
     }
-    connection = new Connection(context.channel(), peer, handler, share, liveness);
-    handler.onOpen(connection);
+    connection = greeted;
+    handler.onOpen(greeted);
+  }
+
+  private static void greet(ChannelHandlerContext context, Greeting own) {
+    context.writeAndFlush(Unpooled.wrappedBuffer(own.bytes()));
+  }
+
+  /** So a keeper that could not defend a new kind of record is not heard to confirm it. */
+  private void requireEdition(Connection connection) throws ProtocolException {
+    if (agreedUnder != EditionInForce.number()) {
+      agreedUnder = EditionInForce.number();
+      if (!handler.talksTo(connection)) {
+        throw new ProtocolException(Greeting.own().refusalOf(connection.greeting()));
+      }
+    }
   }
 
   private void readFrame(ChannelHandlerContext context, ByteBuf in, Connection connection)
       throws ProtocolException {
+    requireEdition(connection);
     int length = in.getInt(in.readerIndex());
     if (length == KEEP_ALIVE) {
       in.skipBytes(Integer.BYTES);
@@ -206,10 +239,6 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private void keepAlive(ChannelHandlerContext context) {
     liveness.onKeepAliveWritten();
-    writeInt(context, KEEP_ALIVE);
-  }
-
-  private static void writeInt(ChannelHandlerContext context, int value) {
-    context.writeAndFlush(context.alloc().directBuffer(Integer.BYTES).writeInt(value));
+    context.writeAndFlush(context.alloc().directBuffer(Integer.BYTES).writeInt(KEEP_ALIVE));
   }
 }

@@ -242,6 +242,11 @@ public final class Link implements AutoCloseable {
     }
 
     @Override
+    public boolean talksTo(Connection greeted) {
+      return handler.talksTo(greeted);
+    }
+
+    @Override
     public boolean isTrusted(Fingerprint peer) {
       return kind.isConfigured();
     }

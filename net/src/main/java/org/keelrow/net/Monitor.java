@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -33,7 +34,8 @@ public final class Monitor implements AutoCloseable {
   private static final String ADDRESS_FILE = "monitor.url";
   private static final int PATIENCE_MS = 2000;
   private static final int DISK_WATCH_S = 5;
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   static {
     // The JDK's server takes its limits in no other way.

@@ -43,6 +43,11 @@ public final class Problems {
         all.add(found);
       }
     }
+    if (EditionInForce.problem() instanceof Problem tooOld) {
+      // Waiting would not help, and its advice would mislead.
+      all.removeIf(problem -> problem.kind() != Problem.Kind.FAULT);
+      all.add(tooOld);
+    }
     all.sort(Comparator.comparing(Problem::kind).thenComparing(Problem::cause));
     return all;
   }

@@ -44,6 +44,7 @@ public final class Service {
       Descriptors.requireEnough();
       // Before anything is touched, since a second start must not harm the first.
       DataFolder data = DataFolder.claim(config.data());
+      EditionInForce.keepIn(config.data());
       Resolver.SYSTEM.book.keepIn(config.data().resolve("addresses"));
       LOG.info(
           "Starting {} {} on {}, version {}",

@@ -29,6 +29,7 @@ class ConnectionTest {
         new Connection(
             channel,
             Fingerprint.of(new byte[Fingerprint.BYTES]),
+            Greeting.own(),
             handler,
             anyShare(),
             new Liveness());
@@ -61,6 +62,7 @@ class ConnectionTest {
         new Connection(
             channel,
             Fingerprint.of(new byte[Fingerprint.BYTES]),
+            Greeting.own(),
             (_, _) -> {},
             anyShare(),
             new Liveness());

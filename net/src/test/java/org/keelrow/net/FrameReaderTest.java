@@ -19,7 +19,7 @@ class FrameReaderTest {
       throws ReflectiveOperationException {
     SplittableRandom random = new SplittableRandom(1);
     for (int run = 0; run < 300; run++) {
-      ByteBuffer stream = ByteBuffer.allocate(1000).putInt('K' << 24 | 'R' << 16 | 4);
+      ByteBuffer stream = ByteBuffer.allocate(1000).put(Greeting.own().bytes());
       List<byte[]> sent = new ArrayList<>();
       List<Integer> ends = new ArrayList<>();
       for (int i = 0; i < FRAMES; i++) {

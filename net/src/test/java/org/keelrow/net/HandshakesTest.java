@@ -43,7 +43,9 @@ class HandshakesTest {
                   (_, frame) -> frames.add(frame))
               .endpoint();
       for (int i = 0; i < 256; i++) {
-        assertThat(dial(tls, endpoint).getInputStream().read()).as("a greeting").isEqualTo('K');
+        var socket = dial(tls, endpoint);
+        socket.getOutputStream().write(Greeting.own().bytes());
+        assertThat(socket.getInputStream().read()).as("a greeting").isEqualTo('K');
       }
       for (int i = 0; i < 100; i++) {
         assertThatThrownBy(dial(tls, endpoint)::startHandshake).isInstanceOf(IOException.class);

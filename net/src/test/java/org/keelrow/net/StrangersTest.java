@@ -32,7 +32,6 @@ import org.junit.jupiter.api.condition.OS;
     value = OS.LINUX,
     disabledReason = "the strangers need loopback addresses of their own")
 class StrangersTest {
-  private static final int GREETING = 'K' << 24 | 'R' << 16 | 4;
   private static final int MIB = 1 << 20;
 
   private final Transport honest = new Transport(Identity.generate(), null, 1);
@@ -147,7 +146,7 @@ class StrangersTest {
   private DataOutputStream greet(SSLSocketFactory tls) throws IOException {
     var out =
         new DataOutputStream(tls.createSocket(connect("127.0.0.2"), "", 0, true).getOutputStream());
-    out.writeInt(GREETING);
+    out.write(Greeting.own().bytes());
     return out;
   }
 

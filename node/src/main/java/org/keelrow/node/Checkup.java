@@ -45,7 +45,6 @@ final class Checkup implements AutoCloseable {
     partiesFile.update();
     host.problems().watch(keysCheck::problem);
     keepers.reportTo(host.problems());
-    keepers.listAt(host.ledger());
     thread.start();
   }
 
@@ -65,7 +64,6 @@ final class Checkup implements AutoCloseable {
   private void run() {
     try {
       while (true) {
-        keepers.listAt(host.ledger());
         parties.turn();
         keysCheck.turn();
         partiesFile.update();

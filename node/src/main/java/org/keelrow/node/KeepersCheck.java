@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
-import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.KeeperCount;
@@ -24,11 +23,6 @@ import org.keelrow.net.Problems;
 record KeepersCheck(Saver saver, Supplier<List<Endpoint>> wanted) {
   void reportTo(Problems problems) {
     problems.watch(this::quota).watch(this::away).watch(this::change).watch(this::tooFew);
-  }
-
-  /** It goes by the log, since the config may name keepers that lack its saves. */
-  void listAt(LedgerClient ledger) {
-    ledger.listKeepers(saver.keepers().keepers());
   }
 
   private @Nullable Problem quota() {

@@ -26,6 +26,7 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.seen.SeenBlocks;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;
@@ -483,6 +484,9 @@ public final class Node implements Host, AutoCloseable {
     tally.commands.increment();
     Shard shard;
     try {
+      if (EditionInForce.problem() instanceof Problem tooOld) {
+        throw Refusal.NOT_READY.because("the node " + tooOld.detail());
+      }
       shard = shardOf(account);
       Refusal.OVERLOADED.unless(
           !saver.isFull() && !shard.isFull(), "the node waits for its keepers or its disk");

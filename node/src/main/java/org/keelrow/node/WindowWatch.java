@@ -13,8 +13,8 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.engine.Sentry;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -57,18 +57,17 @@ final class WindowWatch implements Follower, AutoCloseable {
   }
 
   @Override
-  public boolean takeEarly(long height, List<Status> statuses) {
-    onBlock(new Block(height, false, List.of(), statuses));
-    return true;
+  public void onBlock(Block block) {
+    // Each block comes to onAlarms first, even if it has none.
   }
 
   @Override
-  public synchronized void onBlock(Block block) {
+  public synchronized void onAlarms(long height, List<Alarm> alarms) {
     if (closed) {
       return;
     }
     try {
-      sentry.onBlock(block, _ -> true);
+      sentry.onAlarms(height, alarms, _ -> true);
     } catch (ConfigException replaced) {
       // StartAttempts ends the node once the new records are whole.
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.ledger.client.Operator;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Records;
@@ -82,30 +83,27 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     awaitOutput("blotter list --as trader-0", 0, " opened");
   }
 
-  /** The ledger waits for the sleeper alone, and goes on under its old rules once that is named. */
+  /** The ledger of 0.7.0 waits for the sleeper alone, and that of 0.8.0 for nobody. */
   @Override
   void whileItStarts() throws Exception {
+    Site site = new Site(folder);
+    if (site.genesis().edition().number() >= Census.OLDEST_SERVED) {
+      return;
+    }
     Home replica = home("ledger-0");
     var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
-    List<String> away = List.of("newcomer");
-    try (var operator = new Operator(List.of(key), new Site(folder).genesis().network())) {
+    try (var operator = new Operator(List.of(key), site.genesis().network())) {
       await(
           "the other members",
           () ->
               operator
                   .ledger()
-                  .liftHold(List.of())
-                  .thenApply(found -> found.parties().equals(away))
+                  .census()
+                  .thenApply(found -> found.away().names().equals(List.of("newcomer")))
                   .exceptionally(_ -> false)
                   .get());
     }
-    assertThat(keelrow("replica upgrade --undefended newcomer,nobody").failed(1))
-        .doesNotContain("now makes blocks");
-    String slip = "replica upgrade --undefended newcomer --without-absent --issuer nobody=1:hub-0";
-    assertThat(keelrow(slip).failed(5))
-        .contains("no party is called", "now makes blocks")
-        .doesNotContain("Nothing was changed");
-    assertThat(keelrow(slip).failed(1)).doesNotContain("now makes blocks");
+    assertThat(keelrow("replica upgrade --leave-behind").done()).contains("edition 5");
   }
 
   /** The oldest events, requests and contracts, and the audit trail, are in segments. */

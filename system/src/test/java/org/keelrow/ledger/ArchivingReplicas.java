@@ -66,7 +66,6 @@ final class ArchivingReplicas implements AutoCloseable {
   /** Blocks of the first edition have no times. */
   void upgrade() {
     try (var operator = net.operatorOf(1)) {
-      operator.ledger().liftHold(List.of()).join();
       operator.upgrade(List.of());
     }
   }

@@ -237,11 +237,11 @@ final class TestNetwork implements AutoCloseable {
     guards.forEach(guard -> IOUtils.cleanup(null, guard));
   }
 
-  /** Lifts the hold on a ledger that an earlier release stored. */
+  /** Lifts the hold on a ledger that an earlier release stored, by putting new rules in force. */
   void goOnWithoutKeepers() throws Exception {
     settle(0);
     try (var operator = operatorOf(0)) {
-      operator.ledger().liftHold(operator.ledger().liftHold(List.of()).get().parties()).get();
+      operator.upgrade(List.of());
     }
   }
 

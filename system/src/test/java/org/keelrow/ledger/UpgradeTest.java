@@ -9,13 +9,10 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.ratis.util.MD5FileUtil;
@@ -24,24 +21,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.SeatChange;
 import org.keelrow.ledger.proof.Verification;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
-import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
@@ -75,7 +67,6 @@ class UpgradeTest {
       start(net, 1, FULL);
       start(net, 2, LACKING);
       net.settle();
-      net.goOnWithoutKeepers();
       assertThat(TestNetwork.balance(net.client, 0))
           .isEqualTo(new Status.Balance(0, TestNetwork.BALANCE - 110, 0, 10, 0, 10));
       assertThat(net.client.editions(0).get()).contains(new Editions(Edition.FIRST, FULL.latest()));
@@ -154,50 +145,9 @@ class UpgradeTest {
     }
   }
 
-  /** Such a keeper cannot greet a replica, so to the ledger it is one that has never come. */
   @Test
-  void theRulesStayWhileAKeeperIsLeftOnAnEarlierRelease() throws Exception {
-    try (TestNetwork net = stored()) {
-      for (int seat = 0; seat < 3; seat++) {
-        start(net, seat, FULL);
-      }
-      net.settle();
-      net.goOnWithoutKeepers();
-
-      try (var node = new Transport(Identity.generate(), null, 1);
-          var keeper = new Transport(Identity.generate(), null, 1);
-          var atNode = new LedgerClient(node, net.seats.subList(1, 2), net.network);
-          var atKeeper = new LedgerClient(keeper, net.seats.subList(2, 3), net.network)) {
-        var profile =
-            new Profile(
-                "party-0", "", In.decode(node.identity().fingerprint().bytes(), Hash::read), null);
-        var recorder = new Recorder();
-        atNode.followAll(recorder);
-        net.client.submit(net.tx(0, new Item.Publish(1, profile))).get();
-        Await.until(
-            "its listing",
-            () ->
-                recorder.statuses(Status.Listing.class).stream()
-                    .anyMatch(listing -> listing.profile().equals(profile)));
-        var card = new Endpoint(net.unusedAddress(), keeper.identity().fingerprint());
-        atNode.listKeepers(List.of(card));
-        recorder.awaitCurrent();
-        recorder.awaitCurrent();
-        assertThatThrownBy(() -> upgrade(net))
-            .hasMessageContaining("keeper")
-            .hasMessageContaining(card.toString());
-
-        var watch = new Recorder();
-        atKeeper.followWindows(List.of(), watch);
-        watch.awaitCurrent();
-        assertThat(upgrade(net).edition()).isEqualTo(FULL.latest());
-      }
-    }
-  }
-
-  @Test
-  void noBlockIsMadeUntilEachAbsentMemberIsNamedWhoeverFollowsItsAccount() throws Exception {
-    List<AutoCloseable> keepers = new ArrayList<>();
+  void aLedgerOfRelease07OrEarlierMakesNoBlockWhileAMemberIsAwayWhoeverFollowsItsAccount()
+      throws Exception {
     try (TestNetwork net = stored();
         var operator = net.operatorOf(0)) {
       for (int seat = 0; seat < 3; seat++) {
@@ -205,46 +155,24 @@ class UpgradeTest {
       }
       net.settle();
       long stopped = net.client.height().get();
-      List<String> all = operator.ledger().liftHold(List.of()).get().parties();
-      assertThat(all).contains("party-0", "party-1");
-
-      for (int seat = 0; seat < 3; seat++) {
-        var transport = new Transport(Identity.generate(), null, 1);
-        var keeper = new LedgerClient(transport, List.of(net.seats.get(seat)), net.network);
-        keepers.addAll(List.of(keeper, transport));
-        var recorder = new Recorder();
-        keeper.follow(IntStream.range(0, all.size()).boxed().toList(), recorder);
-        keeper.listKeepers(
-            List.of(new Endpoint(net.unusedAddress(), transport.identity().fingerprint())));
-        recorder.awaitCurrent();
-      }
-      // No length of time makes them its keepers.
-      for (int second = 0; second < 12; second++, Thread.sleep(1000)) {
-        assertThat(operator.ledger().liftHold(List.of()).get().parties()).isEqualTo(all);
-      }
-      assertThat(operator.ledger().liftHold(all.subList(1, all.size())).get().parties())
-          .containsExactly("party-0");
-      List<String> misspelt = Stream.concat(all.stream(), Stream.of("nobody")).toList();
-      assertThatThrownBy(operator.ledger().liftHold(misspelt)::get)
-          .hasMessageContaining("no party named nobody");
-      Await.until(
-          "their names in the status",
-          () -> problems(net, 1).toString().contains("keepers of party-0,party-1"));
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("keepers do not follow");
+      var stranger = new Recorder();
+      net.client.follow(List.of(0, 1), stranger);
+      stranger.awaitCurrent();
+      Await.until("a settled census", () -> operator.ledger().census().get().settled());
+      Census census = operator.ledger().census().get();
+      assertThat(census.mayBeUndefended()).isTrue();
+      assertThat(census.away().names()).contains("party-0");
+      assertThat(problems(net, 1).toString()).contains("keepers of party-0");
       assertThat(net.client.height().get()).isEqualTo(stopped);
 
-      assertThat(operator.ledger().liftHold(all).get().parties()).isEmpty();
-      Await.until("blocks", () -> net.client.height().get() > 34);
+      upgrade(net);
+      Await.until("blocks", () -> net.client.height().get() > stopped);
       for (int seat = 0; seat < 3; seat++) {
         start(net, seat, FULL);
       }
       net.settle();
       long height = net.client.height().get();
       Await.until("blocks after a restart", () -> net.client.height().get() > height);
-    } finally {
-      for (AutoCloseable keeper : keepers) {
-        keeper.close();
-      }
     }
   }
 
@@ -282,7 +210,6 @@ class UpgradeTest {
 
     try (var operator = net.operatorOf(0, 1)) {
 
-      operator.ledger().requireKeepers().get();
       return operator.upgrade(List.of(issuers));
     }
   }

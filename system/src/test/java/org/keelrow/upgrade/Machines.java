@@ -16,8 +16,7 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.drill.run.Threads;
-import org.keelrow.ledger.client.Operator;
-import org.keelrow.net.Identity;
+import org.keelrow.ledger.client.Census;
 
 /** Five machines' folders, planned by the old release, and an operator's steps on them. */
 final class Machines implements AutoCloseable {
@@ -100,21 +99,15 @@ final class Machines implements AutoCloseable {
     Files.move(home.folder().resolve("hidden.toml"), home.configFile());
   }
 
-  /** Starts the new release, and lets it make blocks under the old rules while these are away. */
-  void startWithout(List<String> parties) {
+  /**
+   * Starts the new release while some members are away, for whom only a ledger of 0.7.0 or earlier
+   * waits.
+   */
+  void startWithoutSome() {
     sites.forEach(site -> keelrow(next, "up --dir " + site.folder(), false));
-    Home replica = homes("ledger").getFirst();
-    var key = new Operator.Key(replica.endpoint(), Identity.read(replica.config().identity()));
-    try (var operator = new Operator(List.of(key), siteOf(replica).genesis().network())) {
-      await(
-          "the other members",
-          () ->
-              operator
-                  .ledger()
-                  .liftHold(parties)
-                  .thenApply(others -> others.parties().isEmpty())
-                  .exceptionally(_ -> false)
-                  .join());
+    if (sites.getFirst().genesis().edition().number() < Census.OLDEST_SERVED) {
+      String finalise = "replica upgrade --leave-behind --dir " + sites.getFirst().folder();
+      await("the replicas", () -> keelrow(next, finalise, true).exit == 0);
     }
     sites.forEach(site -> awaitStatus(next, site));
   }

@@ -165,10 +165,6 @@ final class Trading {
     return outcomes.getOrDefault("%-12s %-20s done".formatted(stage, what), 0);
   }
 
-  boolean hasHeard(String refusal) {
-    return outcomes.keySet().stream().anyMatch(outcome -> outcome.contains(refusal));
-  }
-
   private void repeat(Runnable work) {
     workers.add(
         CompletableFuture.runAsync(

@@ -111,8 +111,7 @@ public final class UpgradeCheck {
     trading.stage = "2 new";
     disputes.prepare(stale.get(2)).run();
     crowdsOpenAndRenew(burst);
-    tradeIn(isFromFirstEdition ? List.of("mark", "pay", "open balance", "settle") : EVERYTHING);
-    assertThat(trading.hasHeard("until its operator upgrades it")).isEqualTo(isFromFirstEdition);
+    tradeIn(EVERYTHING);
     assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
 
     trading.stage = "3 new rules";
@@ -250,10 +249,7 @@ public final class UpgradeCheck {
     }
     ledger.follow(machines.next, disputes::onStatus);
     machines.convert();
-    machines.startWithout(
-        Stream.concat(away.stream(), Stream.of(absent.getFirst().node()))
-            .flatMap(node -> node.parties().stream())
-            .toList());
+    machines.startWithoutSome();
     claim.run();
     await("the keepers' answer", disputes::isLastDecided);
     for (Home node : away) {

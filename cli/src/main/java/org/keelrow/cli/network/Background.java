@@ -21,7 +21,7 @@ import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
 import org.keelrow.deploy.TextFiles;
-import org.keelrow.ledger.client.Undefended;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.net.Problem;
 
 /** A site whose supervisor, {@code keelrow run}, outlives the command that started it. */
@@ -116,7 +116,7 @@ public final class Background {
   static boolean waitsAtMostForMembers(List<Problem> problems) {
     return problems.stream()
         .filter(problem -> problem.kind() == Problem.Kind.WAITING)
-        .allMatch(problem -> problem.cause().equals(Undefended.CAUSE));
+        .allMatch(problem -> problem.cause().equals(Census.UNDEFENDED));
   }
 
   /** Returns whether it was running. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.net.ConfigException;
@@ -53,6 +55,10 @@ public final class LocalCommands {
       List<String> parties,
       String version,
       List<Problem> problems) {
+    boolean isServingReplica(Home home) {
+      return name.equals(home.name()) && !edition.isEmpty();
+    }
+
     boolean waits() {
       return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.WAITING);
     }
@@ -154,7 +160,9 @@ public final class LocalCommands {
     }
   }
 
-  @Command(description = "Show this machine's processes. Exits with 4 unless all can do their job")
+  @Command(
+      description =
+          "Show this machine's processes and, where a replica runs, the network's releases. Exits with 4 unless all can do their job")
   static int status(
       @Option(names = "--json", description = "Print JSON") boolean json,
       @Option(
@@ -177,13 +185,25 @@ public final class LocalCommands {
       }
       return exit(network.canWork());
     }
-    List<State> states = states(folder.existing());
+    Site site = folder.existing();
+    List<State> states = states(site);
+    Optional<Census> census = census(site, states);
     if (json) {
-      printJson(Map.of("processes", states), screen);
+      Map<String, Object> report = new LinkedHashMap<>(Map.of("processes", states));
+      census.ifPresent(known -> report.put("releases", known));
+      printJson(report, screen);
     } else {
       show(states, screen);
+      census.map(Releases::new).ifPresent(releases -> releases.show(screen));
     }
     return exit(states);
+  }
+
+  private static Optional<Census> census(Site site, List<State> states) {
+    return site.homes().stream()
+        .filter(home -> states.stream().anyMatch(state -> state.isServingReplica(home)))
+        .findFirst()
+        .flatMap(replica -> Releases.ask(site, replica));
   }
 
   private static void printJson(Object value, Screen screen) throws JsonProcessingException {

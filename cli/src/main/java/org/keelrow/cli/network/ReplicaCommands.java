@@ -18,6 +18,7 @@ import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.NamedIssuer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.rules.Refused;
@@ -90,29 +91,22 @@ public final class ReplicaCommands {
 
   @Command(
       description =
-          "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
+          "Finalise an upgrade: put this release's edition in force, for good. Run it on a replica's machine,"
               + " once every replica has this release. With --issuer, run it on those of a majority")
   void upgrade(
       @Option(
-              names = "--without-absent",
-              description = "Do not wait for every keeper of the nodes that run")
-          boolean withoutAbsent,
-      @Option(
-              names = "--undefended",
-              paramLabel = "PARTY",
-              split = ",",
+              names = "--leave-behind",
               description =
-                  "Let blocks be made though these parties' keepers are not proven to follow, so that a stale claim may take their money")
-          @Nullable List<String> undefended,
+                  "Go on though some nodes or keepers still run an earlier release. 'keelrow status' shows them")
+          boolean leaveBehind,
       @Mixin IssuerOption issuers,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws InterruptedException {
     try (var operator = new ReplicaOperator(folder.existing(), List.of())) {
       List<NamedIssuer> named = issuers.named();
-      operator.liftHold(undefended == null ? List.of() : undefended, screen.effects());
-      if (!withoutAbsent) {
-        operator.awaitKeepers();
+      if (!leaveBehind) {
+        operator.requireNobodyBehind(Edition.LATEST);
       }
       Status.Rules rules = operator.replicas.upgrade(named);
       screen.say(

@@ -3,16 +3,14 @@ package org.keelrow.cli.network;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.LedgerSeats;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.ledger.client.Operator;
 import org.keelrow.ledger.client.Seats;
-import org.keelrow.ledger.client.Undefended;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
@@ -22,7 +20,7 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Speaks for the replicas on this machine, with their own identities. */
 final class ReplicaOperator implements AutoCloseable {
-  private static final int KEEPERS_WAIT_S = 15;
+  private static final int CENSUS_WAIT_S = 20;
 
   final Operator replicas;
 
@@ -53,62 +51,23 @@ final class ReplicaOperator implements AutoCloseable {
             site.genesis().network());
   }
 
-  /** Lets the ledger make blocks again, once all members but these have their keepers back. */
-  void liftHold(List<String> forsaken, Effects effects) throws InterruptedException {
+  /**
+   * Refuses if this edition would leave a process behind, or a member undefended. Those that are
+   * starting get a while to show themselves.
+   */
+  void requireNobodyBehind(int edition) throws InterruptedException {
     for (int second = 0; ; second++) {
-      Undefended others = replicas.ledger().liftHold(List.of()).join();
-      if (!others.parties().isEmpty() && !forsaken.isEmpty()) {
-        others = forsake(forsaken, effects);
-      }
-      if (others.parties().isEmpty()) {
+      Census census = replicas.ledger().census().join();
+      String cost = new Releases(census).costOf(edition);
+      if (census.inForce() >= edition || (census.settled() && cost.isEmpty())) {
         return;
-      } else if (second == KEEPERS_WAIT_S) {
+      } else if (!cost.isEmpty() && second >= CENSUS_WAIT_S) {
         throw Failure.refused(
-            "Nothing was changed. The ledger makes no block, and waits for "
-                + others.inWords(Integer.MAX_VALUE)
-                + ". Upgrade and start them, since only a node can show who its keepers are. To go on without that, name those parties with --undefended. Unless their keepers run this release, a stale claim can then take their money.");
+            "The rules were not changed. "
+                + cost
+                + " Upgrade and start them, or give --leave-behind.");
       }
-      Thread.sleep(Duration.ofSeconds(1));
-    }
-  }
-
-  private Undefended forsake(List<String> parties, Effects effects) {
-    effects.sending("The ledger may now make blocks. See 'keelrow status'.");
-    Undefended others;
-    try {
-      others = replicas.ledger().liftHold(parties).join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof Refused why && !why.code().isTransient()) {
-        effects.answered();
-      }
-      throw e;
-    }
-    effects.answered();
-    if (others.parties().isEmpty()) {
-      effects.partlyDone(
-          "The ledger now makes blocks, and will not wait again for the keepers of "
-              + String.join(", ", parties)
-              + ".");
-    }
-    return others;
-  }
-
-  /** Gives keepers that are starting a while to follow the ledger. */
-  void awaitKeepers() throws InterruptedException {
-    for (int second = 0; ; second++) {
-      try {
-        replicas.ledger().requireKeepers().join();
-        return;
-      } catch (CompletionException e) {
-        if (!(e.getCause() instanceof Refused why) || why.code() != Refusal.NOT_READY) {
-          throw e;
-        } else if (second == KEEPERS_WAIT_S) {
-          throw Failure.refused(
-              "The rules were not changed, since "
-                  + why.detail()
-                  + ". Upgrade and start them or, if they are gone, give --without-absent.");
-        }
-      }
+      Refusal.NOT_READY.unless(second < 3 * CENSUS_WAIT_S, "a replica keeps restarting");
       Thread.sleep(Duration.ofSeconds(1));
     }
   }

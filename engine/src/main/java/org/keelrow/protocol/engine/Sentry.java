@@ -1,6 +1,5 @@
 package org.keelrow.protocol.engine;
 
-import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +9,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.watch.Watchtower;
@@ -27,8 +26,8 @@ public final class Sentry {
   private final Supplier<Store> store;
   private final Consumer<? super Answer> submit;
 
-  /** The statuses that have been answered, until the ledger shows another or their windows end. */
-  private final Map<Blob, Status> answered = new LinkedHashMap<>();
+  /** The claims that have been answered, until the ledger shows another or their windows end. */
+  private final Map<Blob, Alarm> answered = new LinkedHashMap<>();
 
   private long repeatedAt = -1;
 
@@ -42,33 +41,36 @@ public final class Sentry {
   }
 
   public void onBlock(Block block, IntPredicate hosted) {
-    Map<Blob, Status> due = new LinkedHashMap<>();
-    if (block.height() % REPEAT_BLOCKS == 0 && block.height() != repeatedAt) {
-      repeatedAt = block.height();
-      answered
-          .values()
-          .removeIf(status -> requireNonNull(status.answerWindow()).end() <= block.height());
-      due.putAll(answered);
-    }
-    for (Status status : block.statuses()) {
-      byte[] key = Records.keyOf(0, status);
-      if (key != null) {
-        due.put(new Blob(key), status);
-      }
-    }
-
-    due.forEach((subject, status) -> answer(subject, status, hosted));
+    onAlarms(block.height(), Alarm.allOf(block.statuses()), hosted);
   }
 
-  private void answer(Blob subject, Status status, IntPredicate hosted) {
+  public void onAlarms(long height, List<Alarm> alarms, IntPredicate hosted) {
+    Map<Blob, Alarm> due = new LinkedHashMap<>();
+    if (height % REPEAT_BLOCKS == 0 && height != repeatedAt) {
+      repeatedAt = height;
+      answered.values().removeIf(alarm -> alarm.end() <= height);
+      due.putAll(answered);
+    }
+    for (Alarm alarm : alarms) {
+      if (alarm.isOpen()) {
+        due.put(alarm.subject(), alarm);
+      } else {
+        due.remove(alarm.subject());
+        answered.remove(alarm.subject());
+      }
+    }
+    due.values().forEach(alarm -> answer(alarm, hosted));
+  }
+
+  private void answer(Alarm alarm, IntPredicate hosted) {
     List<Answer> answers =
         Watchtower.against(
-            status,
+            alarm,
             key -> {
               byte[] value = hosted.test(Records.account(key)) ? store.get().get(key) : null;
               return value == null ? List.of() : List.of(value);
             });
     answers.forEach(submit);
-    answered.compute(subject, (_, _) -> answers.isEmpty() ? null : status);
+    answered.compute(alarm.subject(), (_, _) -> answers.isEmpty() ? null : alarm);
   }
 }

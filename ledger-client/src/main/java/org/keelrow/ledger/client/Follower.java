@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.store.Alarm;
 
 /** Hears of the ledger, on one thread of its own. It may block; the stream then waits. */
 @FunctionalInterface
@@ -25,6 +26,12 @@ public interface Follower {
   default boolean takeEarly(long height, List<Status> statuses) {
     return false;
   }
+
+  /**
+   * A follower of windows gets these in place of statuses, at least once before each block's end.
+   * If the replica is lost that end may never come.
+   */
+  default void onAlarms(long height, List<Alarm> alarms) {}
 
   /**
    * At {@code asOfNanos}, by {@link ViewClock#now}, no block existed beyond those delivered so far.

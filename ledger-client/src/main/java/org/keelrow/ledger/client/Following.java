@@ -16,13 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
-import org.keelrow.net.Endpoint;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
@@ -34,6 +34,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Alarm;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,9 @@ public final class Following implements AutoCloseable {
   private static final long PROBE_ID = 1;
   private static final long STREAM_ID = 2;
   private static final long SEATS_ID = 3;
-  private static final long KEEPERS_ID = 4;
+
+  private static final List<Integer> ALL_WINDOWS =
+      List.of(Request.Follow.ONLY_WINDOWS, Request.Follow.EVERY_ACCOUNT);
 
   private static final long RETRY_MS = 50;
   private static final long LONGEST_RETRY_MS = 3000;
@@ -65,7 +68,6 @@ public final class Following implements AutoCloseable {
   private final Follower follower;
   private final Consumer<Seats> onSeats;
   private final @Nullable Path directoryFile;
-  private final Supplier<List<Endpoint>> keepers;
   private final Thread thread;
   private volatile Inbox current = new Inbox();
   private volatile boolean closed;
@@ -96,9 +98,7 @@ public final class Following implements AutoCloseable {
       Follower follower,
       Consumer<Seats> onSeats,
       @Nullable Path directoryFile,
-      Supplier<List<Endpoint>> keepers,
       ThreadFactory threads) {
-    this.keepers = keepers;
     this.directoryFile = directoryFile;
     this.thread = threads.newThread(this::run);
     this.onSeats = onSeats;
@@ -214,7 +214,6 @@ public final class Following implements AutoCloseable {
     private List<Status> statuses = new ArrayList<>();
     private final MessageDigest shown = Hash.sha256();
     private @Nullable BlockHeader header;
-    private List<Endpoint> keepersListed = List.of();
     private boolean accepted;
     private boolean roomToSpare;
     private boolean midBlock;
@@ -235,9 +234,9 @@ public final class Following implements AutoCloseable {
       List<Integer> wanted;
       synchronized (Following.this) {
         this.covering = covered;
-        wanted = followsAll() ? null : List.copyOf(accounts);
+        onlyWindows = accounts.contains(Request.Follow.ONLY_WINDOWS);
+        wanted = !followsAll() ? List.copyOf(accounts) : onlyWindows ? ALL_WINDOWS : null;
       }
-      onlyWindows = wanted != null && wanted.contains(Request.Follow.ONLY_WINDOWS);
       if (!covering.isDone()) {
         openDirectory();
       }
@@ -258,11 +257,6 @@ public final class Following implements AutoCloseable {
       while (!closed && !shouldMakeWay()) {
         if (freshness.takeTurn(ViewClock.now())) {
           link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
-        }
-        if (accepted && !keepers.get().equals(keepersListed)) {
-          keepersListed = keepers.get();
-          link.send(
-              Frames.request(KEEPERS_ID, network.id(), new Request.ListKeepers(keepersListed)));
         }
         byte[] frame = inbox.next(Math.ceilDiv(freshness.quietNanos(ViewClock.now()), 1_000_000));
         if (frame != null) {
@@ -332,8 +326,13 @@ public final class Following implements AutoCloseable {
     private void receive(In in) throws IOException {
       BlockPart part;
       List<Status> arrived = new ArrayList<>();
+      List<Alarm> alarms = new ArrayList<>();
       try {
         long id = Frames.readId(in);
+        if (id == Frames.EDITION) {
+          EditionInForce.hear(Frames.readResult(in, In::id));
+          return;
+        }
         if (id == Frames.ROOM_TO_SPARE) {
           roomToSpare = true;
           replicas.onServed(true);
@@ -363,9 +362,13 @@ public final class Following implements AutoCloseable {
         part = Frames.readResult(in, this::readBookmarked);
         for (Hash page : part.pages()) {
           Malformed.unless(directory != null, "a page that was not named");
-          decode(requireNonNull(directory).page(page), arrived);
+          decode(requireNonNull(directory).page(page), Status::read, arrived);
         }
-        decode(part.statuses(), arrived);
+        if (onlyWindows) {
+          decode(part.statuses(), Alarm::read, alarms);
+        } else {
+          decode(part.statuses(), Status::read, arrived);
+        }
         Malformed.unless(
             part.snapshot() ? part.height() >= height : part.height() == height + 1,
             "a block is out of order");
@@ -385,7 +388,9 @@ public final class Following implements AutoCloseable {
       if (directory != null) {
         directory.add(arrived, part.statuses().length);
       }
-      if (part.last() || !follower.takeEarly(part.height(), arrived)) {
+      if (onlyWindows) {
+        follower.onAlarms(part.height(), alarms);
+      } else if (part.last() || !follower.takeEarly(part.height(), arrived)) {
         statuses.addAll(arrived);
       }
       if (part.last()) {
@@ -406,9 +411,9 @@ public final class Following implements AutoCloseable {
       }
     }
 
-    private static void decode(byte[] statuses, List<Status> into) {
-      for (In encoded = new In(statuses); !encoded.isDone(); ) {
-        into.add(Status.read(encoded));
+    private static <T> void decode(byte[] all, Function<In, T> reader, List<T> into) {
+      for (In encoded = new In(all); !encoded.isDone(); ) {
+        into.add(reader.apply(encoded));
       }
     }
 

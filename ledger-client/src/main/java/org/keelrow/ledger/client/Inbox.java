@@ -53,6 +53,12 @@ final class Inbox implements FrameHandler {
     return true;
   }
 
+  /** A replica itself refuses what a process is too old for. */
+  @Override
+  public boolean talksTo(Connection replica) {
+    return replica.greeting().goesByEditions();
+  }
+
   /** Its probes show whether the replica is there. */
   @Override
   public boolean mayRest(Fingerprint peer) {

@@ -58,7 +58,6 @@ public final class LedgerClient implements AutoCloseable {
   private final List<Outbox> outboxes;
   private final Broadcast broadcast;
   private final List<Following> followings = new CopyOnWriteArrayList<>();
-  private volatile List<Endpoint> keepers = List.of();
 
   /** Starts to connect, and keeps to these replicas. The transport stays the caller's to close. */
   public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
@@ -109,8 +108,8 @@ public final class LedgerClient implements AutoCloseable {
   /**
    * Follows only the windows of these accounts, and of those that are {@linkplain Following#add
    * added}. A snapshot has the open ones, first those on channels and then the soonest to end. Its
-   * statuses may be of later blocks. A block has those that open or change a window, or end it
-   * early. Nothing is sent when a window runs to its end.
+   * alarms may be of later blocks. A block has those that open or change a window, or end it early.
+   * Nothing is sent when a window runs to its end.
    */
   public Following followWindows(Collection<Integer> accounts, Follower follower) {
     return start(
@@ -141,7 +140,6 @@ public final class LedgerClient implements AutoCloseable {
             known == null || (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS))
                 ? null
                 : known.beside("directory"),
-            () -> keepers,
             threads);
     followings.removeIf(Following::isClosed);
     followings.add(following);
@@ -169,27 +167,9 @@ public final class LedgerClient implements AutoCloseable {
     }
   }
 
-  /**
-   * Tells the replica that it follows who its keepers are, so that a new edition waits for them.
-   */
-  public void listKeepers(List<Endpoint> own) {
-    keepers = own.stream().limit(Request.ListKeepers.MAX_COUNT).toList();
-  }
-
-  /**
-   * Fails with {@code NOT_READY} if a new edition would leave a listed keeper behind. Only an
-   * operator may ask.
-   */
-  public CompletableFuture<Boolean> requireKeepers() {
-    return replicas.call(new Request.RequireKeepers(), In::isDone);
-  }
-
-  /**
-   * Lets an upgraded ledger go on, unless others than these would be undefended. Only an operator
-   * may ask.
-   */
-  public CompletableFuture<Undefended> liftHold(List<String> forsaken) {
-    return replicas.call(new Request.LiftHold(forsaken), Undefended::read);
+  /** Which releases follow the ledger. Only an operator may ask. */
+  public CompletableFuture<Census> census() {
+    return replicas.call(new Request.TakeCensus(), Census::read);
   }
 
   /** Takes the replicas of a config that has been edited. */

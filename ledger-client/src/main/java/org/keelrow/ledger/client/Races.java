@@ -89,6 +89,12 @@ final class Races implements AutoCloseable {
       link.send(Frames.request(STREAM_ID, network, request));
     }
 
+    /** A replica itself refuses what a process is too old for. */
+    @Override
+    public boolean talksTo(Connection replica) {
+      return replica.greeting().goesByEditions();
+    }
+
     @Override
     public void onFrame(Connection from, byte[] frame) {
       In in = new In(frame);

@@ -169,6 +169,12 @@ public final class Caller implements AutoCloseable {
       }
     }
 
+    /** A replica itself refuses what a process is too old for. */
+    @Override
+    public boolean talksTo(Connection replica) {
+      return replica.greeting().goesByEditions();
+    }
+
     /** Most processes seldom use it. */
     @Override
     public boolean mayRest(Fingerprint peer) {

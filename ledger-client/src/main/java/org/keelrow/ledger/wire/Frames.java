@@ -29,6 +29,9 @@ public final class Frames {
   /** The same, by which a small network's replica lets it stay connected to all of them. */
   public static final long ROOM_TO_SPARE = MOVE_ON - 1;
 
+  /** The id of a frame with the number of the edition in force. It comes before its first block. */
+  public static final long EDITION = MOVE_ON - 2;
+
   private static final int MAX_DETAIL_CHARS = 500;
 
   private Frames() {}

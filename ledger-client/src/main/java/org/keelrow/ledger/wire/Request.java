@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
-import org.keelrow.ledger.client.Undefended;
 import org.keelrow.net.Endpoint;
 import org.keelrow.protocol.chain.Issuer;
 import org.keelrow.protocol.chain.Item;
@@ -48,15 +47,25 @@ public sealed interface Request extends Writable {
       case 20 -> new ChangeSeats(Seats.read(in));
       case 21 -> new AskWhole();
       case 22 -> new ListKeepers(in.list(ListKeepers.MAX_COUNT, Seats::readCard));
-      case 23 -> new AskKeepers();
-      case 24 -> new RequireKeepers();
       case 25 -> new Greet();
       case 26 -> new AskApproval(Hash.read(in));
-      case 27 -> new LiftHold(Undefended.readNames(in));
-      case 28 -> new AskAttendance();
       case 31 -> new ShowPass(Pass.read(in));
       case 32 -> new AskProcess();
+      case 33 -> new TakeCensus();
+      case 34 -> new AskFollowers();
       default -> throw new Malformed("unknown request");
+    };
+  }
+
+  /**
+   * Whether a replica serves it for every later edition too, in the same bytes. These are all that
+   * a keeper needs to hear of windows and answer them.
+   */
+  default boolean isFrozen() {
+    return switch (this) {
+      case Follow follow -> follow.isForWindows();
+      case Submit _, Probe _, Describe _, WatchSeats _, AskSeats _ -> true;
+      default -> false;
     };
   }
 
@@ -96,8 +105,15 @@ public sealed interface Request extends Writable {
      */
     public static final int ONLY_WINDOWS = Integer.MAX_VALUE;
 
+    /** Beside that, it stands for more accounts than a request holds. */
+    public static final int EVERY_ACCOUNT = Integer.MAX_VALUE - 2;
+
     public Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) {
       this(accounts, after, seen, null);
+    }
+
+    public boolean isForWindows() {
+      return accounts != null && accounts.contains(ONLY_WINDOWS);
     }
 
     private static Follow read(In in) {
@@ -229,7 +245,7 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** No reply. A node names its keepers on the connection on which it follows. */
+  /** No reply, and no effect. A node of 0.8.0 sends it, and would not follow after a refusal. */
   record ListKeepers(List<Endpoint> keepers) implements Request {
     public static final int MAX_COUNT = 6;
 
@@ -239,19 +255,19 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** The keepers that nodes have listed at the replica, and who follows it. */
-  record AskKeepers() implements AmongReplicas {
+  /** The census of all replicas' followers. */
+  record TakeCensus() implements FromOperator {
     @Override
     public void write(Out out) {
-      out.u8(23);
+      out.u8(33);
     }
   }
 
-  /** Nothing, or the refusal {@code NOT_READY} if a new edition would leave a keeper behind. */
-  record RequireKeepers() implements FromOperator {
+  /** The releases of the replica and of its own followers. */
+  record AskFollowers() implements AmongReplicas {
     @Override
     public void write(Out out) {
-      out.u8(24);
+      out.u8(34);
     }
   }
 
@@ -260,25 +276,6 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(26).put(change);
-    }
-  }
-
-  /**
-   * The {@link Undefended} parties besides these, for whose sake the ledger makes no block after an
-   * upgrade. If there are none, it goes on.
-   */
-  record LiftHold(List<String> forsaken) implements FromOperator {
-    @Override
-    public void write(Out out) {
-      Undefended.writeNames(out.u8(27), forsaken);
-    }
-  }
-
-  /** Who follows each member's account at the replica, unless it has lifted an upgrade's hold. */
-  record AskAttendance() implements AmongReplicas {
-    @Override
-    public void write(Out out) {
-      out.u8(28);
     }
   }
 

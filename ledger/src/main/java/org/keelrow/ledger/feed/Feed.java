@@ -2,7 +2,6 @@ package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.BlockHeader;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -111,13 +109,11 @@ public final class Feed {
 
   /** What a follower of windows is sent after that block, which is not the last. */
   synchronized Parts windowsAfter(long sent, IntSet accounts) {
-    EncodedBlock next = recent.get(sent + 1);
-    return next != null
-        ? new Parts(next.header(), windows.changedAt(sent + 1, accounts), WINDOWS_PART_BYTES)
-        : new Parts(
-            new Block(height, true, Collections.nCopies(Lane.values().length, 0), List.of()),
-            windows.openedBy(height, accounts),
-            WINDOWS_PART_BYTES);
+    boolean goesOn = recent.containsKey(sent + 1);
+    return new Parts(
+        new Block(goesOn ? sent + 1 : height, !goesOn, List.of(), List.of()),
+        goesOn ? windows.changedAt(sent + 1, accounts) : windows.openedBy(height, accounts),
+        WINDOWS_PART_BYTES);
   }
 
   void add(Subscription subscription) {

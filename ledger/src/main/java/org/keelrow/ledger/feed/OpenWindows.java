@@ -1,5 +1,7 @@
 package org.keelrow.ledger.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -12,8 +14,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Alarm;
 
 /**
  * The open windows, for followers that only defend. Those are sent what opens or changes a window,
@@ -31,13 +35,13 @@ final class OpenWindows {
 
   private record Key(Subject subject, long end) {}
 
-  private record News(Key key, long opened, int[] accounts, byte[] status) {
+  private record News(Key key, long opened, int[] accounts, byte[] alarm) {
     News(Key key, long opened, Status status) {
       this(
           key,
           opened,
           status.accounts().stream().mapToInt(Integer::intValue).toArray(),
-          status.encode());
+          requireNonNull(Alarm.of(status)).encode());
     }
 
     boolean concerns(IntSet followed) {
@@ -46,7 +50,7 @@ final class OpenWindows {
           return true;
         }
       }
-      return false;
+      return followed.contains(Request.Follow.EVERY_ACCOUNT);
     }
   }
 
@@ -131,7 +135,7 @@ final class OpenWindows {
   private Iterator<byte[]> pick(Iterator<News> all, IntSet accounts) {
     return Iterators.transform(
         Iterators.filter(all, news -> news.key.end > released && news.concerns(accounts)),
-        News::status);
+        News::alarm);
   }
 
   private static @Nullable Subject subjectOf(Status status) {

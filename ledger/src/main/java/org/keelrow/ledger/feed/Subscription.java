@@ -3,7 +3,7 @@ package org.keelrow.ledger.feed;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.BlockPart;
@@ -18,7 +18,7 @@ public final class Subscription implements AutoCloseable {
   private final Feed feed;
   private final Snapshots snapshots;
   private final Connection connection;
-  private final Function<BlockPart, byte[]> framing;
+  private final Consumer<BlockPart> sender;
   private final @Nullable IntSet accounts;
 
   private final CompletableFuture<Void> begun = new CompletableFuture<>();
@@ -42,12 +42,12 @@ public final class Subscription implements AutoCloseable {
       Feed feed,
       Snapshots snapshots,
       Connection connection,
-      Function<BlockPart, byte[]> framing,
+      Consumer<BlockPart> sender,
       Request.Follow request) {
     this.feed = feed;
     this.snapshots = snapshots;
     this.connection = connection;
-    this.framing = framing;
+    this.sender = sender;
     this.accounts = request.accounts() == null ? null : new IntOpenHashSet(request.accounts());
     this.sent = request.after() == null ? NOTHING_YET : request.after();
     this.pages = request.after() == null && request.pages() != null ? request.pages() : Blob.EMPTY;
@@ -76,7 +76,7 @@ public final class Subscription implements AutoCloseable {
       if (part == null) {
         return;
       }
-      connection.send(framing.apply(part));
+      sender.accept(part);
       begun.complete(null);
       if (part.last()) {
         sent = part.height();

@@ -21,6 +21,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.store.Alarm;
 
 class WindowFeedTest {
   private static final int HUB = 0;
@@ -43,10 +44,10 @@ class WindowFeedTest {
     Status.Window window = opening();
     Status strangers = new Status.Lease(id(9), List.of(5, 6, 7), null, window, null, null, null, 0);
     publish(List.of(pot(1, null), pot(2, window), pot(3, window), strangers, channel(window, 1)));
-    assertThat(after(START)).containsExactly(channel(window, 1), pot(2, window), pot(3, window));
+    assertThat(after(START)).isEqualTo(alarms(channel(window, 1), pot(2, window), pot(3, window)));
 
     publish(List.of(pot(2, null), channel(window, 2), new Status.Balance(HUB, 1, 0, 0, 0, 0)));
-    assertThat(after(START + 1)).containsExactly(channel(window, 2), pot(2, null));
+    assertThat(after(START + 1)).isEqualTo(alarms(channel(window, 2), pot(2, null)));
 
     while (feed.height() < window.end() - 1) {
       publish(List.of());
@@ -68,7 +69,7 @@ class WindowFeedTest {
     feed.add(
         new Block(feed.height() + 1, false, List.of(), List.of(pot(2, null), pot(4, opening()))));
 
-    assertThat(after(-1)).containsExactly(channel, restored, later);
+    assertThat(after(-1)).isEqualTo(alarms(channel, restored, later));
   }
 
   /** A third of the line is what a keeper has beside its machine's node, if that is behind. */
@@ -95,7 +96,7 @@ class WindowFeedTest {
       publish(statuses);
       for (Status status : statuses) {
         if (status.answerWindow() instanceof Status.Window window && window.end() > back) {
-          unheard.put(status, Math.max(back, feed.height()));
+          unheard.put(requireNonNull(Alarm.of(status)), Math.max(back, feed.height()));
         }
       }
       credit = feed.height() < back ? 0 : Math.min(credit, 0) + LINE_BYTES_A_BLOCK / sharers;
@@ -103,8 +104,8 @@ class WindowFeedTest {
         sending = sending != null ? sending : feed.windowsAfter(sent, IntSet.of(HUB));
         BlockPart part = sending.next();
         credit -= part.encode().length;
-        for (Status status : decode(part)) {
-          slowest = Math.max(slowest, feed.height() - requireNonNull(unheard.remove(status)));
+        for (Alarm alarm : decode(part)) {
+          slowest = Math.max(slowest, feed.height() - requireNonNull(unheard.remove(alarm)));
           heard++;
         }
         if (part.last()) {
@@ -144,16 +145,20 @@ class WindowFeedTest {
     feed.release(feed.height() + 1);
   }
 
-  private List<Status> after(long sent) {
+  private static List<Alarm> alarms(Status... statuses) {
+    return Alarm.allOf(List.of(statuses));
+  }
+
+  private List<Alarm> after(long sent) {
     return decode(feed.windowsAfter(sent, IntSet.of(HUB)).next());
   }
 
-  private static List<Status> decode(BlockPart part) {
-    List<Status> statuses = new ArrayList<>();
+  private static List<Alarm> decode(BlockPart part) {
+    List<Alarm> alarms = new ArrayList<>();
     for (In in = new In(part.statuses()); !in.isDone(); ) {
-      statuses.add(Status.read(in));
+      alarms.add(Alarm.read(in));
     }
-    return statuses;
+    return alarms;
   }
 
   private static Hash id(int number) {

@@ -53,7 +53,7 @@ class StalledFollowerTest {
                         feed,
                         snapshots,
                         from,
-                        part -> Frames.reply(1, part),
+                        part -> from.send(Frames.reply(1, part)),
                         new Request.Follow(null, 0L, null));
                 served.complete(from);
               });

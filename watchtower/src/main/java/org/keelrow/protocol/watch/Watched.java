@@ -9,10 +9,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Given;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
 
 /**
@@ -30,20 +30,9 @@ record Watched(
     Blob subject, Given shown, long end, long seenAt, int[] defenders, long firstAnswer) {
   private static final long NO_ANSWER = Long.MIN_VALUE;
 
-  /** Null if the status has no open window. */
-  static @Nullable Watched of(Status status, long height) {
-    Status.Window window = status.answerWindow();
-    byte[] key = window == null ? null : Records.keyOf(0, status);
-    if (window == null || key == null) {
-      return null;
-    }
-    int[] defenders = status.accounts().stream().mapToInt(Integer::intValue).toArray();
-    return new Watched(
-        subjectOf(key), Given.shownBy(status), window.end(), height, defenders, NO_ANSWER);
-  }
-
-  static Blob subjectOf(byte[] key) {
-    return new Blob(Arrays.copyOfRange(key, Integer.BYTES, key.length));
+  static Watched of(Alarm alarm, long height) {
+    int[] defenders = alarm.accounts().stream().mapToInt(Integer::intValue).toArray();
+    return new Watched(alarm.subject(), alarm.shown(), alarm.end(), height, defenders, NO_ANSWER);
   }
 
   static Blob subjectOf(Answer answer) {
@@ -55,7 +44,7 @@ record Watched(
               Records.key(0, Records.Kind.CONTRACT, on.version().body().contract());
           case Answer.OnLease on -> Records.key(0, Records.Kind.LEASE, on.lease());
         };
-    return subjectOf(key);
+    return Alarm.subjectOf(key);
   }
 
   /** The same, but with an earlier one's equal subject, so that the heap holds only one. */

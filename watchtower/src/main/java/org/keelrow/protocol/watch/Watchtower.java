@@ -22,8 +22,8 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Given;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -112,25 +112,23 @@ public final class Watchtower {
 
   /** Whether a record's object is in dispute. Any thread may call it. */
   public boolean isDisputed(byte[] key) {
-    return open.containsKey(Watched.subjectOf(key));
+    return open.containsKey(Alarm.subjectOf(key));
   }
 
   /** False if {@link #onSave} would have nothing to submit. Any thread may call it. */
   public boolean mayAnswer(Write write) {
-    Watched dispute = open.get(Watched.subjectOf(write.key()));
+    Watched dispute = open.get(Alarm.subjectOf(write.key()));
     byte[] value = write.value();
     return dispute != null && value != null && dispute.answerIn(value) != null;
   }
 
-  /** Takes some statuses of a block, which {@link #onBlock} then need not have. */
-  public void onStatuses(long height, List<Status> statuses) {
-    for (Status status : statuses) {
-      Watched dispute = Watched.of(status, height);
-      byte[] key = dispute == null ? Records.keyOf(0, status) : null;
-      if (dispute != null) {
-        note(dispute);
-      } else if (key != null) {
-        open.remove(Watched.subjectOf(key));
+  /** Takes some of a block's news, before {@link #onBlock} ends it. */
+  public void onAlarms(long height, List<Alarm> alarms) {
+    for (Alarm alarm : alarms) {
+      if (alarm.isOpen()) {
+        note(Watched.of(alarm, height));
+      } else {
+        open.remove(alarm.subject());
       }
     }
   }
@@ -138,7 +136,7 @@ public final class Watchtower {
   /** Notes what needs a {@link #review}. It reads no record. */
   public void onBlock(Block block) {
     height = block.height();
-    onStatuses(height, block.statuses());
+    onAlarms(height, Alarm.allOf(block.statuses()));
     // The ledger sends nothing when a window runs to its end.
     open.values()
         .removeIf(
@@ -236,7 +234,7 @@ public final class Watchtower {
    * now on.
    */
   public List<Found> onSave(Holdings log, Write write) {
-    Watched dispute = open.get(Watched.subjectOf(write.key()));
+    Watched dispute = open.get(Alarm.subjectOf(write.key()));
     byte[] value = write.value();
     if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
       return List.of();
@@ -255,10 +253,10 @@ public final class Watchtower {
     return List.of();
   }
 
-  /** What the holdings have against one status, for a caller that keeps its own calendar. */
-  public static List<Answer> against(Status status, Holdings holdings) {
-    Watched dispute = Watched.of(status, 0);
-    return dispute == null ? List.of() : best(dispute, valuesOf(dispute, holdings));
+  /** What the holdings have against one claim, for a caller that keeps its own calendar. */
+  public static List<Answer> against(Alarm alarm, Holdings holdings) {
+    Watched dispute = Watched.of(alarm, 0);
+    return best(dispute, valuesOf(dispute, holdings));
   }
 
   /** Empty if the log has had its share of this review's reads. */

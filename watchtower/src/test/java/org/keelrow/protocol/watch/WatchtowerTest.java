@@ -27,6 +27,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -178,8 +179,8 @@ class WatchtowerTest {
   void aSnapshotKeepsTheDisputesOfItsEarlyPartsAndNoOthers() {
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
     hold(HUB, handOff(active(1)), onLease(CLOSED));
-    tower.onStatuses(105, List.of(channel(4, WINDOW))); // Of a snapshot that broke off.
-    tower.onStatuses(110, List.of(handOff(active(1))));
+    tower.onAlarms(105, Alarm.allOf(List.of(channel(4, WINDOW)))); // Of a snapshot that broke off.
+    tower.onAlarms(110, Alarm.allOf(List.of(handOff(active(1)))));
     tower.onBlock(new Block(110, true, List.of(), List.of()));
 
     assertThat(block(111)).containsExactly(encoded(onLease(CLOSED)));
