@@ -2,19 +2,22 @@ import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.In;
 
 /**
  * Reaches a machine's ledger with whichever release's jars it is run on. It submits each line of
- * its input, and prints each block's statuses and figures. Binary values are in Base64.
+ * its input, and prints each block's channels, leases and figures. Binary values are in Base64.
  */
 void main(String[] arguments) {
   LedgerClient ledger = new Readiness(new Site(Path.of(arguments[0]))).ledger();
   ledger.followAll(
       block -> {
         for (var status : block.statuses()) {
-          IO.println("status " + Base64.getEncoder().encodeToString(status.encode()));
+          if (status instanceof Status.Channel || status instanceof Status.Lease) {
+            IO.println("status " + Base64.getEncoder().encodeToString(status.encode()));
+          }
         }
         IO.println("height " + block.height());
         ledger.totals().thenAccept(all -> IO.println("supply " + all.totals().sum()));

@@ -102,8 +102,11 @@ final class Followers {
     this.chain = chain;
   }
 
+  /** A tool that follows every account is neither a node nor a keeper. */
   void add(Connection follower, Request.Follow request) {
-    following.put(follower, Seen.on(follower, !request.isForWindows()));
+    if (request.accounts() != null || chain.listedNodes.contains(follower.peer())) {
+      following.put(follower, Seen.on(follower, !request.isForWindows()));
+    }
   }
 
   void remove(Connection follower) {

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
@@ -30,17 +31,34 @@ record Desk(String name, Home node, KeelrowClient client) {
     this(name, node, new KeelrowClient(node.api().uri(), node.operatorToken()));
   }
 
+  /** It uses whichever of the two copies serves. */
+  Desk(String name, Home node, Home standby) {
+    this(
+        name,
+        node,
+        new KeelrowClient(List.of(node.api().uri(), standby.api().uri()), node.operatorToken()));
+  }
+
   /** Repeats a command, given as the inside of a JSON request, until it is done or has failed. */
   Result run(String command) {
+    Result result = client.execute(request(command), WHOLE_UPGRADE);
+    assertThat(result.getOutcome()).as("%s: %s", name, command).isNotSameAs(Result.Outcome.PENDING);
+    return result;
+  }
+
+  /** Gives whatever the node has said after a moment. */
+  Result once(String command) {
+    return client.execute(request(command), Duration.ofSeconds(1));
+  }
+
+  private Request request(String command) {
     Request.Builder request = Request.newBuilder().setParty(name);
     try {
       JsonFormat.parser().merge("{" + command + "}", request);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(command, e);
     }
-    Result result = client.execute(request.build(), WHOLE_UPGRADE);
-    assertThat(result.getOutcome()).as("%s: %s", name, command).isNotSameAs(Result.Outcome.PENDING);
-    return result;
+    return request.build();
   }
 
   Result done(String command) {

@@ -16,9 +16,12 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.In;
 
-/** A ledger talks only to its own release, so this runs {@code kept/LedgerProbe} on those jars. */
+/**
+ * Only a release that has the ledger's edition can follow it, so this runs {@code kept/LedgerProbe}
+ * on its jars.
+ */
 final class LedgerLink implements AutoCloseable {
-  private static final String PROBE = "system/src/test/kept/LedgerProbe.java";
+  private static final String PROBE = Machines.CHECKOUT + "/system/src/test/kept/LedgerProbe.java";
 
   private final Site site;
   private final Map<String, Long> figures = new ConcurrentHashMap<>();

@@ -11,21 +11,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.keelrow.cli.Outcome;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.deploy.Standbys;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.ledger.client.Census;
 
-/** Five machines' folders, planned by the old release, and an operator's steps on them. */
+/** Machines' folders, planned by the old release, and an operator's steps on them. */
 final class Machines implements AutoCloseable {
-  static final Duration PATIENCE = Duration.ofMinutes(6);
+  /** Maven runs a test in its module, and a check is run from the checkout itself. */
+  static final Path CHECKOUT =
+      Path.of(System.getProperty("basedir", "system"), "..").toAbsolutePath().normalize();
 
-  /** With two transactions a block, hand-offs queue. A window outlasts a process's restart. */
-  private static final String PLAN =
-      "--hubs 2 --traders 12 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
-          + " --lease-blocks 300 --rate 24%";
+  static final Duration PATIENCE = Duration.ofMinutes(6);
 
   private static final int PORTS_PER_MACHINE = 6;
 
@@ -35,11 +36,11 @@ final class Machines implements AutoCloseable {
   private final Ports ports = Ports.reserve();
 
   /** Each release is an unpacked archive. */
-  Machines(Path old, Path next, Path work) throws IOException {
+  Machines(Path old, Path next, Path work, int count, String plan) throws IOException {
     this.old = old;
     this.next = next;
     List<String> hosts = new ArrayList<>();
-    for (int machine = 0; machine < 5; machine++) {
+    for (int machine = 0; machine < count; machine++) {
       hosts.add(ports.next().toString());
       sites.add(new Site(work.resolve(hosts.getLast().replace(':', '-'))));
       for (int port = 1; port < PORTS_PER_MACHINE; port++) {
@@ -47,8 +48,12 @@ final class Machines implements AutoCloseable {
       }
     }
     Path list = Files.write(Files.createTempFile("hosts", ".txt"), hosts);
-    done(old, "plan " + list + " --out " + work + " " + PLAN);
+    done(old, "plan " + list + " --out " + work + " " + plan);
     Files.delete(list);
+    // The agents' ports come after the last machine's, and are not reserved.
+    for (Site site : sites) {
+      Files.deleteIfExists(site.folder().resolve("agent.toml"));
+    }
   }
 
   List<Home> homes(String prefix) {
@@ -63,6 +68,28 @@ final class Machines implements AutoCloseable {
         .filter(home -> home.parties().contains(party))
         .findAny()
         .orElseThrow();
+  }
+
+  /** Moves a process that has never run to a machine of its own. */
+  Site separate(Home home, String name) throws IOException {
+    Site site = new Site(siteOf(home).folder().resolveSibling(name));
+    Files.createDirectory(site.folder());
+    Files.copy(siteOf(home).genesisFile(), site.genesisFile());
+    Files.move(home.folder(), site.folder().resolve(home.name()));
+    sites.add(site);
+    return site;
+  }
+
+  /** Gives a node a standby on another machine. */
+  Home addStandby(Home node, Site machine) throws IOException {
+    Path spare = machine.folder().resolveSibling("spare");
+    done(
+        old,
+        "standby %s --listen %s --api %s --out %s --dir %s"
+            .formatted(node.name(), ports.next(), ports.next(), spare, siteOf(node).folder()));
+    Home standby = machine.home(Standbys.nameFor(node.name()));
+    Files.move(spare.resolve(standby.name()), standby.folder());
+    return standby;
   }
 
   static Site siteOf(Home home) {
@@ -126,19 +153,27 @@ final class Machines implements AutoCloseable {
         () -> keelrow(release, "status --dir " + site.folder(), true).exit == 0);
   }
 
+  static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   static void await(String what, BooleanSupplier done) {
     assertThat(Threads.await(PATIENCE, done)).as("waiting for " + what).isTrue();
   }
 
-  private record Ran(int exit, String output) {}
+  record Ran(int exit, String output) {}
 
-  private static String done(Path release, String words) {
+  static String done(Path release, String words) {
     Ran ran = keelrow(release, words, true);
     assertThat(ran.exit).as("%s: %s", words, ran.output).isZero();
     return ran.output.strip();
   }
 
-  private static Ran keelrow(Path release, String words, boolean wait) {
+  static Ran keelrow(Path release, String words, boolean wait) {
     List<String> command = new ArrayList<>(List.of(release.resolve("keelrow").toString()));
     command.addAll(List.of(words.split(" ")));
     return run(command, wait);
@@ -159,7 +194,7 @@ final class Machines implements AutoCloseable {
 
   @Override
   public void close() {
-    sites.parallelStream().forEach(site -> done(next, "down --dir " + site.folder()));
+    sites.parallelStream().forEach(site -> Outcome.of("down --dir " + site.folder()).done());
     ports.close();
   }
 }

@@ -2,14 +2,17 @@ package org.keelrow.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
@@ -18,7 +21,7 @@ import org.keelrow.api.v1.Result;
 import org.keelrow.drill.run.Threads;
 
 /** Desks that open, update and settle all through the upgrade, and what they were told. */
-final class Trading {
+final class Trading implements AutoCloseable {
   private static final long PRICE = 200_000;
   private static final long FAR_OFF = 1_000_000;
 
@@ -48,28 +51,34 @@ final class Trading {
    */
   final Map<String, Integer> outcomes = new ConcurrentSkipListMap<>();
 
+  /** The longest that a command took, by the stage in which it was sent. */
+  final Map<String, Duration> slowest = new ConcurrentSkipListMap<>();
+
   volatile String stage = "0 old";
-  private final List<CompletableFuture<Void>> workers = new ArrayList<>();
+  private final List<CompletableFuture<Void>> workers = new CopyOnWriteArrayList<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private volatile boolean stopping;
 
-  /** Approves every ask, for as long as this program runs. */
+  /** Approves every ask, until this is closed. */
   void approveFor(Desk desk) {
     var waiting = ContractQuery.newBuilder().setParty(desk.name()).setNeedsDecision(true).build();
-    Thread.startVirtualThread(
-        () -> {
-          while (true) {
-            for (Contract c : desk.ask(node -> node.listContracts(waiting)).getContractsList()) {
-              for (ContractAsk ask : c.getAsksList()) {
-                if (ask.getNeedsDecision()) {
-                  desk.run(
-                      "decide: {contract: '%s', ask: '%d', approve: true}"
-                          .formatted(c.getId(), ask.getId()));
+    var _ =
+        threads.submit(
+            () -> {
+              while (true) {
+                for (Contract c :
+                    desk.ask(node -> node.listContracts(waiting)).getContractsList()) {
+                  for (ContractAsk ask : c.getAsksList()) {
+                    if (ask.getNeedsDecision()) {
+                      desk.run(
+                          "decide: {contract: '%s', ask: '%d', approve: true}"
+                              .formatted(c.getId(), ask.getId()));
+                    }
+                  }
                 }
+                Threads.sleep(Duration.ofMillis(200));
               }
-            }
-            Threads.sleep(Duration.ofMillis(200));
-          }
-        });
+            });
   }
 
   Deal open(Desk first, Desk second, boolean forward, String hub) {
@@ -150,7 +159,9 @@ final class Trading {
   private Result count(String kind, Desk desk, Desk peer, String command) {
     String what = kind + (desk.node().equals(peer.node()) ? " at home" : "");
     String sent = stage;
+    long began = System.nanoTime();
     Result result = desk.run(command);
+    slowest.merge(sent, Duration.ofNanos(System.nanoTime() - began), Comparators::max);
     assertThat(result.getCode()).as(command).isNotEqualTo(ErrorCode.REQUEST_REUSED);
     String outcome =
         Desk.isDone(result)
@@ -173,6 +184,12 @@ final class Trading {
                 work.run();
               }
             },
-            Thread::startVirtualThread));
+            threads));
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    threads.shutdownNow();
   }
 }

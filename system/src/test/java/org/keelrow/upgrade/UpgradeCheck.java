@@ -12,16 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.keelrow.api.v1.Contract;
-import org.keelrow.api.v1.InterestReport;
 import org.keelrow.api.v1.Lease;
-import org.keelrow.api.v1.LedgerAccount;
-import org.keelrow.api.v1.PartySummary;
 import org.keelrow.deploy.Home;
 import org.keelrow.upgrade.Disputes.Stale;
 import org.keelrow.upgrade.Trading.Deal;
@@ -42,6 +36,11 @@ public final class UpgradeCheck {
 
   private static final List<String> EVERYTHING =
       List.of("mark", "pay", "open balance", "open forward", "settle");
+
+  /** With two transactions a block, hand-offs queue. A window outlasts a process's restart. */
+  private static final String PLAN =
+      "--hubs 2 --traders 12 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
+          + " --lease-blocks 300 --rate 24%";
 
   private static final String HUB = "hub-0";
   private static final String OTHER_HUB = "hub-1";
@@ -76,7 +75,7 @@ public final class UpgradeCheck {
   /** Takes the old and the new release, each an unpacked archive, and a new folder to work in. */
   public static void main(String[] arguments) throws IOException {
     List<Path> paths = Stream.of(arguments).map(path -> Path.of(path).toAbsolutePath()).toList();
-    try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2));
+    try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2), 5, PLAN);
         LedgerLink ledger = new LedgerLink(machines.sites.getFirst())) {
       machines.start(machines.old);
       UpgradeCheck check = new UpgradeCheck(machines, ledger);
@@ -92,8 +91,7 @@ public final class UpgradeCheck {
 
   private void run() throws IOException {
     ledger.follow(machines.old, disputes::onStatus);
-    Map<Desk, Long> before = new HashMap<>();
-    everyone.forEach(desk -> before.put(desk, worth(desk.summary())));
+    var books = new Books(everyone, trading);
     long supply = ledger.supply();
     approveEverything();
     Stale amongTheAbsent = theAbsentTrade();
@@ -126,9 +124,11 @@ public final class UpgradeCheck {
 
     trading.stage = "4 cash-out";
     trading.stop();
-    cashOut();
+    books.cashOut();
+    log("%d contracts ended as confirmed".formatted(trading.deals.size()));
     log("%d stale claims were answered".formatted(disputes.checkAnswers()));
-    checkMoney(before);
+    books.checkMoney(
+        desk -> traders.subList(2, 6).contains(desk) || desk.equals(absent.getFirst()));
     assertThat(ledger.supply()).isEqualTo(supply);
     machines.sites.forEach(site -> machines.awaitStatus(machines.next, site));
   }
@@ -153,7 +153,7 @@ public final class UpgradeCheck {
     }
     for (int i = 0; i < CROWD + FEW; i += 10) {
       Desk first = traders.get(i < CROWD ? 0 : 6);
-      inParallel(
+      Books.inParallel(
           IntStream.range(0, 10).boxed().toList(),
           n -> trading.open(first, traders.get(1), n % 2 == 0, quoted(HUB)));
     }
@@ -198,7 +198,7 @@ public final class UpgradeCheck {
   /** On channels that stay open, and on nodes that are back as soon as the ledger is. */
   private List<Deal> openAtOnce() {
     Queue<Deal> opened = new ConcurrentLinkedQueue<>();
-    inParallel(
+    Books.inParallel(
         IntStream.range(0, BURST).boxed().toList(),
         _ -> opened.add(trading.open(traders.get(2), traders.get(4), false, quoted(HUB))));
     return List.copyOf(opened);
@@ -285,77 +285,11 @@ public final class UpgradeCheck {
     return stopped;
   }
 
-  private void cashOut() {
-    for (int round = 0; round < 5; round++) {
-      inParallel(trading.deals.stream().filter(deal -> !deal.settled).toList(), trading::settle);
-    }
-    assertThat(trading.deals.stream().filter(deal -> !deal.settled).map(deal -> deal.id)).isEmpty();
-    for (Desk desk : everyone) {
-      await(desk.name() + " to have nothing locked", () -> locked(desk.summary()) == 0);
-    }
-    for (Deal deal : trading.deals) {
-      for (Desk end : List.of(deal.first, deal.second)) {
-        Contract held = end.contract(deal.id);
-        assertThat(held.getState().getVersion()).as("%s", held).isGreaterThan(deal.version);
-        assertThat(held.getState().getGain()).as("%s", held).isEqualTo(deal.gain);
-      }
-    }
-    log(
-        "%d contracts ended as confirmed, after %d hand-offs"
-            .formatted(trading.deals.size(), disputes.handOffs(-1, Long.MAX_VALUE)));
-  }
-
-  private void checkMoney(Map<Desk, Long> before) {
-    long interest = 0;
-    for (Desk desk : everyone) {
-      long gains =
-          trading.deals.stream()
-              .mapToLong(d -> d.first.equals(desk) ? d.gain : d.second.equals(desk) ? -d.gain : 0)
-              .sum();
-      await("interest", () -> desk.ask(node -> node.getInterest(desk.itself())).getComplete());
-      InterestReport report = desk.ask(node -> node.getInterest(desk.itself()));
-      long net = report.getEarned() - report.getPaid();
-      interest += net;
-      PartySummary summary = desk.summary();
-      long lost = summary.getLedger().getBondsLost();
-      log("%s: gains %d, interest %d, bonds lost %d".formatted(desk.name(), gains, net, lost));
-      assertThat(worth(summary) - requireNonNull(before.get(desk)))
-          .as(desk.name())
-          .isEqualTo(gains + net);
-      assertThat(lost > 0)
-          .as("only cheats lose a bond")
-          .isEqualTo(traders.subList(2, 6).contains(desk) || desk.equals(absent.getFirst()));
-    }
-    assertThat(interest).isZero();
-  }
-
   private void postFixing(String unit) {
     desk("publisher")
         .done(
             "post_fixings: {values: [{index: C5, date: '2026-03-02', value: 200000%s}]}"
                 .formatted(unit));
-  }
-
-  /** What a party has, with what it has paid the ledger. */
-  private static long worth(PartySummary party) {
-    LedgerAccount account = party.getLedger();
-    return party.getFree() + account.getFree() + account.getFeesPaid() + account.getBondsLost();
-  }
-
-  private static long locked(PartySummary party) {
-    return party.getInstalling()
-        + party.getLent()
-        + party.getRecovering()
-        + party.getReserved()
-        + party.getInPots()
-        + party.getLedger().getBonded();
-  }
-
-  private static <T> void inParallel(List<T> items, Consumer<T> job) {
-    items.stream()
-        .map(item -> CompletableFuture.runAsync(() -> job.accept(item), Thread::startVirtualThread))
-        .toList()
-        .forEach(CompletableFuture::join);
   }
 
   private static String quoted(String name) {

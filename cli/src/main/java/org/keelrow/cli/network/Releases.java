@@ -69,7 +69,7 @@ record Releases(Census census) {
                       : "A replica has just started, so some processes may be missing here."));
       if (census.away().count() > 0 && !census.mayBeUndefended()) {
         screen.say(
-            "The nodes of %s are off, and can upgrade when they are back."
+            "Members that are off can upgrade when they are back: %s."
                 .formatted(census.away().inWords()));
       }
     }
@@ -95,7 +95,7 @@ record Releases(Census census) {
     }
     if (census.mayBeUndefended()) {
       cost.append(
-          "The nodes of %s are off, and unless their keepers run 0.8.0 or later, a stale claim could take their money."
+          "Some members are off (%s), and unless their keepers run 0.8.0 or later, a stale claim could take their money."
               .formatted(census.away().inWords()));
     }
     return cost.toString().strip();

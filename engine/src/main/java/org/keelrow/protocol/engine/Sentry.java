@@ -1,6 +1,5 @@
 package org.keelrow.protocol.engine;
 
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
