@@ -142,7 +142,8 @@ is a measurement, investigation or review, which decides no design.
 
 - [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
 - [file-layouts](file-layouts.md): Judging a cell by what it is, and letting the user settle an unknown word once. **Current.**
-- [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Current.**
+- [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Replaced** by [rolling-upgrades](rolling-upgrades.md).
+- [rolling-upgrades](rolling-upgrades.md): One machine at a time, with the edition as the only switch and a frozen watch. **Current.**
 - [lock-gate](lock-gate.md): One target for each channel, and one gate for what is locked. **Current.**
 - [notices](notices.md): Keepers go to the ledger for an end that is off. **Current.**
 - [old-papers](old-papers.md): Old papers in the simulator. **Current.**

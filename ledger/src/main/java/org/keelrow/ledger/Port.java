@@ -74,10 +74,7 @@ final class Port implements FrameHandler {
     }
   }
 
-  /**
-   * A session refuses what its peer is too old for. Under its own edition 0.8.0 can follow, though
-   * not as a replica, so its keepers defend their nodes until that ends.
-   */
+  /** A session refuses what its peer is too old for. Release 0.8.0 can be any but a replica. */
   @Override
   public boolean talksTo(Connection connection) {
     Greeting theirs = connection.greeting();

@@ -89,9 +89,9 @@ record Releases(Census census) {
       cost.append(
           "Finalising edition %d would leave behind %s. ".formatted(edition, listed(behind)));
     }
-    if (behind.stream().anyMatch(group -> group.edition() <= Census.OLDEST_SERVED)) {
+    if (behind.stream().anyMatch(group -> group.edition() < Census.OLDEST_SERVED)) {
       cost.append(
-          "Those of 0.8.0 or earlier would answer no dispute, so a stale claim could take their members' money. ");
+          "Those of 0.7.0 or earlier answer no dispute, so a stale claim could take their members' money. ");
     }
     if (census.mayBeUndefended()) {
       cost.append(

@@ -23,6 +23,9 @@ public final class Feed {
   /** A follower answers nothing in a part until it has all of it. */
   private static final int WINDOWS_PART_BYTES = 16 << 10;
 
+  /** Only a snapshot has a keeper of 0.8.0 forget the windows that have run to their end. */
+  private static final int BLOCKS_BETWEEN_SNAPSHOTS = 256;
+
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
   private final NavigableMap<Long, BlockHeader> chained = new TreeMap<>();
@@ -108,11 +111,14 @@ public final class Feed {
   }
 
   /** What a follower of windows is sent after that block, which is not the last. */
-  synchronized Parts windowsAfter(long sent, IntSet accounts) {
-    boolean goesOn = recent.containsKey(sent + 1);
+  synchronized Parts windowsAfter(long sent, IntSet accounts, boolean for080) {
+    boolean goesOn =
+        recent.containsKey(sent + 1) && !(for080 && sent % BLOCKS_BETWEEN_SNAPSHOTS == 0);
     return new Parts(
         new Block(goesOn ? sent + 1 : height, !goesOn, List.of(), List.of()),
-        goesOn ? windows.changedAt(sent + 1, accounts) : windows.openedBy(height, accounts),
+        goesOn
+            ? windows.changedAt(sent + 1, accounts, for080)
+            : windows.openedBy(height, accounts, for080),
         WINDOWS_PART_BYTES);
   }
 

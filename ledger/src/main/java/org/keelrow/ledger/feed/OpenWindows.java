@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.store.Alarm;
 
 /**
@@ -35,12 +36,13 @@ final class OpenWindows {
 
   private record Key(Subject subject, long end) {}
 
-  private record News(Key key, long opened, int[] accounts, byte[] alarm) {
+  private record News(Key key, long opened, int[] accounts, Status status, byte[] alarm) {
     News(Key key, long opened, Status status) {
       this(
           key,
           opened,
           status.accounts().stream().mapToInt(Integer::intValue).toArray(),
+          status,
           requireNonNull(Alarm.of(status)).encode());
     }
 
@@ -119,23 +121,55 @@ final class OpenWindows {
   }
 
   /** The windows that had opened by a height, each as it is when its turn comes. */
-  Iterator<byte[]> openedBy(long height, IntSet accounts) {
+  Iterator<byte[]> openedBy(long height, IntSet accounts, boolean for080) {
     return pick(
-        Iterators.filter(open.values().iterator(), news -> news.opened <= height), accounts);
+        Iterators.filter(open.values().iterator(), news -> news.opened <= height),
+        accounts,
+        for080);
   }
 
   /** What a block that has been released did to windows that are not yet past their end. */
-  Iterator<byte[]> changedAt(long height, IntSet accounts) {
+  Iterator<byte[]> changedAt(long height, IntSet accounts, boolean for080) {
     Changes block = blocks.get(height);
     return block == null
         ? Collections.emptyIterator()
-        : pick(Iterators.concat(block.shown.iterator(), block.endedEarly.iterator()), accounts);
+        : pick(
+            Iterators.concat(block.shown.iterator(), block.endedEarly.iterator()),
+            accounts,
+            for080);
   }
 
-  private Iterator<byte[]> pick(Iterator<News> all, IntSet accounts) {
+  private Iterator<byte[]> pick(Iterator<News> all, IntSet accounts, boolean for080) {
     return Iterators.transform(
         Iterators.filter(all, news -> news.key.end > released && news.concerns(accounts)),
-        News::alarm);
+        news -> for080 ? plain(news.status).encode() : news.alarm);
+  }
+
+  /** A keeper of 0.8.0 reads statuses, so it gets what an alarm has in their earliest layouts. */
+  private static Status plain(Status status) {
+    Status.Window window = status.answerWindow();
+    Amounts none = Amounts.NONE;
+    return switch (status) {
+      case Status.Channel of ->
+          new Status.Channel(
+              of.id(),
+              of.first(),
+              of.second(),
+              0,
+              none,
+              none,
+              0,
+              0,
+              window,
+              false,
+              of.shown(),
+              none);
+      case Status.Lease of ->
+          new Status.Lease(of.address(), of.accounts(), of.shown(), window, null, null, null, 0);
+      case Status.Contract of ->
+          new Status.Contract(of.address(), of.first(), of.second(), of.shown(), window);
+      default -> throw new IllegalArgumentException("it has no window");
+    };
   }
 
   private static @Nullable Subject subjectOf(Status status) {

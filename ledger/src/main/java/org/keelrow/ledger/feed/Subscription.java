@@ -90,7 +90,7 @@ public final class Subscription implements AutoCloseable {
     if (sending == null && sent < feed.height()) {
       EncodedBlock next = feed.at(sent + 1);
       if (accounts != null && accounts.contains(Request.Follow.ONLY_WINDOWS)) {
-        sending = feed.windowsAfter(sent, accounts);
+        sending = feed.windowsAfter(sent, accounts, !connection.greeting().goesByEditions());
       } else if (next == null) {
         snapshot = snapshots.take(Client.on(connection), accounts, pages);
         pages = Blob.EMPTY;

@@ -72,6 +72,20 @@ class WindowFeedTest {
     assertThat(after(-1)).isEqualTo(alarms(channel, restored, later));
   }
 
+  @Test
+  void aKeeperOfRelease08GetsStatusesInLayoutsThatItKnowsAndNowAndThenASnapshot() {
+    publish(List.of());
+    var lease = (Status.Lease) pot(2, opening());
+    publish(List.of(lease));
+
+    BlockPart part = feed.windowsAfter(START + 1, IntSet.of(HUB), true).next();
+    Status.Lease sent = In.decode(part.statuses(), in -> Status.read(in, Status.Lease.class));
+    assertThat(part.statuses()[0]).isEqualTo((byte) 4);
+    assertThat(Alarm.of(sent)).isEqualTo(Alarm.of(lease));
+    assertThat(part.snapshot()).isFalse();
+    assertThat(feed.windowsAfter(START, IntSet.of(HUB), true).next().snapshot()).isTrue();
+  }
+
   /** A third of the line is what a keeper has beside its machine's node, if that is behind. */
   @ParameterizedTest
   @CsvSource({
@@ -101,7 +115,7 @@ class WindowFeedTest {
       }
       credit = feed.height() < back ? 0 : Math.min(credit, 0) + LINE_BYTES_A_BLOCK / sharers;
       while (credit > 0 && (sending != null || sent < feed.height())) {
-        sending = sending != null ? sending : feed.windowsAfter(sent, IntSet.of(HUB));
+        sending = sending != null ? sending : feed.windowsAfter(sent, IntSet.of(HUB), false);
         BlockPart part = sending.next();
         credit -= part.encode().length;
         for (Alarm alarm : decode(part)) {
@@ -150,7 +164,7 @@ class WindowFeedTest {
   }
 
   private List<Alarm> after(long sent) {
-    return decode(feed.windowsAfter(sent, IntSet.of(HUB)).next());
+    return decode(feed.windowsAfter(sent, IntSet.of(HUB), false).next());
   }
 
   private static List<Alarm> decode(BlockPart part) {

@@ -1,0 +1,66 @@
+# Upgrading one machine at a time
+
+## The problem
+
+Each release changed the greeting, so it stopped the whole market. The ledger then [made no block](holding-an-upgrade.md) until every member that had ever had a
+channel was back, or an operator had named it. A model that tried 0.8.0 as a customer stopped trading for 87 s with every machine in its hands. With 5% of 30,000
+members off, an operator would have to give 1,500 names. There was no way back.
+
+The cause was one dependency. A keeper read the ledger's whole statuses, which change with each edition, so an old keeper could not defend. Everything else
+followed from that: the stop, the roll call and the names.
+
+## The switch
+
+| option | verdict |
+|---|---|
+| Each pair of processes agrees on the best version that both have | Not built. A record outlives its connection, and is read later by a standby or after going back. [The first try](upgrading.md) at mixed releases failed in this way, with a fallback in every request. |
+| A version of the cluster beside the edition, as etcd has | Not built. It needs a second log entry and a second command, and no case was found in which the two should differ. |
+| **The edition is the only switch** | Chosen. It was already state, and only an operator raises it. No rule of the ledger had to change. |
+
+A greeting has a range of editions, and negotiates nothing. It only keeps apart two processes of which one lacks the edition in force, and lets both say which must upgrade.
+The range is checked again before the next frame once the edition rises. Otherwise an old keeper could confirm a record that it cannot read an answer from, and so count
+towards a quorum that does not defend. The cost is that an old keeper is shut out even by an edition that changes nothing for keepers.
+
+A replica tells a follower the edition before the first block under it. So a node that is too old never meets a status that it cannot read.
+
+## What a keeper hears
+
+| option | verdict |
+|---|---|
+| Statuses, written in the layouts of the keeper's own edition | Not built. Every later replica would keep every layout. A status also holds signed versions, and a new kind has no old layout. |
+| Statuses behind a length, so that unknown ones are skipped | Not built. The one that is skipped may be the window that matters. |
+| **An alarm: a record's key, its accounts, what is shown, and the end** | Chosen. It is exactly what the watchtower already kept of a status. |
+
+## Who is waited for
+
+Nobody, from 0.8.0 on. A census replaces the roll call. It lists what follows the replicas, by each process's own word. It proves nothing, and need not: a false entry
+can only make an operator give `--leave-behind`, and a missing one costs a process its trading until it upgrades.
+
+## The step from 0.8.0
+
+| option | verdict |
+|---|---|
+| Keep the stop and the roll call, and skip parties with nothing at stake | Not built. Those with money at stake are the ones that are off, so the names remain. |
+| Make 0.9.0 speak all of 0.8.0 | Not built. Its records and messages had already changed with no switch. |
+| A replica serves 0.8.0 only under edition 4, whose blocks keep their bytes | Built first. It left a keeper that was off at finalising blind when it came back. |
+| **A replica serves its nodes under edition 4, and its keepers for good** | Chosen. Those keepers get each alarm as a status in its earliest layout, which takes 20 lines. Only the replicas stop together. |
+
+I first believed, from reading, that a keeper of 0.8.0 follows as a node does. Every test of this release passed. A run against the real 0.8.0 then lost an absent
+member $50,000: that keeper marks its request with the number that now asks for alarms, and could not read them. The census showed it as following all the while. The same mark
+tells it from a node, which is what made the better option possible. `Release08Test` now speaks that release's bytes.
+
+A ledger of 0.7.0 or earlier still waits for absent members, since their keepers cannot follow at all. That takes 50 lines on top of the census, and no file. A node follows
+in full only after it has found a quorum of keepers on its own release, so the lists of keepers that nodes sent were never needed. The operator accepts the risk for all
+absent members with one option, where it gave each name.
+
+## The test
+
+`RollingUpgradeTest` edits a few sources, compiles them into a copy of the release, and so has a next release with no mode in the product. Its figures are in
+[the last section](#figures).
+
+- My first form had a running hub cheat the absent member. That proved nothing, since the hub's own node answers the claim. Cheat and victim are now both off, and the
+  three upgraded keepers are paused, so only the old one can answer.
+- The new field was never written at first, since its record changes only with the ledger's era. The test now waits to see it read by a standby.
+- The census first counted the test's own probe as a keeper. A follower of every account is now left out.
+
+## Figures
