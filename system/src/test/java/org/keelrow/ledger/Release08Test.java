@@ -92,12 +92,10 @@ class Release08Test {
     var out = new DataOutputStream(socket.getOutputStream());
     out.writeInt(GREETING);
     assertThat(new DataInputStream(socket.getInputStream()).readInt()).isEqualTo(GREETING);
-    for (Request request :
-        List.of(new Request.ListKeepers(List.of()), new Request.Follow(accounts, null, null))) {
-      byte[] frame = Frames.request(STREAM, net.network.id(), request);
-      out.writeInt(frame.length);
-      out.write(frame);
-    }
+    byte[] frame =
+        Frames.request(STREAM, net.network.id(), new Request.Follow(accounts, null, null));
+    out.writeInt(frame.length);
+    out.write(frame);
     return socket;
   }
 
