@@ -5,10 +5,12 @@ import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.crypto.Hash;
 
 /** An open's ask and grant, and its hubs' offers, leave before they are saved. */
@@ -22,9 +24,18 @@ class EarlyMailTest {
     scene.open(LEASE);
     world.run(1);
     world.host(party).savesStalledUntil = world.clock.now() + 2 * Clock.BLOCK;
+    AtomicBoolean offeredToBob = new AtomicBoolean();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.to() == BOB && letter.message() instanceof LeaseMessage.Offer) {
+            offeredToBob.set(true);
+          }
+          return true;
+        });
     Clients.Request open = scene.askToOpen(LEASE);
     world.run(1);
-    assertThat(world.host(party == BOB ? 3 : BOB).leases()).hasSize(2);
+    assertThat(offeredToBob).isTrue();
+    assertThat(world.host(party == 3 ? 2 : 3).leases()).hasSize(2);
     assertThat(world.host(party).leases()).hasSize(1);
 
     scene.restart(party);
@@ -64,6 +75,14 @@ class EarlyMailTest {
     scene.assertEveryChannelIsOpen();
     scene.audit();
     return interrupted;
+  }
+
+  @Test
+  void aGrantThatNoOfferFollowsIsSavedAtTheNextBlock() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Offer));
+    scene.askToOpen(LEASE);
+    world.run(2);
+    assertThat(world.host(BOB).contracts()).hasSize(1);
   }
 
   @Test

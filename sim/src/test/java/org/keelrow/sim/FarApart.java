@@ -53,6 +53,7 @@ final class FarApart {
 
   private void flush(int account) {
     BareParties.Member member = parties.get(account);
+    member.party().onSaving(true);
     Effects effects = member.party().flush(true, 512, 32);
     parties.watcher.accept(effects);
     savedAt[account] = effects.writes().isEmpty() ? Math.max(now, savedAt[account]) : now + SAVE;

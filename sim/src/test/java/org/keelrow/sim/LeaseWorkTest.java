@@ -57,7 +57,8 @@ class LeaseWorkTest {
     network.run();
 
     assertThat(work)
-        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 4, "writes", 56));
+        .containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 15, "NOTICES", 4, "writes", 55));
+    assertThat(work).containsAllEntriesOf(Map.of("saves", 31, "messages", 24));
     assertThat(work.get("bytes")).isLessThan(14_500);
     assertThat(network.confirmedAfter()).isEqualTo(15);
   }

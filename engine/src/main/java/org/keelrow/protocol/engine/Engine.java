@@ -312,9 +312,11 @@ public final class Engine {
       hosted.bulk.remove().run();
     }
     party.onKeepers(ports.areKeepersFar());
+    boolean saves = canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos);
+    party.onSaving(saves);
     Effects effects = party.flush(fresh, hosted.inputStride.steps(), due);
     unsaved.onFlush(effects.writes().size(), withBacklog);
-    barrier.add(hosted, effects, canSave && !barrier.hasUnsavedFrom(began - stalledAfterNanos));
+    barrier.add(hosted, effects, saves);
     (withBacklog ? hosted.backlogStride : hosted.inputStride)
         .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();

@@ -36,12 +36,25 @@ public final class Party {
   /** Reading comes before repeating, since the answer may be in the unread mail. */
   private static final int INPUTS_A_REPEAT = 2;
 
+  /** So that a stream of asks and offers cannot make a batch grow. */
+  private static final int MOST_HELD_INPUTS = 16;
+
   private sealed interface Input {
+    /** Whether it may only prepare the second end of an open, whose writes can wait for more. */
+    default boolean prepares(int account) {
+      return false;
+    }
+
     /** Whether it can reach the other machines only through the contract machine. */
     boolean isForAContract();
   }
 
   private record Delivery(int from, Message message) implements Input {
+    @Override
+    public boolean prepares(int account) {
+      return message instanceof ContractMessage.Request || (message instanceof LeaseMessage.Offer offer && offer.terms().parties().getLast() == account);
+    }
+
     @Override
     public boolean isForAContract() {
       return message instanceof ContractMessage;
@@ -84,6 +97,15 @@ public final class Party {
   /** The last batch that may have written a channel or a lease. */
   private long fundingWrittenIn;
 
+  /** Whether saves are getting through, so that mail may leave ahead of writes that are held. */
+  private boolean saves;
+
+  /**
+   * The inputs whose writes wait in the current batch, because nothing waits for their save. Any
+   * other event ends that, a block too. See journal/an-opens-work.md.
+   */
+  private int heldInputs;
+
   /** Reads the party's records from the store, to rebuild its Merkle trees and its agenda. */
   public Party(Setup setup) {
     c = new MachineContext(setup, time);
@@ -116,6 +138,7 @@ public final class Party {
    *     after {@link Journal#bookedThrough}; null if it is no snapshot
    */
   public void onBlock(long height, List<Status> statuses, @Nullable List<Posting> missed) {
+    heldInputs = 0;
     machines.fundingIsIdle = false;
     mayHaveStatuses |= missed != null || !statuses.isEmpty();
     boolean inStep = !machines.channels.hasStatusesWaiting();
@@ -187,6 +210,7 @@ public final class Party {
   /** A command. The reply, with the same ticket, may be long in coming. */
   public void onCommand(long ticket, String requestId, Command command) {
     if (command instanceof Command.Summarise(boolean saved)) {
+      heldInputs = 0;
       machines.fundingIsIdle = false;
       summaries.ask(ticket, saved);
     } else if (inbox.commands() < MOST_WAITING) {
@@ -199,6 +223,7 @@ public final class Party {
 
   /** The writes of this batch and all before it are saved. */
   public void onSaved(long batch) {
+    heldInputs = 0;
     boolean hasFunding = !c.batches.isSaved(fundingWrittenIn);
     c.batches.onSaved(batch);
     if (hasFunding) {
@@ -208,6 +233,11 @@ public final class Party {
     }
     machines.contracts.onSaved(batch);
     c.requests.table.saved(batch, _ -> {});
+  }
+
+  /** Whether its host lets {@link Effects.Send#early early} mail go. */
+  public void onSaving(boolean getsThrough) {
+    saves = getsThrough;
   }
 
   /** See {@link Batches#areKeepersFar}. */
@@ -227,6 +257,7 @@ public final class Party {
 
   /** A record that was refused {@link Credit} may ask again. */
   public void onCredit(Credit.Subject subject) {
+    heldInputs = 0;
     if (subject.isLease()) {
       machines.fundingIsIdle = false;
       machines.leases.wakeNow(subject.address());
@@ -299,9 +330,11 @@ public final class Party {
    * Whether it has work that somebody waits for, and not only what blocks have brought or made due.
    */
   public boolean hasInput() {
-    return !inbox.isEmpty()
-        || c.outbox.hasReplies()
-        || machines.contracts.hasReady()
+    return !inbox.isEmpty() || c.outbox.hasReplies() || (heldInputs == 0 && hasWorkOnRecords());
+  }
+
+  private boolean hasWorkOnRecords() {
+    return machines.contracts.hasReady()
         || machines.contracts.hasChanges()
         || (!machines.fundingIsIdle && fundingHasInput());
   }
@@ -333,6 +366,9 @@ public final class Party {
    */
   public Effects flush(boolean fresh, int mostInputs, int mostDue) {
     c.offers.forget();
+    if (!fresh || !saves || hasBackgroundWork() || (heldInputs == 0 && hasWorkOnRecords())) {
+      heldInputs = MOST_HELD_INPUTS;
+    }
     if (mayHaveStatuses) {
       if (!takeChannelsAndBalance()) {
         return effects();
@@ -350,6 +386,13 @@ public final class Party {
           c.outbox.holdsFastHandOffs() ? machines.leases.hasDue(c.height()) : hasBacklog());
     } else if (machines.hasReady()) {
       staleSince = Math.min(staleSince, c.height());
+    }
+    if (heldInputs > 0
+        && heldInputs < MOST_HELD_INPUTS
+        && c.outbox.hasOnlyEarlyMail()
+        && !c.journal.hasFresh()
+        && !machines.hasReady()) {
+      return c.outbox.drain(c.batches.current(), List.of(), c.journal.last());
     }
     return effects();
   }
@@ -403,6 +446,7 @@ public final class Party {
     for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       Input input = inbox.remove();
       machines.fundingIsIdle &= input.isForAContract();
+      heldInputs += input.prepares(c.account) ? 1 : MOST_HELD_INPUTS;
       switch (input) {
         case Order order -> commands.run(order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
@@ -449,6 +493,7 @@ public final class Party {
   }
 
   private Effects effects() {
+    heldInputs = 0;
     c.journal.forEachFresh(alerts::onEvent);
     long batch = c.batches.close();
     List<Write> writes = c.outbox.takeWrites();

@@ -282,6 +282,10 @@ public final class Journal {
             former));
   }
 
+  public boolean hasFresh() {
+    return !fresh.isEmpty();
+  }
+
   /** Visits the events that the next {@link #flush} will write. */
   public void forEachFresh(Consumer<Event> visitor) {
     fresh.forEach(visitor);

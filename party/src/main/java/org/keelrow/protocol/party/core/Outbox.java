@@ -153,6 +153,12 @@ public final class Outbox {
     return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
   }
 
+  /** Whether nothing here waits for a save. */
+  public boolean hasOnlyEarlyMail() {
+    return waiting + submissions.size() + replies.size() == 0
+        && sends.stream().allMatch(Effects.Send::early);
+  }
+
   /** Whether any fast hand-off waits for {@link #pack}. */
   public boolean holdsFastHandOffs() {
     return !fast.isEmpty();
