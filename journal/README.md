@@ -185,6 +185,7 @@ is a measurement, investigation or review, which decides no design.
 - [renewals-at-once](renewals-at-once.md): Renewing a whole book that falls due together. **Partly replaced** by [credits](credits.md).
 - [one-core](one-core.md): The slowest updates on machines with one core. **Partly replaced** by [engine](engine.md) and [resting-connections](resting-connections.md).
 - [quiet-nodes](quiet-nodes.md): Why one slow machine held up a book, and what a quiet node now spares. **Current.**
+- [an-opens-work](an-opens-work.md): Each save, signature and message of an open, with the rule that needs it. **Current.**
 - [cold-processes](cold-processes.md): Restarts on one core, the ahead-of-time cache, and what the compilers cost. **Current.**
 
 ## Measurements

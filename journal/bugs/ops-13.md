@@ -21,3 +21,6 @@ it cannot tell when that is.
 
 **A later fix.** Until 0.8.0 such a contract showed a maturity of 0, and a value of 0 until it was settled. The API now leaves both out, and the command line and
 the console say "not known". `UnknownRulesTest` failed without that. Those two words were not seen on a real node.
+
+**One more case, in 0.9.0.** If a notice showed such a node a settlement that it had proposed, the event's words asked the rules whether it was due, and the node stopped. The random
+schedules found that once their timing had shifted. The event now says "by agreement", since the node cannot tell.

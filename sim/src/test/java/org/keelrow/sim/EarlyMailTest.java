@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.LeaseMessage;
 
 /** An open's ask and grant, and its hubs' offers, leave before they are saved. */
 class EarlyMailTest {

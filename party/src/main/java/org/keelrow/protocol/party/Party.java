@@ -52,7 +52,9 @@ public final class Party {
   private record Delivery(int from, Message message) implements Input {
     @Override
     public boolean prepares(int account) {
-      return message instanceof ContractMessage.Request || (message instanceof LeaseMessage.Offer offer && offer.terms().parties().getLast() == account);
+      return message instanceof ContractMessage.Request
+          || (message instanceof LeaseMessage.Offer offer
+              && offer.terms().parties().getLast() == account);
     }
 
     @Override

@@ -59,7 +59,10 @@ final class DueOperations {
 
   static boolean isDueOn(
       ContractContext c, ContractState contract, ContractVersion version, Step step) {
-    Next due = contract.isOpened() && !c.lacksRules(contract) ? due(c, contract, version, c.height()) : null;
+    Next due =
+        contract.isOpened() && !c.lacksRules(contract)
+            ? due(c, contract, version, c.height())
+            : null;
     return due != null
         && due.isReady()
         && due.kind() == step.kind()
