@@ -51,6 +51,9 @@ public final class Engine {
 
   private static final long MOST_HELD_BYTES = 8 << 20;
 
+  /** Some hundreds of updates. If less waits for a slow save, more would not make it slower. */
+  private static final long LEAST_SWAMPING_BYTES = 256 << 10;
+
   private final Params params;
   private final Credits credits;
   private final Ports ports;
@@ -252,7 +255,8 @@ public final class Engine {
     runCreditTasks();
     room.setBehind(
         mailAgeNanos(MailClass.NEW) > mailIsLateAfterNanos
-            || (barrier.hasUnsaved() && ports.isCongested()));
+            || (barrier.hasUnsaved() && ports.isCongested()),
+        areKeepersSwamped());
     admission.admit();
     queue.turn(atLeisure);
     runCreditTasks();
@@ -322,7 +326,10 @@ public final class Engine {
     renewals += party.renewals();
     countUnread(hosted);
     hosted.grants.answer(
-        hosted.read, ports.nanos(), (to, grant) -> barrier.send(hosted.account, to, grant));
+        hosted.read,
+        ports.nanos(),
+        areKeepersSwamped(),
+        (to, grant) -> barrier.send(hosted.account, to, grant));
     if (fresh) {
       queueIfWork(hosted);
     } else {
@@ -336,6 +343,13 @@ public final class Engine {
    */
   private boolean mustBacklogWait() {
     return canSave && unsaved.backlogHasItsThird() && ports.isCongested();
+  }
+
+  /** Slow keepers may have seconds of work long before the log counts as congested. */
+  private boolean areKeepersSwamped() {
+    return canSave
+        && barrier.heldBytes() > LEAST_SWAMPING_BYTES
+        && barrier.hasUnsavedFrom(ports.nanos() - 2 * stalledAfterNanos);
   }
 
   /** That of the oldest unread mail which is of this class, or finishes something. */

@@ -74,8 +74,12 @@ final class Grants {
     return !waiting.isEmpty() && waiting.element().after <= read;
   }
 
-  /** After each flush. */
-  void answer(long read, long nowNanos, BiConsumer<Integer, CreditMessage> send) {
+  /**
+   * After each flush.
+   *
+   * @param swamped whether mail is read faster than its keepers can save what comes of it
+   */
+  void answer(long read, long nowNanos, boolean swamped, BiConsumer<Integer, CreditMessage> send) {
     if (hasMail) {
       hasMail = false;
       note(nowNanos - mailSinceNanos, nowNanos);
@@ -84,7 +88,7 @@ final class Grants {
       Waiting next = waiting.remove();
       CreditMessage.Ask ask = next.ask;
       note(nowNanos - next.arrivedNanos, nowNanos);
-      int rounds = roundsFor(ask, nowNanos - next.arrivedNanos);
+      int rounds = roundsFor(ask, nowNanos - next.arrivedNanos, swamped);
       send.accept(
           next.from, new CreditMessage.Grant(ask.role(), ask.bulk(), ask.askedAt(), rounds));
     }
@@ -102,9 +106,12 @@ final class Grants {
   }
 
   /** A few are added for everybody, so that the askers' shares grow alike. */
-  private int roundsFor(CreditMessage.Ask ask, long waitedNanos) {
+  private int roundsFor(CreditMessage.Ask ask, long waitedNanos, boolean swamped) {
     double waited = Math.max((double) waitedNanos, ask.bulk() ? usualForBulkNanos : usualNanos);
-    double ease = longestWaitNanos(params, ask.bulk()) / Math.max(1, waited);
+    double ease =
+        swamped && MailClass.of(ask) == MailClass.NEW
+            ? MOST_SHRINKING
+            : longestWaitNanos(params, ask.bulk()) / Math.max(1, waited);
     double most =
         ask.role() == CreditMessage.Role.COUNTERPARTY ? MOST_GROWTH_OF_COMMANDS : MOST_GROWTH;
     int rounds = (int) (ask.underWay() * Math.clamp(ease, MOST_SHRINKING, most));

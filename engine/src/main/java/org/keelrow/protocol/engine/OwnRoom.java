@@ -13,14 +13,20 @@ final class OwnRoom {
 
   private int unread;
   private boolean behind;
+  private boolean swamped;
   private int earned;
 
   boolean hasRoom() {
     return unread < MOST_UNREAD && (!behind || earned >= MESSAGES_A_COMMAND);
   }
 
-  void setBehind(boolean isBehind) {
-    behind = isBehind;
+  /**
+   * @param isSwamped whether its keepers are. Nodes that share them would keep each other's queues
+   *     full, so what others begin here then earns no more than other mail.
+   */
+  void setBehind(boolean isBehind, boolean isSwamped) {
+    behind = isBehind || isSwamped;
+    swamped = isSwamped;
   }
 
   /** Its parties have so many more commands to read, or fewer. */
@@ -29,7 +35,7 @@ final class OwnRoom {
   }
 
   void onMail(MailClass kind) {
-    int worth = kind == MailClass.NEW ? MESSAGES_A_COMMAND : 1;
+    int worth = kind == MailClass.NEW && !swamped ? MESSAGES_A_COMMAND : 1;
     earned = Math.min(earned + worth, MOST_UNREAD * MESSAGES_A_COMMAND);
   }
 
