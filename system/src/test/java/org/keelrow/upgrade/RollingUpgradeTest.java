@@ -316,12 +316,14 @@ class RollingUpgradeTest {
       }
     }
 
+    /** Its processes are short-lived, so neither a cache nor the optimiser would pay. */
     private void launch(Path release, Site site) {
       var _ =
           Tethered.start(
               List.of(
                   "env",
                   "KEELROW_CACHE=off",
+                  "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1",
                   "" + release.resolve("keelrow"),
                   "run",
                   "" + site.folder()),
