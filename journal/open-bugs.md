@@ -18,7 +18,6 @@
 | Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
 | One log's records that are set aside keep every log's orphaned segments at that keeper, against their quotas. | By reading |
 | A copy that still hears one other node is not replaced by its standby. | By reading |
-| Just after an upgrade, `up` on a replica's machine can exit with 0 before the first roll call has found the ledger held. | Seen in three runs |
 | An operator's token that is replaced without a quorum may work again if the standby takes over before that is saved. | By reading |
 | `restore` in the middle of a change of keepers may go back to the old list with no warning. | By reading |
 | A serving copy that answers `NOT_READY` for a hung disk makes the console turn to the standby. | By reading |
@@ -27,7 +26,11 @@
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | A switchover reports failure if the takeover itself takes over three seconds. | By reading |
-| `OtherParties`, `KeptChoices` and `RequestDoubts` do not know a try that [waits for admission](bugs/promises-2.md). | By reading |
+| The first try of a mark with no `age_ms` is forgotten 90 days after that try, and not after its outcome. | By reading |
+| A try that waits for admission keeps the limits that its token had when it arrived. | By reading |
+| An index's first curve is not weighed against the index, so a price in the wrong unit passes. | Seen |
+| A curve's file that gives a quarter by a tenor, or by start and end dates, reads as its first month. A column of dates that contradicts `--date` is ignored. | Seen with `--dry-run` |
+| A slow ledger clock that runs through a midnight which the ledger had already passed moves that day's end. | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
