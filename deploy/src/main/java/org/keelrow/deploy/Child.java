@@ -44,7 +44,11 @@ public final class Child {
   private long latestWritten;
 
   public Child(Home home) {
-    this(home, config -> launch(home, config.role()));
+    this(home, config -> launch(home, home.resources(), config.role()));
+  }
+
+  Child(Home home, Resources resources) {
+    this(home, config -> launch(home, resources, config.role()));
   }
 
   Child(Home home, Function<ProcessConfig, Process> launcher) {
@@ -160,10 +164,10 @@ public final class Child {
     }
   }
 
-  private static Process launch(Home home, ProcessConfig.Role role) {
+  private static Process launch(Home home, Resources resources, ProcessConfig.Role role) {
     try {
       return Tethered.start(
-          Jvm.command(home, Installation.current(), mainClass(role)),
+          Jvm.command(home, resources, Installation.current(), mainClass(role)),
           Redirect.appendTo(home.log().toFile()),
           home.folder());
     } catch (UncheckedIOException refused) {

@@ -36,7 +36,8 @@ public final class Jvm {
   }
 
   /** Runs a process from our jars, with its machine's added rules. */
-  static List<String> command(Home home, Optional<Installation> installed, String mainClass) {
+  static List<String> command(
+      Home home, Resources resources, Optional<Installation> installed, String mainClass) {
     List<String> flags = new ArrayList<>();
     String program = installed.map(Jvm::classPath).orElseGet(Jvm::ownClassPath);
     installed
@@ -45,7 +46,7 @@ public final class Jvm {
     if (mainClass.equals(KeeperMain.class.getName())) {
       flags.addAll(DIGEST_FIRST);
     }
-    flags.addAll(home.resources().jvmFlags());
+    flags.addAll(resources.jvmFlags());
     // A JVM finds a cache's jars in a folder that has moved only if it is given no others.
     if (Files.exists(home.addedRules())) {
       program += File.pathSeparator + jarsIn(home.addedRules());

@@ -63,6 +63,12 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final int LEAST_PARALLEL_HEAP_MB = 2048;
 
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
+  private static final int LEAST_HEAP_MB = 32;
+
+  /** The rest of a machine's memory is for code, buffers and databases. */
+  private static final double HEAP_SHARE = 0.5;
+
+  private static final int SUPERVISOR_MB = 200;
   private static final int GIVING_WAY_NICENESS = 10;
   private static final String CORES = "-XX:ActiveProcessorCount=";
 
@@ -72,7 +78,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
           .anyMatch(stat -> stat.matches(".*\\)( \\S+){16} -?[1-9].*"));
 
   public Resources {
-    if (threads < 1 || heapMb < 32) {
+    if (threads < 1 || heapMb < LEAST_HEAP_MB) {
       throw new IllegalArgumentException("a process needs a thread and 32 MB of heap");
     }
   }
@@ -160,6 +166,16 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   }
 
   /** The cache's objects go into the old generation, which must have room from the start. */
+  /**
+   * The same with its share of a machine's memory.
+   *
+   * @param heapsMb what all processes there ask for, this one too
+   */
+  Resources shareOf(long memoryMb, long heapsMb) {
+    long share = (long) ((memoryMb - SUPERVISOR_MB) * HEAP_SHARE) * heapMb / heapsMb;
+    return new Resources(threads, Math.clamp(share, LEAST_HEAP_MB, Integer.MAX_VALUE), flags);
+  }
+
   private int firstHeapMb() {
     return Math.min(
         heapMb, Math.max(heapMb / 4, youngMb() + (hasLargeHeap() ? youngMb() : FIRST_OLD_MB)));

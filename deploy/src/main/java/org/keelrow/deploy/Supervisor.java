@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Warnings;
 import org.keelrow.node.NodeData;
@@ -44,6 +46,9 @@ public final class Supervisor {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   private final Warnings complaints = new Warnings(LOG);
+  private @Nullable Consumer<String> echoTo;
+  private long memoryMb;
+  private int probePort;
   private long ticks;
   private @Nullable Agent agent;
 
@@ -51,9 +56,42 @@ public final class Supervisor {
     this.site = site;
   }
 
+  /** Has it repeat each line of its processes' logs. Call it before {@link #run}. */
+  public void echoLogsTo(Consumer<String> lines) {
+    echoTo = lines;
+  }
+
+  /** Has its processes' heaps share this memory, in the ratio of their own settings. */
+  public void shareMemory(long megabytes) {
+    memoryMb = megabytes;
+  }
+
+  /** Has it answer probes of the whole machine at this port. */
+  public void serveProbesAt(int port) {
+    probePort = port;
+  }
+
+  private Resources resourcesOf(Home home) {
+    return memoryMb == 0 ? home.resources() : home.resources().shareOf(memoryMb, heapsMb());
+  }
+
+  private long heapsMb() {
+    long all = 0;
+    for (Home home : site.homes()) {
+      try {
+        all += home.resources().heapMb();
+      } catch (ConfigException staysDown) {
+        // One wrong file must not keep the other processes down.
+      }
+    }
+    return all;
+  }
+
   /** Runs until {@link #stop}. */
   public void run() throws InterruptedException {
-    try (var _ = lock()) {
+    // In this order, since a probe's look at the lock could drop it while it is being taken.
+    try (var _ = lock();
+        Probes _ = probePort == 0 ? null : new Probes(site, probePort)) {
       finishEdits();
       try {
         do {
@@ -138,6 +176,7 @@ public final class Supervisor {
   private final class Slot {
     private final Home home;
     private final Warnings complaints = new Warnings(LOG);
+    private final @Nullable LogEcho echo;
     private @Nullable Child child;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
@@ -146,10 +185,12 @@ public final class Supervisor {
     private boolean recorded;
 
     Slot(Home home) {
+      this.echo = echoTo == null ? null : new LogEcho(home, echoTo);
       this.home = home;
     }
 
     void tend() {
+      echoLog();
       if (RunLock.isAskedToStop(home)) {
         stop();
         RunLock.hurry(home);
@@ -190,7 +231,7 @@ public final class Supervisor {
         new NodeData(home.config().data()).forgetLoss();
       }
       startedAs = home.endpoint().fingerprint();
-      Child next = new Child(home);
+      Child next = new Child(home, resourcesOf(home));
       next.start();
       child = next;
       LOG.info("Started {} as process {}", home.name(), child.pid());
@@ -220,6 +261,17 @@ public final class Supervisor {
     void stop() {
       if (child != null) {
         child.stop(STOP_PATIENCE);
+      }
+      echoLog();
+    }
+
+    private void echoLog() {
+      try {
+        if (echo != null) {
+          echo.catchUp();
+        }
+      } catch (UncheckedIOException e) {
+        complaints.warn("{}", e.getMessage());
       }
     }
   }

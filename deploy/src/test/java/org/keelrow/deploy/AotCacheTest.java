@@ -56,7 +56,8 @@ class AotCacheTest {
 
   @Test
   void aServerGetsTheJarsInOrderAndNoneOfTheTools() {
-    List<String> command = Jvm.command(home(), Optional.of(new Installation(lib)), "Main");
+    List<String> command =
+        Jvm.command(home(), Resources.LIGHT, Optional.of(new Installation(lib)), "Main");
 
     assertThat(command.get(command.indexOf("-cp") + 1).split(File.pathSeparator))
         .containsExactly(lib + "/a.jar", lib + "/keelrow-node.jar", lib + "/z.jar");
@@ -67,7 +68,7 @@ class AotCacheTest {
     Home home = home();
     Files.writeString(home.log(), "Unable to use AOT cache\n");
 
-    assertThat(Jvm.command(home, Optional.of(new Installation(lib)), "Main"))
+    assertThat(Jvm.command(home, Resources.LIGHT, Optional.of(new Installation(lib)), "Main"))
         .noneMatch(word -> word.contains("AOTCache"));
   }
 

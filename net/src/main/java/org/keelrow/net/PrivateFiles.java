@@ -10,7 +10,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Text files that hold secrets. */
 public final class PrivateFiles {
+  /** It has the number of a group that may use such files too, as Kubernetes' fsGroup must. */
+  private static final String GROUP_VARIABLE = "KEELROW_GROUP";
+
   private PrivateFiles() {}
+
+  private static boolean isOfTrustedGroup(Path file) throws IOException {
+    return System.getenv(GROUP_VARIABLE) instanceof String trusted
+        && trusted.equals(String.valueOf(Files.getAttribute(file, "unix:gid")));
+  }
 
   /** Replaces the file in one step with one that only its owner can read. */
   public static void write(Path file, String text) {
@@ -24,7 +32,8 @@ public final class PrivateFiles {
   /** Reads a file of secrets, and refuses one that other users could read too. */
   public static String read(Path file) {
     try {
-      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+      String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+      if (!mode.endsWith(isOfTrustedGroup(file) ? "---" : "------")) {
         throw new ConfigException(file, "holds secrets but other users have access: chmod 600 it");
       }
       return PlainFiles.read(file);

@@ -2,10 +2,13 @@ package org.keelrow.cli.network;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -21,6 +24,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Version;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Keeping a machine's share running. */
@@ -29,10 +33,37 @@ public final class RunCommands {
   private RunCommands() {}
 
   @Command(description = "Run a machine's processes in the foreground, and restart what dies")
-  static void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder)
+  static void run(
+      @Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder,
+      @Option(names = "--print-logs", description = "Repeat the processes' logs on standard output")
+          boolean printLogs,
+      @Option(
+              names = "--fit-memory",
+              description =
+                  "Give the heaps half of the machine's memory, or of its container's limit, in the ratio of their jvm.toml")
+          boolean fitMemory,
+      @Option(
+              names = "--probe-port",
+              paramLabel = "PORT",
+              description = "Serve /health and /ready for the whole machine, on every address")
+          @Nullable Integer probePort)
       throws InterruptedException {
+    if (probePort != null && (probePort < 1 || probePort > 65_535)) {
+      throw Failure.refused("A port is from 1 to 65535.");
+    }
     Site site = new Site(folder);
     Supervisor supervisor = new Supervisor(site);
+    if (printLogs) {
+      supervisor.echoLogsTo(System.out::println);
+    }
+    if (fitMemory) {
+      supervisor.shareMemory(
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              >> 20);
+    }
+    if (probePort != null) {
+      supervisor.serveProbesAt(probePort);
+    }
     FirstTraining.schedule(site);
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
     supervisor.run();
