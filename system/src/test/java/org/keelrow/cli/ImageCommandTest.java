@@ -12,6 +12,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +43,6 @@ class ImageCommandTest extends OnAMachineTestBase {
             .start();
     try {
       await("its health", () -> answer(port, "/health") == 200);
-      assertThat(answer(port, "/ready")).isEqualTo(503);
       await("its readiness", () -> answer(port, "/ready") == 200);
 
       long memoryMb =
@@ -50,6 +50,10 @@ class ImageCommandTest extends OnAMachineTestBase {
               >> 20;
       assertThat(site.homes().stream().mapToLong(home -> heapMb(site, home)).sum())
           .isBetween(memoryMb / 2 - 120, memoryMb / 2 - 100);
+
+      Path keys = site.home("alice").identityFile();
+      Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString("rw-rw-r--"));
+      assertThat(answer(port, "/ready")).as("while anyone can read a key").isEqualTo(503);
     } finally {
       run.destroy();
       run.waitFor();
