@@ -126,6 +126,7 @@ is a measurement, investigation or review, which decides no design.
 ## Running a network
 
 - [keeper-admission](keeper-admission.md): Joining with no command from keepers' owners, and what a backup holds. **Current.**
+- [custody](custody.md): Keeping keys and money from any one person. **Current.**
 - [readiness](readiness.md): One list of problems behind `status`, `/ready` and the alerts. **Current.**
 - [upgrading](upgrading.md): Upgrading a running network, up to 0.6.0. **Replaced** by [one-stop-upgrade](one-stop-upgrade.md).
 - [one-stop-upgrade](one-stop-upgrade.md): An upgrade that stops everything, the fourth keeper, and a change of identity with no state. **Current.**

@@ -27,6 +27,7 @@ import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.client.VitalsCommand;
 import org.keelrow.cli.demo.DemoCommand;
 import org.keelrow.cli.network.BackupCommands;
+import org.keelrow.cli.network.CustodianCommands;
 import org.keelrow.cli.network.JoinCommands;
 import org.keelrow.cli.network.KeeperCommands;
 import org.keelrow.cli.network.KeyCommands;
@@ -99,6 +100,7 @@ public final class Keelrow implements Effects.Owner {
               SwitchoverCommand.class,
               JoinCommands.class,
               BackupCommands.class,
+              CustodianCommands.class,
               KeyCommands.class,
               KeeperCommands.class,
               RecoverCommand.class,

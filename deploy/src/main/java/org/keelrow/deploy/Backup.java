@@ -22,6 +22,7 @@ import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
@@ -116,9 +117,13 @@ public record Backup(
 
   /** It goes by its own copy of the keys, which needs no passphrase. */
   List<Identity> logKeys(Home home) {
+    return keys(home).logKeysUnder(Identity.read(home.config().identity()));
+  }
+
+  PartyKeys keys(Home home) {
     Path file = home.config().nodeSettings().keys();
-    String text = new String(requireNonNull(own.get(nameIn(home, file))).bytes(), UTF_8);
-    return PartyKeys.parse(file, text).logKeysUnder(Identity.read(home.config().identity()));
+    return PartyKeys.parse(
+        file, new String(requireNonNull(own.get(nameIn(home, file))).bytes(), UTF_8));
   }
 
   private static void checkJar(Path jar) {
@@ -135,21 +140,27 @@ public record Backup(
 
   /** Anyone may be able to read the file, as on a memory stick. */
   public static Backup read(Path file, Supplier<String> passphrase) throws IOException {
-    var notOne = new DeployException(file + " is not a backup that 'keelrow backup' wrote.");
-    if (!Files.isRegularFile(file)) {
-      throw new DeployException("There is no file " + file + ".");
-    }
-    String text =
-        Files.size(file) > 2L * MAX_BYTES
-            ? ""
-            : new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
+    String text = CustodyFile.textOf(file);
     if (!EncryptedText.isEncrypted(text)) {
-      throw notOne;
+      throw notOne(file);
     }
     String clear = EncryptedText.decrypt(file, text, passphrase);
     try {
+      return parse(file, Base64.getDecoder().decode(clear));
+    } catch (IllegalArgumentException e) {
+      throw notOne(file);
+    }
+  }
+
+  /** The same, for one that was written for custodians. */
+  public static Backup read(Path file, List<Custodian> two) {
+    return parse(file, CustodyFile.at(file, CustodyFile.Kind.BACKUP).open(two));
+  }
+
+  private static Backup parse(Path file, byte[] clear) {
+    try {
       return In.decode(
-          Base64.getDecoder().decode(clear),
+          clear,
           in -> {
             int format = in.formatUpTo(FORMAT);
             return new Backup(
@@ -159,13 +170,37 @@ public record Backup(
                 files(in),
                 format > 1 && in.flag());
           });
-    } catch (IllegalArgumentException | Malformed e) {
-      throw notOne;
+    } catch (Malformed e) {
+      throw notOne(file);
     }
+  }
+
+  private static DeployException notOne(Path file) {
+    return new DeployException(file + " is not a backup that 'keelrow backup' wrote.");
   }
 
   /** Leaves a file only if it opens again, and gives the node all the files that it names. */
   public void write(Path file, String passphrase) throws IOException {
+    PrivateFiles.write(
+        file, EncryptedText.encrypt(Base64.getEncoder().encodeToString(toBytes()), passphrase));
+    try {
+      new Restoration(read(file, () -> passphrase))
+          .rehearse(file.toAbsolutePath().resolveSibling("."));
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  /** The same, for any two of these custodians. Only they can show that their keys open it. */
+  public void write(Path file, List<Custodian.Card> three) throws IOException {
+    byte[] clear = toBytes();
+    Path folder = PlainFiles.createFolder(file.toAbsolutePath().resolveSibling(".").normalize());
+    new Restoration(parse(file, clear)).rehearse(folder);
+    CustodyFile.write(file, CustodyFile.Kind.BACKUP, Blob.EMPTY, three, clear);
+  }
+
+  private byte[] toBytes() {
     Out out = new Out().u8(FORMAT).text(node).put(genesis);
     for (Map<String, Blob> files : List.of(own, rules)) {
       out.count(files.size());
@@ -176,15 +211,7 @@ public record Backup(
       throw new DeployException(
           "A backup holds at most 32 MB, with the genesis and any added rules.");
     }
-    PrivateFiles.write(
-        file, EncryptedText.encrypt(Base64.getEncoder().encodeToString(out.toBytes()), passphrase));
-    try {
-      new Restoration(read(file, () -> passphrase))
-          .rehearse(file.toAbsolutePath().resolveSibling("."));
-    } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(file);
-      throw e;
-    }
+    return out.toBytes();
   }
 
   private static String nameIn(Home home, Path file) {

@@ -87,6 +87,20 @@ public record Restoration(Backup backup) {
     }
   }
 
+  /** The same, and reads its signing keys and genesis. It asks no keeper. */
+  public void check() throws IOException {
+    Site scratch = new Site(Files.createTempDirectory("keelrow-restoring"));
+    try {
+      Home home = new Home(within(scratch.folder(), backup.node()));
+      writeConfig(home);
+      var _ = backup.keys(home);
+      PlainFiles.write(scratch.genesisFile(), backup.genesis().bytes());
+      var _ = scratch.genesis();
+    } finally {
+      Folders.delete(scratch.folder());
+    }
+  }
+
   private void writeConfig(Home home) {
     Path file = home.configFile();
     PrivateFiles.write(

@@ -3,18 +3,17 @@ package org.keelrow.cli.network;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Suppliers;
-import java.io.Console;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.deploy.Backup;
 import org.keelrow.deploy.Condition;
+import org.keelrow.deploy.Custodian;
+import org.keelrow.deploy.CustodyFile;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Restoration;
 import org.keelrow.deploy.Site;
@@ -41,35 +40,9 @@ public final class BackupCommands {
     private @Nullable Path file;
 
     String existing() {
-      Path from = file == null && terminal().isEmpty() ? EncryptedText.passphraseFile() : file;
-      return from != null ? EncryptedText.passphrase(from) : ask("The backup's passphrase: ");
-    }
-
-    String fresh() {
-      if (file != null) {
-        return EncryptedText.newPassphrase(file);
-      }
-      String typed = ask("The backup's passphrase: ");
-      if (EncryptedText.flawOf(typed) instanceof String flaw) {
-        throw Failure.refused(
-            "The passphrase from this terminal " + flaw + ". Nothing was written.");
-      }
-      if (!typed.equals(ask("The same again: "))) {
-        throw Failure.refused("The two differ, so nothing was written.");
-      }
-      return typed;
-    }
-
-    private static String ask(String prompt) {
-      return terminal()
-          .map(terminal -> terminal.readPassword("%s", prompt))
-          .map(typed -> new String(typed).strip())
-          .orElseThrow(() -> Failure.usage("Give --passphrase-file, or run this at a terminal."));
-    }
-
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
-    private static Optional<Console> terminal() {
-      return Optional.ofNullable(System.console()).filter(Console::isTerminal);
+      boolean unattended = file == null && Passphrases.terminal().isEmpty();
+      return Passphrases.existing(
+          unattended ? EncryptedText.passphraseFile() : file, "The backup's");
     }
   }
 
@@ -83,18 +56,30 @@ public final class BackupCommands {
               paramLabel = "NODE",
               description = "Which one, if this machine has several")
           @Nullable String name,
+      @Option(
+              names = "--custodians",
+              paramLabel = "CARD",
+              split = ",",
+              description = "Three custodians' cards. Any two of them open it, and no passphrase")
+          @Nullable List<String> cards,
       @Mixin Passphrase passphrase,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws IOException {
     Home node = name == null ? onlyNodeOf(folder.existing()) : folder.node(name);
-    if (Files.exists(file)) {
-      throw Failure.refused(
-          file + " exists, and may be the only copy of some keys. Name a new file.");
-    }
+    CustodianCommands.requireNew(file);
     Path ofKeys = EncryptedText.passphraseFile();
-    Backup.of(node, ofKeys == null ? passphrase.file : ofKeys).write(file, passphrase.fresh());
-    screen.say("Wrote " + file + ". Keep it off this machine, and its passphrase apart from it.");
+    if (cards == null) {
+      Backup.of(node, ofKeys == null ? passphrase.file : ofKeys)
+          .write(file, Passphrases.fresh(passphrase.file, "The backup's"));
+      screen.say("Wrote " + file + ". Keep it off this machine, and its passphrase apart from it.");
+    } else if (passphrase.file != null) {
+      throw Failure.usage("Give --custodians or --passphrase-file, but not both.");
+    } else {
+      Backup.of(node, ofKeys).write(file, cards.stream().map(Custodian.Card::parse).toList());
+      screen.say("Wrote " + file + ". Keep it off this machine.");
+      screen.say("Have each custodian open it with another, by 'keelrow restore --check'.");
+    }
     screen.say(
         "It stays good however much "
             + node.name()
@@ -107,7 +92,7 @@ public final class BackupCommands {
         "%nIf the node had an address, give its new one with '--listen'.",
         "%nThe restored keys are encrypted under 'KEELROW_PASSPHRASE_FILE', if that is set. Keys that"
             + " were encrypted need it, though with '--no-start' they can go under the backup's"
-            + " passphrase. With no terminal, that variable is also the default of '--passphrase-file'.",
+            + " passphrase, if it has one. With no terminal, that variable is also the default of '--passphrase-file'.",
         "%nA node that was lost before it had ever been ready has no log yet, and needs"
             + " 'keelrow recover'.",
         "%nThe notes in 'blocks-seen' are not in the backup."
@@ -123,19 +108,37 @@ public final class BackupCommands {
               names = "--no-start",
               description = "Only make its files, as for a service that runs them")
           boolean noStart,
+      @Option(
+              names = "--check",
+              description = "Only show that it opens. No secret is written, and nothing starts")
+          boolean check,
+      @Mixin TwoCustodians custodians,
       @Mixin Passphrase passphrase,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
       throws IOException, InterruptedException {
     Site site = folder.any();
     Supplier<String> ofBackup = Suppliers.memoize(passphrase::existing);
-    Backup backup = Backup.read(file, ofBackup);
+    boolean inCustody = CustodyFile.isOne(file);
+    if (!inCustody && custodians.areGiven()) {
+      throw Failure.refused(file + " is not a backup for custodians.");
+    }
+    List<Custodian.Card> cards =
+        inCustody ? CustodyFile.at(file, CustodyFile.Kind.BACKUP).cards() : List.of();
+    Backup backup =
+        inCustody ? Backup.read(file, custodians.unlock(cards)) : Backup.read(file, ofBackup);
+    if (check) {
+      new Restoration(backup).check();
+      screen.say("It opens, and has the keys and settings of " + backup.node() + ".");
+      cards.forEach(card -> screen.say("Custodian " + card));
+      return;
+    }
     String ofKeys = null;
     String keys = "in clear";
     if (EncryptedText.passphraseFile() instanceof Path secret) {
       ofKeys = EncryptedText.newPassphrase(secret);
       keys = "encrypted";
-    } else if (backup.keysWereEncrypted() && noStart) {
+    } else if (backup.keysWereEncrypted() && noStart && !inCustody) {
       ofKeys = ofBackup.get();
       keys =
           "under the backup's passphrase. To start it, set "
@@ -149,7 +152,7 @@ public final class BackupCommands {
     Home node = new Restoration(backup).into(site, listen, ofKeys);
     screen.effects().partlyDone("The node's files are restored. See 'keelrow status'.");
     screen.say("Restored %s in %s, with its keys %s.".formatted(node.name(), site.folder(), keys));
-    if (EncryptedText.lostLetters(ofBackup.get())) {
+    if (!inCustody && EncryptedText.lostLetters(ofBackup.get())) {
       screen.say(
           "This backup's passphrase was not typed in UTF-8, so many others open it too. Make a new backup, and destroy this one.");
     }
