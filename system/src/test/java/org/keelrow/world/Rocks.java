@@ -112,6 +112,7 @@ public final class Rocks {
   @Hook("org/keelrow/rig/FlippedBits.flipOne(")
   public static Object flipABit(Path data, Random random)
       throws ReflectiveOperationException, IOException {
+    Votes.onSpoilt(data); // This hook replaces the method, so no later one would run.
     Method shuffled =
         Reflection.method(
             Reflection.type("org.keelrow.rig.FlippedBits"), "shuffled", Path.class, Random.class);

@@ -62,7 +62,7 @@ public final class Votes {
   }
 
   /** A disk that is emptied, put back or damaged may lack anything. */
-  @Hook({"org/keelrow/deploy/Folders.delete(", "org/keelrow/rig/FlippedBits.flipOne("})
+  @Hook("org/keelrow/deploy/Folders.delete(")
   public static void onSpoilt(Path folder) {
     KEEPERS.values().stream()
         .filter(keeper -> keeper.data().startsWith(folder.toAbsolutePath().normalize()))
