@@ -69,3 +69,20 @@ That threshold is a judgement, and the gain for a really slow keeper is arithmet
 | No timer, so that a late save waits for the next tick. | A keeper's pause would then stop a quiet node for up to 200 ms. |
 
 No promise rests on the fourth keeper. A confirmed entry is on three, of which two are honest and answer for it, and a spare one whose node dies fetches the rest from them.
+
+## On many machines again
+
+With the changes above, 115 such machines opened the book at 2,700 contracts a second at first and 1,500 later. Traders received 4.7 messages for each end, and
+hubs that kept up 5 for each lease. That is one run, with other changes in it and the new drill, so it does not tell the changes apart.
+
+**What is left.** The five slowest hubs had 10 s of mail queued, and received 8 to 13 messages for each lease. A few opens expired at their arm-by. Those are real repeats: by reading, a channel's proposal goes again
+every two blocks, and an offer or signatures after 3, 6 and 12. Credit does not stop such a queue, since each node may have 64 rounds under way through a hub unasked, and sixty nodes then have 3,840.
+
+Only one kind of repeat now waits. A settlement at maturity is not proposed again in a block that found an ask for credit unanswered, for a third of a window at most. `BurstsTest` had 85 such repeats
+to an end that was a block and a half late, and has none on twenty seeds. Our first rule let them go once the grant came, but a grant needs no save and so overtakes the answers.
+
+| not built | why not |
+|---|---|
+| The same rule for offers and channels' proposals | A node with few opens through a hub never asks it for credit, so it does not know that the hub is late. Hubs have no credit with each other at all. |
+| Doubling waits between a channel's proposals | A hub that is five blocks late would get two repeats either way, and a proposal that a takeover lost would come again later. |
+| A hub that is late tells each sender so, unasked | This is the step to try. It would both hold repeats back and take those 64 rounds down to a few. It needs a message, and a rule for a peer that lies. |

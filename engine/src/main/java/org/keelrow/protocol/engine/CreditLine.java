@@ -47,6 +47,7 @@ final class CreditLine {
   private long askedAt = Long.MIN_VALUE / 2;
   private long askedNanos;
   private boolean awaitsGrant;
+  private boolean behind;
   private int endedSinceAsk;
   private int repeats;
 
@@ -62,6 +63,14 @@ final class CreditLine {
   /** A peer that has just answered an ask has read all that was sent blocks ago. */
   boolean allowsRepeat(long height) {
     return heardFor >= height - 1 || repeats < UNASKED;
+  }
+
+  /**
+   * Whether this block found an ask unanswered. What was sent before that ask was then queued too,
+   * or could not arrive. A grant in this block changes nothing, since it overtakes the answers.
+   */
+  boolean isBehind() {
+    return behind;
   }
 
   void onRepeat() {
@@ -105,6 +114,7 @@ final class CreditLine {
   }
 
   void onBlock(long height) {
+    behind = awaitsGrant;
     repeats = awaitsGrant ? repeats : 0;
     if (height - heardFor >= GRANT_BLOCKS) {
       // A peer that is too slow to answer has not grown faster by that.

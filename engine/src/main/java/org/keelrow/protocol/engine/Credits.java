@@ -173,6 +173,14 @@ public final class Credits {
       return Credits.this.mayRepeat(this, subject, path);
     }
 
+    @Override
+    public boolean isBehind(int end) {
+      synchronized (Credits.this) {
+        return lines.get(keyOf(Role.OTHER_END, false, end)) instanceof CreditLine line
+            && line.isBehind();
+      }
+    }
+
     private void wake(Object subject) {
       owner.post(() -> owner.wake(subject));
     }

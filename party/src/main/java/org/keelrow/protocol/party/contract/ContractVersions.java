@@ -112,11 +112,17 @@ final class ContractVersions {
   }
 
   /**
-   * Marks wait while the other end is behind with its mail, but for a third of a window at most.
+   * Marks and settlements at maturity come in crowds. They wait while the other end is behind with
+   * its mail, but for a third of a window at most.
    */
   private static boolean mayRepeat(ContractContext c, ContractState contract) {
-    return contract.versions.overdueFor(c.height()) >= c.margins.window() / 3
-        || contract.versions.anyPending(step -> !ContractRepeats.isMark(c, contract, step))
+    if (contract.versions.overdueFor(c.height()) >= c.margins.window() / 3) {
+      return true;
+    }
+    if (contract.versions.anyPending(Contracts::isAtMaturity)) {
+      return !c.credit.isBehind(contract.peer());
+    }
+    return contract.versions.anyPending(step -> !ContractRepeats.isMark(c, contract, step))
         || !contract.inFlight.queue.values().stream()
             .allMatch(step -> ContractRepeats.isMark(c, contract, step))
         || c.credit.mayRepeat(

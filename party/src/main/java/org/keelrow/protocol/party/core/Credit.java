@@ -52,6 +52,11 @@ public interface Credit {
   /** Whether to send again what has had no answer, and may only be waiting in a queue. */
   boolean mayRepeat(Subject subject, List<Integer> path);
 
+  /** Whether that end had mail unread when this block came, as far as its credit shows. */
+  default boolean isBehind(int end) {
+    return false;
+  }
+
   /** Has the record woken if one of these hubs falls silent before its round has ended. */
   default void watch(Subject subject, List<Integer> hubs) {}
 
