@@ -53,6 +53,7 @@ is a measurement, investigation or review, which decides no design.
 - [exit-by-channel](exit-by-channel.md): Repaying with no write of a lease, and with fewer versions. **Partly replaced** by [exit-as-backlog](exit-as-backlog.md).
 - [exit-as-backlog](exit-as-backlog.md): Repayments that give way to updates, with fewer versions and no lease written. **Current.**
 - [exit-without-pauses](exit-without-pauses.md): Packed hand-offs, a full first block, the nodes' collector, and what updates still wait for. **Current.**
+- [cheaper-repayments](cheaper-repayments.md): Which removals wait, a lease that is decoded once, and young leases that wait for their claim. **Current.**
 - [bundles](bundles.md): Handing off 256 leases in one item, timed against fast hand-offs, and why it is not shipped. **Current.**
 - [torn-opens-in-an-exit](torn-opens-in-an-exit.md): The opens that a hub's death tears, which set an exit's time and tripped the audit. **Partly replaced** by [edition-3](edition-3.md), which refunds them in one window.
 - [exit-tail](exit-tail.md): What an update waits for during an exit. **Record.**

@@ -90,7 +90,7 @@ A model drew 390,000 paths as the drill does, and spread them over five blocks. 
 | By the sender's own other channel | 205 (41) | 143 (52) | 117 (58) |
 
 A tenth had 0.58 versions a lease, which is near the model's 0.64 for any order at that size. Its senders have only a few places each, so their order may not count for much.
-We had [rejected waiting](exit-by-channel.md#fewer-versions) because it could delay the last block's leases. But a block shows whether it has left hand-offs in the queue: it is full,
+[A later rule](cheaper-repayments.md#which-removals-wait) has replaced this one. We had [rejected waiting](exit-by-channel.md#fewer-versions) because it could delay the last block's leases. But a block shows whether it has left hand-offs in the queue: it is full,
 and the later lanes have only their floors. A channel now waits only then. If the queue ends exactly with a block, half of the channels lose that one block.
 
 ## Not built
