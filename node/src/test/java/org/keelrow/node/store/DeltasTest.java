@@ -86,6 +86,19 @@ class DeltasTest {
   }
 
   @Test
+  void aStartSkipsADeltaWhoseRecordHasSinceReturnedToItsBase() {
+    Write base = new Write(key(1), value(1, 1, new byte[0]));
+    run.saveAll(base, new Write(key(2), value(2, 1, new byte[0])));
+    run.saveAll(
+        new Write(key(1), value(1, 1, new byte[1]), true),
+        new Write(key(2), value(2, 1, new byte[1]), true));
+    run.saveAll(base);
+
+    assertThat(new Deltas(0, disk::get).restore(disk).stream().map(Write::key))
+        .containsExactly(key(2));
+  }
+
+  @Test
   void aFoldNeverOvertakesALaterWrite() {
     run.saveAll(
         new Write(key(1), value(1, 1, new byte[0])),
