@@ -72,6 +72,13 @@ class LeaseWorkTest {
   }
 
   @Test
+  void aMarkTakesFiveFlushes() {
+    mark(openForward(), "mark");
+
+    assertThat(work).containsEntry("flushes", 5);
+  }
+
+  @Test
   void withFarKeepersAMarkTakesASaveMoreAndItsReplyWaitsForThat() {
     Hash contract = openForward();
     parties.get(0).party().onKeepers(true);
@@ -270,6 +277,7 @@ class LeaseWorkTest {
   }
 
   private void count(Effects effects) {
+    add("flushes", 1);
     add("saves", effects.writes().isEmpty() ? 0 : 1);
     for (Write write : effects.writes()) {
       Records.Kind kind = Records.Kind.values()[write.key()[Integer.BYTES]];

@@ -253,6 +253,12 @@ public final class ContractMachine extends Machine<ContractState> {
     }
   }
 
+  /** Nothing waits for the saves of a mark that this end has accepted. */
+  @Override
+  public void onSaved(long batch) {
+    c.contracts.wakeSaved(batch);
+  }
+
   public void flush(long batch, List<Write> writes) {
     c.contracts.flush(c.account, batch, writes, this::beforeWrite);
   }

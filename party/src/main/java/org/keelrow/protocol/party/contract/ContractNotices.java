@@ -25,7 +25,8 @@ final class ContractNotices {
       return;
     }
     List<Item.Notice> notices = new ArrayList<>();
-    if (Unshown.rankOf(contract.shownAnswer()) >= contract.heldRank() || contract.isDisputed()) {
+    if (contract.inFlight.acceptedAt.isPresent()
+        && (Unshown.rankOf(contract.shownAnswer()) >= contract.heldRank() || contract.isDisputed())) {
       contract.inFlight.acceptedAt = OptionalLong.empty();
     }
     claimedAt(c, contract)

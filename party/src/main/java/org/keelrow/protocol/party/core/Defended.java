@@ -71,6 +71,7 @@ public abstract class Defended extends Stored {
 
   /** The best answer that keepers can read. */
   public final @Nullable Answer shownAnswer() {
+    isAwaited |= unshown != null;
     return unshown == null ? answer() : unshown.shown();
   }
 
@@ -82,12 +83,12 @@ public abstract class Defended extends Stored {
 
   /** Rule 3: whether keepers can defend its newest complete version. */
   public final boolean isSaved() {
-    return !awaitsShowing() && isBatchSaved(completedIn);
+    return told(!awaitsShowing() && isBatchSaved(completedIn));
   }
 
   /** The same for a version that it held earlier. */
   public final boolean isSaved(long rank) {
-    return rank <= savedRank;
+    return told(rank <= savedRank);
   }
 
   /** Comes just before it holds a higher complete version. */
@@ -128,6 +129,11 @@ public abstract class Defended extends Stored {
   @Override
   final void onSaved(long rank) {
     savedRank = rank;
+  }
+
+  private boolean told(boolean saved) {
+    isAwaited |= !saved;
+    return saved;
   }
 
   private boolean isBatchSaved(long batch) {

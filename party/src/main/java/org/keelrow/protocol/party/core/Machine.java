@@ -73,7 +73,7 @@ public abstract class Machine<R extends Stored> {
   }
 
   /** A complete version that is now saved may count, so its record is advanced. */
-  public final void onSaved(long batch) {
+  public void onSaved(long batch) {
     records.saved(batch, Stored::markReady);
   }
 

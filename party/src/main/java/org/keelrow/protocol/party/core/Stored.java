@@ -55,6 +55,9 @@ public abstract class Stored {
   /** The batch that saves its newest complete version, which cannot count before that is saved. */
   long completedIn;
 
+  /** Whether some rule has found a version of it unsaved, and so may wait for that save. */
+  boolean isAwaited;
+
   /** The earliest height for which it is on the agenda. */
   long scheduled;
 

@@ -191,6 +191,25 @@ public final class Table<K, R extends Stored> {
     }
   }
 
+  /**
+   * Has those be advanced for whose save something waits. Any other would find its facts as they
+   * were, so it is only shown, or let go.
+   */
+  public void wakeSaved(long batch) {
+    saved(batch, record -> !record.awaitsShowing() && !isAwaited(record), Table::wakeIfAwaited);
+  }
+
+  private static boolean isAwaited(Stored record) {
+    return record.isAwaited || record.isPinned();
+  }
+
+  private static void wakeIfAwaited(Stored record) {
+    if (isAwaited(record)) {
+      record.isAwaited = false;
+      record.markReady();
+    }
+  }
+
   /** Has this flush show a saved version, or let it count. */
   public void resume(R record) {
     list(record);
