@@ -26,7 +26,8 @@ final class ContractNotices {
     }
     List<Item.Notice> notices = new ArrayList<>();
     if (contract.inFlight.acceptedAt.isPresent()
-        && (Unshown.rankOf(contract.shownAnswer()) >= contract.heldRank() || contract.isDisputed())) {
+        && (Unshown.rankOf(contract.shownAnswer()) >= contract.heldRank()
+            || contract.isDisputed())) {
       contract.inFlight.acceptedAt = OptionalLong.empty();
     }
     claimedAt(c, contract)
