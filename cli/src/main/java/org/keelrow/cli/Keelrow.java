@@ -22,6 +22,7 @@ import org.keelrow.cli.client.LeaseCommands;
 import org.keelrow.cli.client.LedgerCommands;
 import org.keelrow.cli.client.MoneyCommands;
 import org.keelrow.cli.client.PolicyCommand;
+import org.keelrow.cli.client.PortfolioCommands;
 import org.keelrow.cli.client.SwitchoverCommand;
 import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.client.VitalsCommand;
@@ -77,6 +78,7 @@ public final class Keelrow implements Effects.Owner {
               DeskCommands.class,
               BookCommands.class,
               ContractCommands.class,
+              PortfolioCommands.class,
               BulkCommands.class,
               BlotterCommands.class,
               ChannelCommands.class,

@@ -17,7 +17,7 @@ import org.keelrow.protocol.rules.Fixings;
  */
 public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
   /** A price that is off by over a fifth is far from the market, and a person is asked about it. */
-  private static final long FAR_PPM = 200_000;
+  static final long FAR_PPM = 200_000;
 
   public static Market forPeople(StripTerms terms, Fixings fixings) {
     return new Market(terms, fixings, FAR_PPM);

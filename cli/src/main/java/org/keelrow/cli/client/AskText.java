@@ -6,6 +6,7 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.PartyRef;
+import org.keelrow.api.v1.Split;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
@@ -31,7 +32,7 @@ final class AskText {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
           + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain())
-          + settlementPrice(contract, ask);
+          + (contract.hasMargin() ? ", beyond what has been paid" : settlementPrice(contract, ask));
     } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + ContractText.trade(contract);
     }
@@ -59,13 +60,29 @@ final class AskText {
         : "up to " + Dollars.of(stake);
   }
 
+  /** A portfolio's stakes follow its margin, so only the limit says what it can lose. */
+  private static void addStakes(Table facts, ContractAsk.Effect effect, boolean first) {
+    Split stakes = effect.getStakes();
+    if (effect.getGain() != 0) {
+      facts.row("  It pays you", Dollars.change(effect.getGain()));
+    }
+    facts.row(
+        "  Stakes afterwards",
+        "%s from you and %s from them"
+            .formatted(
+                Dollars.of(first ? stakes.getFirst() : stakes.getSecond()),
+                Dollars.of(first ? stakes.getSecond() : stakes.getFirst())));
+  }
+
   private static void addEffect(Table facts, Contract contract, ContractAsk ask) {
     ContractAsk.Effect effect = ask.getEffect();
     boolean first = contract.getEnd() == End.FIRST;
     if (ask.getOperation().hasUnwind()) {
       facts.row("  Your gain on those lots", Dollars.change(effect.getGain()));
     }
-    if (ask.getKind() != ContractAsk.Kind.SETTLE) {
+    if (contract.hasMargin() && ask.getKind() != ContractAsk.Kind.SETTLE) {
+      addStakes(facts, effect, first);
+    } else if (ask.getKind() != ContractAsk.Kind.SETTLE) {
       facts.row("  You could then lose", mostLost(effect, first, "gained"));
       facts.row("  You could then win", mostLost(effect, !first, "lost"));
     }
@@ -74,7 +91,7 @@ final class AskText {
         Dollars.change(effect.getAgainstPublished())
             + (contract.getTerms().hasForward()
                 ? " at the published prices, or with none at the forward's own"
-                : " against the contract as it stands"));
+                : contract.hasMargin() ? " at the curve" : " against the contract as it stands"));
     if (effect.getInterest() > 0) {
       facts.row(
           "  More interest for you",

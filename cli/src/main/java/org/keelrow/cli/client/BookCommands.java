@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
@@ -7,12 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.keelrow.api.Errors;
 import org.keelrow.api.v1.Book;
 import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.BookQuery.Grouping;
 import org.keelrow.api.v1.BookRow;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
+import org.keelrow.api.v1.Positions;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
@@ -62,10 +66,10 @@ public final class BookCommands {
   private BookCommands() {}
 
   @Command(
-      description = "Show forwards at the curve, by index and month, with the day's result",
+      description = "Show your book at the curve, by index and month, with the day's result",
       footer = {
         "%nA month with no curve is valued by its index, and its signed marks are shown beside that."
-            + " With no other option, --json prints the answer of GetPositions, and otherwise that"
+            + " With no other option and no portfolio, --json prints the answer of GetPositions, and otherwise that"
             + " of GetBook."
       })
   static void positions(
@@ -78,8 +82,11 @@ public final class BookCommands {
       @Mixin Session session) {
     boolean plain = day.isEmpty() && !shape.isGiven();
     if (plain && session.json()) {
-      session.print(session.calls().getPositions(session.query()), _ -> {});
-      return;
+      Optional<Positions> marked = marked(session);
+      if (marked.isPresent()) {
+        session.print(marked.get(), _ -> {});
+        return;
+      }
     }
     BookQuery query = shape.query(session).setTo(day.map(LocalDate::toString).orElse("")).build();
     Book book = session.calls().getBook(query);
@@ -88,12 +95,24 @@ public final class BookCommands {
       columns.addAll(lots(query.getByList().contains(Grouping.MONTH)));
     }
     if (plain && book.getRowsList().stream().anyMatch(BookCommands::hasNoCurve)) {
-      columns.addAll(marks(session.calls().getPositions(session.query()).getPositionsList()));
+      marked(session).ifPresent(all -> columns.addAll(marks(all.getPositionsList())));
     }
     columns.addAll(gains(book));
     columns.add(new Column(">collateral", row -> Dollars.of(row.getOwnCollateral())));
     columns.add(new Column("nearest its cap", BookCommands::nearestCap));
     print(book, columns, "No open forwards.", session);
+  }
+
+  /** Empty for a party with a portfolio, which has no marks. */
+  private static Optional<Positions> marked(Session session) {
+    try {
+      return Optional.of(session.calls().getPositions(session.query()));
+    } catch (StatusRuntimeException refused) {
+      if (Errors.codeOf(refused) != ErrorCode.WRONG_STATE) {
+        throw refused;
+      }
+      return Optional.empty();
+    }
   }
 
   /** What the forwards have gained in a range of days, whether it is booked yet or not. */
@@ -267,6 +286,11 @@ public final class BookCommands {
     }
     if (book.getResultUnknown()) {
       remarks.add("The result is not known, since some of the node's events cannot be read.");
+    }
+    if (book.getPortfoliosLeftOut() > 0) {
+      remarks.add(
+          "That leaves out %s; see 'keelrow portfolio show'."
+              .formatted(Words.count(book.getPortfoliosLeftOut(), "portfolio")));
     }
     if (book.getContractsInDoubt() > 0) {
       remarks.add(

@@ -16,7 +16,6 @@ import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.SettleContract;
-import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
@@ -34,58 +33,12 @@ import picocli.CommandLine.Parameters;
     description = "Open, update, move and settle contracts",
     subcommands = AcceptRateCommand.class)
 public final class ContractCommands {
-  private static final long UNQUOTED = -1;
-
   @Command(description = "Open a freight forward. You pay the hubs' interest")
-  void open(
-      @Mixin ForwardOptions forward,
-      @Option(
-              names = "--ref",
-              paramLabel = "TEXT",
-              defaultValue = "",
-              description = "A label that both ends see, such as a trade id")
-          String reference,
-      @Mixin Confirmation confirmation,
-      @Option(
-              names = "--accept-rate",
-              paramLabel = "PERCENT",
-              description = "The most for all its hubs together, a year. Default: as quoted")
-          Optional<Percent> rate,
-      @Option(names = "--first-rate", paramLabel = "PPM", hidden = true) Optional<Long> pinnedRate,
-      @Mixin RouteOptions route,
-      @Mixin AskOptions ask,
-      @Mixin Order order) {
-    Terms terms = forward.terms(order);
-    Optional<Percent> shown = DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
-    long most =
-        rate.map(Percent::ppm)
-            .or(() -> pinnedRate)
-            .orElseGet(() -> firstRate(order, forward.peer(), shown));
-    var open =
-        OpenContract.newBuilder()
-            .setPeer(forward.peer())
-            .setTerms(terms)
-            .setReference(reference)
-            .setRoute(route.choice());
-    if (most != UNQUOTED) {
-      open.setAcceptRatePpm(most);
-    }
-    confirmation.require(
-        "The trade with " + forward.peer(), Request.newBuilder().setOpen(open), order);
-    order.send(
-        ask.request().setOpen(open.setConfirm(confirmation.isGiven())),
-        result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
-  }
-
-  /** A repeat must not name a newer price, which would make it another request. */
-  private static long firstRate(Order order, String peer, Optional<Percent> shown) {
-    long ppm = order.chooseOr(UNQUOTED, "quote " + peer, shown.map(Percent::ppm).orElse(UNQUOTED));
-    if (ppm != UNQUOTED && new Percent(ppm).canBeTyped()) {
-      order.pin("--accept-rate", Percent.of(ppm));
-    } else {
-      order.pin("--first-rate", ppm);
-    }
-    return ppm;
+  void open(@Mixin ForwardOptions forward, @Mixin Opening opening, @Mixin Order order) {
+    opening.send(
+        "contract",
+        OpenContract.newBuilder().setPeer(forward.peer()).setTerms(forward.terms(order)),
+        order);
   }
 
   @Command(description = "List contracts")
@@ -245,9 +198,15 @@ public final class ContractCommands {
               description =
                   "The ask that you have read, from 'list --waiting' or 'show'. Without it, the terms are shown, and at a terminal you are asked")
           Optional<Long> ask,
+      @Option(
+              names = "--limit",
+              paramLabel = "DOLLARS",
+              description =
+                  "For a portfolio, whose open needs it: the most that you may lose in it")
+          Optional<Dollars> limit,
       @Mixin Confirmation confirmation,
       @Mixin Order order) {
-    Decisions.approve(order, name, ask, confirmation);
+    Decisions.approve(order, name, ask, limit, confirmation);
   }
 
   @Command(description = "Reject what the other end has asked for")
@@ -303,6 +262,8 @@ public final class ContractCommands {
       Settling.show(
           List.of(Settling.Line.whole(contract, perLot, settle.getGain())), order.session());
       confirmation.require(ContractText.label(contract), request.setSettle(settle), order);
+    } else if (contract.getTerms().hasPortfolio()) {
+      throw Failure.usage("That is a portfolio, which 'keelrow portfolio settle' ends.");
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
           "Give the --price to settle at. The last mark is not used, since the other end can move it.");
@@ -390,7 +351,9 @@ public final class ContractCommands {
   private static Contract forward(Order order, String name) {
     Contract contract = Lookup.contract(order, name);
     if (!contract.getTerms().hasForward()) {
-      throw Failure.refused("That contract is not a freight forward.");
+      throw Failure.refused(
+          "That contract is not a freight forward."
+              + (contract.getTerms().hasPortfolio() ? " See 'keelrow portfolio --help'." : ""));
     }
     return contract;
   }

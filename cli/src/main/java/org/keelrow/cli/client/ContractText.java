@@ -138,6 +138,8 @@ final class ContractText {
             + (contract.getPending() ? ", and a later one is pending" : ""));
     if (contract.getTerms().hasForward()) {
       addForward(facts, contract, times);
+    } else if (contract.getTerms().hasPortfolio()) {
+      PortfolioText.addTo(facts, contract, times);
     } else {
       facts.row("Rules", rules(contract));
       facts.any("Parameters", base64(contract.getTerms().getRaw().getParams()));
@@ -147,7 +149,7 @@ final class ContractText {
     facts.row(
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
             ? "Your gain"
-            : contract.hasAtCurve()
+            : contract.hasAtCurve() || contract.hasMargin()
                 ? "Gain at the curve"
                 : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         valueOf(contract));
@@ -287,6 +289,7 @@ final class ContractText {
                   Dollars.of(operation.getCollateral().getBuyer()),
                   Dollars.of(operation.getCollateral().getSeller()));
       case PAY -> "pay " + Dollars.of(operation.getPay());
+      case PORTFOLIO -> PortfolioText.order(contract, operation.getPortfolio());
       case RAW -> "the operation " + base64(operation.getRaw()) + " of " + rules(contract);
       case KIND_NOT_SET -> "move to another path";
     };
@@ -323,6 +326,9 @@ final class ContractText {
   }
 
   private static String rules(Contract contract) {
+    if (contract.getTerms().hasPortfolio()) {
+      return "portfolio of " + PortfolioText.indexes(contract.getTerms().getPortfolio());
+    }
     return contract.getTerms().hasBalance()
         ? "running balance"
         : contract.getTerms().getRaw().getRules();

@@ -10,6 +10,7 @@ import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.WithdrawAsk;
+import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 
@@ -29,19 +30,37 @@ final class Decisions {
       for (ContractAsk ask : contract.getAsksList()) {
         if (ask.getNeedsDecision()) {
           screen.say(
-              "To approve: contract approve %s --ask=%d".formatted(contract.getId(), ask.getId()));
+              "To approve: contract approve %s --ask=%d%s"
+                  .formatted(
+                      contract.getId(),
+                      ask.getId(),
+                      contract.hasMargin() && contract.getMargin().getLimit() == 0
+                          ? " --limit DOLLARS"
+                          : ""));
         }
       }
       screen.blank();
     }
   }
 
-  static void approve(Order order, String name, Optional<Long> id, Confirmation confirmation) {
+  static void approve(
+      Order order,
+      String name,
+      Optional<Long> id,
+      Optional<Dollars> limit,
+      Confirmation confirmation) {
+    if (limit.filter(given -> given.cents() <= 0).isPresent()) {
+      throw Failure.usage("--limit must be more than 0.");
+    }
     Session session = order.session();
     String meant = order.chooseId("approve " + name, () -> meant(session, name, id.isPresent()));
     Contract contract = Lookup.contract(session, meant);
     long ask = chosen(order, "approve", contract, id, () -> confirmed(session, contract));
-    Request.Builder request = request(contract, ask, DecideAsk.newBuilder().setApprove(true));
+    Request.Builder request =
+        request(
+            contract,
+            ask,
+            DecideAsk.newBuilder().setApprove(true).setLimit(limit.map(Dollars::cents).orElse(0L)));
     confirmation.require(ContractText.label(contract), request, order);
     var query =
         AskQuery.newBuilder().setParty(session.party()).setContract(contract.getId()).setAsk(ask);

@@ -52,11 +52,14 @@ public final class DeskCommands {
     session
         .screen()
         .note(
-            "The hubs ask %s a year, which is %s until %s matures."
-                .formatted(
-                    Percent.of(rateOf(quote)),
-                    Dollars.of(quote.getInterestForLife()),
-                    terms.getForward().getMonth()));
+            terms.hasPortfolio()
+                ? "The hubs ask %s a year on both stakes, which grow with the margin."
+                    .formatted(Percent.of(rateOf(quote)))
+                : "The hubs ask %s a year, which is %s until %s matures."
+                    .formatted(
+                        Percent.of(rateOf(quote)),
+                        Dollars.of(quote.getInterestForLife()),
+                        terms.getForward().getMonth()));
   }
 
   private static Quote fetch(

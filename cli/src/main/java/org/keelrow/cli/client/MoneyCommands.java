@@ -263,7 +263,7 @@ public final class MoneyCommands {
       EventPage page =
           follow ? awaitEvents(session, query.build()) : session.calls().listEvents(query.build());
       if (page.getEventsCount() > 0) {
-        session.print(page, screen -> screen.show(withEvents(table, page)));
+        session.print(page, screen -> screen.show(withEvents(table, page, session)));
         table.goOn();
       } else if (!follow) {
         session.print(page, screen -> screen.say("No events."));
@@ -290,7 +290,7 @@ public final class MoneyCommands {
     }
   }
 
-  private static Table withEvents(Table table, EventPage page) {
+  private static Table withEvents(Table table, EventPage page, Session session) {
     for (PartyEvent event : page.getEventsList()) {
       boolean moved = event.getChange() != 0;
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
@@ -301,12 +301,28 @@ public final class MoneyCommands {
           Words.id(event.getSubject()),
           place,
           moved ? Dollars.change(event.getChange()) : "",
-          event.hasPayment() ? noteOf(event) : event.getText());
+          event.hasPayment() ? noteOf(event) : textOf(event, session));
     }
     return table;
   }
 
   /** A ledger at edition 1 keeps no times. */
+  /** A portfolio's events have their main figure in their amount. */
+  private static String textOf(PartyEvent event, Session session) {
+    String gain = "your gain is " + Dollars.change(event.getAmount());
+    return switch (event.getKind()) {
+      case MARGIN_PAID -> gain;
+      case CLOSED_OUT ->
+          gain
+              + " beyond what has been paid"
+              + (event.getText().isEmpty() ? "" : "; " + event.getText());
+      case MARGIN_CALL ->
+          "%s; meet it by %s UTC"
+              .formatted(event.getText(), session.times().clock(event.getAmount()));
+      default -> event.getText();
+    };
+  }
+
   static String timeOf(PartyEvent event) {
     return event.getTime().isEmpty()
         ? "block " + Words.number(event.getHeight())

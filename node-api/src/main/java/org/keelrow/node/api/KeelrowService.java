@@ -61,6 +61,7 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.PartyVitals;
+import org.keelrow.api.v1.Portfolio;
 import org.keelrow.api.v1.Positions;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
@@ -102,6 +103,7 @@ import org.keelrow.node.api.common.ContractNames;
 import org.keelrow.node.api.common.CutOffs;
 import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.results.DeskBook;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Reply;
@@ -288,6 +290,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void getCutOff(CutOffQuery query, StreamObserver<CutOff> out) {
     readPublic(out, _ -> CutOffs.of(query, host.health().fresh(), BlockClock.of(host)));
+  }
+
+  @Override
+  public void draftPortfolio(Portfolio terms, StreamObserver<Portfolio> out) {
+    readPublic(out, _ -> PortfolioMapping.draft(terms, host, names));
   }
 
   @Override

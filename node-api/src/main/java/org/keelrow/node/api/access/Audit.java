@@ -149,7 +149,8 @@ public final class Audit implements AutoCloseable {
 
   private static boolean isNeededToLeave(Request request) {
     return switch (request.getCommandCase()) {
-      case ACCEPT_RATE, REROUTE, DEPOSIT, SET_POLICY, PUBLISH -> true; // To last until then.
+      case ACCEPT_RATE, REROUTE, SET_LIMIT, DEPOSIT, SET_POLICY, PUBLISH ->
+          true; // To last until then.
       case SETTLE,
           DECIDE,
           WITHDRAW_ASK,

@@ -3,6 +3,7 @@ package org.keelrow.node.api.books;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.node.api.common.ForwardDoubts;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.AskEffect;
@@ -11,13 +12,15 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.MarginRules;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
 /** Shows an ask with all that it would do, so that nobody has to approve it blind. */
-record AskMapping(Names names, Fixings fixings) {
+record AskMapping(Names names, Fixings fixings, int blockMs) {
   ContractAsk show(Ask ask, ContractView view) {
     Step step = ask.step();
     ContractAsk.Builder shown =
@@ -32,18 +35,26 @@ record AskMapping(Names names, Fixings fixings) {
             .addAllVia(ask.route().via().stream().map(names::ref).toList())
             .setNeedsDecision(ViewMapping.needsDecision(ask, view));
     if (step.operation().size() > 0) {
-      shown.setOperation(TermsMapping.show(view.terms().rules(), step.operation()));
+      shown.setOperation(TermsMapping.show(view.terms(), step.operation()));
     }
     try {
-      StripTerms forward = TermsMapping.forwardOf(view.terms());
-      if (forward != null && shown.getNeedsDecision()) {
-        shown.setDoubt(new ForwardDoubts(forward, fixings).ofAsk(view, step));
+      if (shown.getNeedsDecision()) {
+        shown.setDoubt(doubtOf(step, view));
       }
       return shown.setEffect(effect(step, view)).build();
     } catch (Refused _) {
       // A rejected ask stays in the list, whatever has become of the contract since.
       return shown.build();
     }
+  }
+
+  /** Throws if the rules refuse the step. */
+  String doubtOf(Step step, ContractView view) {
+    if (PortfolioMapping.termsOf(view.terms()) instanceof PortfolioTerms portfolio) {
+      return new PortfolioReport(view, portfolio, fixings).doubtOf(step, blockMs);
+    }
+    StripTerms forward = TermsMapping.forwardOf(view.terms());
+    return forward == null ? "" : new ForwardDoubts(forward, fixings).ofAsk(view, step);
   }
 
   private ContractAsk.Effect effect(Step step, ContractView view) {
@@ -60,6 +71,8 @@ record AskMapping(Names names, Fixings fixings) {
           StripState.of(effect.state()).whole().realised()
               - StripState.of(TermsMapping.stateOf(view)).whole().realised();
       gain = forward.first().buyer().pick(buyers, -buyers);
+    } else if (StandardRules.BOOK.named(rules) instanceof MarginRules margined && !settles) {
+      gain = margined.paid(effect.state()) - margined.paid(TermsMapping.stateOf(view));
     }
     return ContractAsk.Effect.newBuilder()
         .setState(TermsMapping.show(rules, after))

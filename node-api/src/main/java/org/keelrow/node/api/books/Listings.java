@@ -27,6 +27,7 @@ import org.keelrow.node.api.common.IdPrefix;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.Page;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.common.Search;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.command.ChannelView;
@@ -37,6 +38,8 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Labels;
+import org.keelrow.rules.PortfolioState;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StripTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
@@ -175,7 +178,9 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
       return starts.test(view.address())
           || holds.test(view.reference())
           || holds.test(names.nameOf(view.terms().account(view.side().other())))
-          || (forward != null && holds.test(forward.first().index()));
+          || (forward != null && holds.test(forward.first().index()))
+          || (PortfolioMapping.termsOf(view.terms()) instanceof PortfolioTerms terms
+              && terms.indexes().stream().anyMatch(index -> holds.test(index.name())));
     };
   }
 
@@ -186,6 +191,17 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
       return _ -> true;
     }
     return view -> {
+      if (PortfolioMapping.termsOf(view.terms()) instanceof PortfolioTerms terms) {
+        return view.isOpened()
+            && PortfolioState.of(view.version().state()).lots().bySlot().keySet().stream()
+                .anyMatch(
+                    slot ->
+                        (index.isEmpty()
+                                || IndexNames.match(
+                                    index, terms.indexes().get(slot.index()).name()))
+                            && (month == null
+                                || month.equals(terms.firstMonth().plusMonths(slot.month()))));
+      }
       StripTerms forward = TermsMapping.forwardOf(view.terms());
       return forward != null
           && (index.isEmpty() || IndexNames.match(index, forward.first().index()))

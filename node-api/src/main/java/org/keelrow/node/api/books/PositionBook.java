@@ -23,11 +23,13 @@ import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Leg;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.MissingEvents;
 import org.keelrow.rules.ClosedGains;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PortfolioRules;
 import org.keelrow.rules.PublishedPrice;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
@@ -46,6 +48,7 @@ public final class PositionBook {
   private final Map<PublishedPrice, OptionalLong> published = new HashMap<>();
   private final List<ContractView> settled = new ArrayList<>();
   private final Names names;
+  private boolean hasPortfolio;
 
   PositionBook(Names names) {
     this.names = names;
@@ -64,6 +67,9 @@ public final class PositionBook {
   }
 
   Positions show() {
+    Refusal.WRONG_STATE.unless(
+        !hasPortfolio,
+        "this party has a portfolio, which signed marks leave out; use GetBook, or positions with --by");
     Positions.Builder positions = Positions.newBuilder();
     sums.entrySet().stream()
         .sorted(
@@ -79,6 +85,7 @@ public final class PositionBook {
   boolean add(ContractView view) {
     StripTerms terms = TermsMapping.forwardOf(view.terms());
     ContractVersion version = view.version();
+    hasPortfolio |= isPortfolio(view) && OPEN.contains(view.phase());
     if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
       StripState state = StripState.of(version.state());
       ForwardReport report = new ForwardReport(terms, names.directory().fixings());
@@ -92,6 +99,7 @@ public final class PositionBook {
   }
 
   void addClosed(ContractView view) {
+    hasPortfolio |= isPortfolio(view);
     StripTerms terms = TermsMapping.forwardOf(view.terms());
     if (terms == null || !view.isOpened()) {
       return;
@@ -106,10 +114,15 @@ public final class PositionBook {
   }
 
   void addClosed(PositionBook other) {
+    hasPortfolio |= other.hasPortfolio;
     for (Sum sum : other.sums.values()) {
       sumFor(sum.first)
           .addClosed(sum.position.getContractsClosedToday(), sum.position.getClosedToday());
     }
+  }
+
+  private static boolean isPortfolio(ContractView view) {
+    return view.isOpened() && view.terms().rules().equals(PortfolioRules.NAME);
   }
 
   private Sum sumFor(ForwardTerms terms) {

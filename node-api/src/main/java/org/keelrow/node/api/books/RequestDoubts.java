@@ -1,6 +1,6 @@
 package org.keelrow.node.api.books;
 
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.DoubtQuery;
@@ -16,13 +16,20 @@ import org.keelrow.node.api.common.ForwardDoubts;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.node.api.common.Tries;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.PortfolioDoubts;
+import org.keelrow.rules.PortfolioOrder;
+import org.keelrow.rules.PortfolioRules;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
@@ -81,44 +88,73 @@ public record RequestDoubts(Host host, Names names, Tries tries, int account) {
 
   private String of(Terms terms) {
     TermsMapping.Checked read = TermsMapping.read(terms, names, host.network().params());
+    if (read.rules() instanceof PortfolioRules) {
+      return new PortfolioDoubts(PortfolioTerms.of(read.params()), fixings())
+          .ofOpen(PortfolioMapping.usualDay(blockMs()));
+    }
     return StripRules.isStripOrForward(read.rules().name())
-        ? doubts(StripTerms.of(read.params())).ofOpen()
+        ? new ForwardDoubts(StripTerms.of(read.params()), fixings()).ofOpen()
         : "";
   }
 
   private String of(UpdateContract update) {
     return on(
         update.getContract(),
-        (doubts, view) -> doubts.ofUpdate(view, TermsMapping.read(update.getOperation())));
+        view -> {
+          Blob asked = TermsMapping.read(update.getOperation(), view::terms);
+          return weigh(
+              view,
+              forward -> forward.ofUpdate(view, asked),
+              portfolio -> portfolio.doubts().ofOrder(PortfolioOrder.of(asked)));
+        });
   }
 
   private String of(SettleContract settle) {
-    return on(settle.getContract(), (doubts, view) -> doubts.ofSettlement(view, settle.getGain()));
+    long gain = settle.getGain();
+    return on(
+        settle.getContract(),
+        view ->
+            weigh(
+                view,
+                forward -> forward.ofSettlement(view, gain),
+                portfolio -> portfolio.doubtOfSettlement(gain)));
   }
 
   private String of(DecideAsk approval) {
     return on(
         approval.getContract(),
-        (doubts, view) ->
+        view ->
             view.asks().stream()
                 .filter(ask -> ask.step().id() == approval.getAsk())
                 .filter(ask -> ViewMapping.needsDecision(ask, view))
-                .map(ask -> doubts.ofAsk(view, ask.step()))
+                .map(ask -> new AskMapping(names, fixings(), blockMs()).doubtOf(ask.step(), view))
                 .findAny()
                 .orElse(""));
   }
 
-  private String on(String contract, BiFunction<ForwardDoubts, ContractView, String> weigh) {
+  private String on(String contract, Function<ContractView, String> weigh) {
     ContractView view = Listings.named(host.views(account), contract);
-    if (view == null || view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
-      return "";
-    }
-    StripTerms terms = TermsMapping.forwardOf(view.terms());
-    return terms == null ? "" : weigh.apply(doubts(terms), view);
+    return view == null || view.version().settled() || view.phase() == ContractView.Phase.ENDED
+        ? ""
+        : weigh.apply(view);
   }
 
-  private ForwardDoubts doubts(StripTerms terms) {
-    return new ForwardDoubts(
-        terms, host.directory().datedFixings(host.network().params().blockMs()));
+  private String weigh(
+      ContractView view,
+      Function<ForwardDoubts, String> asForward,
+      Function<PortfolioReport, String> asPortfolio) {
+    if (PortfolioMapping.termsOf(view.terms()) instanceof PortfolioTerms portfolio) {
+      return asPortfolio.apply(new PortfolioReport(view, portfolio, fixings()));
+    }
+    StripTerms terms = TermsMapping.forwardOf(view.terms());
+    return terms == null ? "" : asForward.apply(new ForwardDoubts(terms, fixings()));
+  }
+
+  private Fixings fixings() {
+    return host.directory().datedFixings(blockMs());
+  }
+
+  private int blockMs() {
+    return host.network().params().blockMs();
   }
 }

@@ -18,6 +18,7 @@ import org.keelrow.node.Host;
 import org.keelrow.node.api.blotter.SaleNotices;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PolicyMapping;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -37,6 +38,7 @@ import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StripTerms;
 
 /** Shows a party's objects in the schema's terms. */
@@ -118,7 +120,8 @@ public record ViewMapping(Host host, Names names) {
     ContractTerms terms = view.terms();
     ContractVersion version = view.version();
     ContractRules rules = TermsMapping.rulesIfKnown(terms);
-    Fixings fixings = host.directory().datedFixings(host.network().params().blockMs());
+    int blockMs = host.network().params().blockMs();
+    Fixings fixings = host.directory().datedFixings(blockMs);
     Contract.Builder shown =
         Contract.newBuilder()
             .setId(hex(view.address()))
@@ -137,7 +140,7 @@ public record ViewMapping(Host host, Names names) {
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(
                 view.asks().stream()
-                    .map(ask -> new AskMapping(names, fixings).show(ask, view))
+                    .map(ask -> new AskMapping(names, fixings, blockMs).show(ask, view))
                     .toList())
             .setPending(view.pending())
             .setStay(view.stays())
@@ -162,6 +165,9 @@ public record ViewMapping(Host host, Names names) {
       ForwardReport report = new ForwardReport(forward, fixings);
       report.addTo(shown, view);
       cut = shown.hasAtCurve() ? report.cutAtCurve(view) : shown.getCutByCap();
+    }
+    if (PortfolioMapping.termsOf(terms) instanceof PortfolioTerms portfolio) {
+      new PortfolioReport(view, portfolio, fixings).addTo(shown, blockMs);
     }
     if (rules != null && !version.settled() && view.leases().contains(version.lease())) {
       long needed = rules.stakes(terms.params(), version.state()).of(view.side());

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AcceptRate;
 import org.keelrow.api.v1.AccessToken.Role;
@@ -38,6 +39,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.IndexNames;
@@ -54,25 +56,35 @@ final class CommandMapping {
   static Role roleFor(Request request) {
     Operation operation = request.getUpdate().getOperation();
     return switch (request.getCommandCase()) {
-      case UPDATE -> operation.hasPay() || operation.hasRaw() ? Role.ADMIN : Role.TRADING;
+      case UPDATE ->
+          operation.hasPay() || operation.hasRaw() || operation.hasPortfolio()
+              ? Role.ADMIN
+              : Role.TRADING;
       case OPEN, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, ACCEPT_RATE -> Role.TRADING;
       // The party refuses a trading token these, once it has seen that they are no repeats.
       case FREEZE, HAND_OFF -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS, CHECK_FIXINGS -> Role.ADMIN;
-      case POST_CURVE, REDEEM, SIGN_ORDER -> Role.ADMIN;
+      case POST_CURVE, REDEEM, SIGN_ORDER, SET_LIMIT -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
 
   /** For a change of policy or listing, gives the command that fetches what is to be changed. */
-  static Command read(Request request, int account, Names names, Params params) {
+  static Command read(
+      Request request,
+      int account,
+      Names names,
+      Params params,
+      Function<Hash, @Nullable ContractTerms> contracts) {
     return switch (request.getCommandCase()) {
       case OPEN -> open(request.getOpen(), scope(request), account, names, params);
       case UPDATE ->
           new Command.Update(
               contract(request.getUpdate().getContract()),
-              TermsMapping.read(request.getUpdate().getOperation()),
+              TermsMapping.read(
+                  request.getUpdate().getOperation(),
+                  () -> contracts.apply(contract(request.getUpdate().getContract()))),
               request.getAgeMs(),
               MarkAges.sourceOf(request),
               scope(request));
@@ -88,7 +100,13 @@ final class CommandMapping {
               contract(request.getDecide().getContract()),
               request.getDecide().getAsk(),
               request.getDecide().getApprove(),
-              Inputs.text("reason", request.getDecide().getReason(), Command.Decide.MAX_REASON));
+              Inputs.text("reason", request.getDecide().getReason(), Command.Decide.MAX_REASON),
+              Long.MAX_VALUE,
+              Inputs.cents("limit", request.getDecide().getLimit()));
+      case SET_LIMIT ->
+          new Command.SetLimit(
+              contract(request.getSetLimit().getContract()),
+              Inputs.payment("limit", request.getSetLimit().getLimit()));
       case WITHDRAW_ASK ->
           new Command.WithdrawAsk(
               contract(request.getWithdrawAsk().getContract()), request.getWithdrawAsk().getAsk());
@@ -166,7 +184,14 @@ final class CommandMapping {
     Inputs.require(!route.via().contains(peer), "via: list only the hubs, not the peer");
     String reference = Inputs.text("reference", open.getReference(), Command.Open.MAX_REFERENCE);
     return new Command.Open(
-        peer, terms.rules().name(), terms.params(), reference, route, scope, open.getConfirm());
+        peer,
+        terms.rules().name(),
+        terms.params(),
+        reference,
+        route,
+        scope,
+        open.getConfirm(),
+        Inputs.cents("limit", open.getLimit()));
   }
 
   private static Ask.Scope scope(Request request) {

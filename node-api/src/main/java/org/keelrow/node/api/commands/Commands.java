@@ -236,7 +236,8 @@ public final class Commands {
   /** A refusal that depends on the directory goes to the party, which makes it final. */
   private Command read(Request request, int account) {
     try {
-      return CommandMapping.read(request, account, names, host.network().params());
+      return CommandMapping.read(
+          request, account, names, host.network().params(), id -> host.views(account).terms(id));
     } catch (ApiError | Malformed refused) {
       if (ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
         return refuse(request, refused);

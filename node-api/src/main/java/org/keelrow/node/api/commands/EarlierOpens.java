@@ -40,6 +40,8 @@ final class EarlierOpens {
         terms.toBlob(),
         open.reference(),
         open.route(),
-        open.scope());
+        open.scope(),
+        open.confirmed(),
+        open.limit());
   }
 }

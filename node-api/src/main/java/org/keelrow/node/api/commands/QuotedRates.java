@@ -148,7 +148,8 @@ final class QuotedRates {
             open.reference(),
             open.route(),
             scope.heldToQuote(ratePpm),
-            open.confirmed());
+            open.confirmed(),
+            open.limit());
   }
 
   /**

@@ -13,6 +13,7 @@ import org.keelrow.node.api.books.ForwardReport;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PathRoom;
+import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.common.QuotedPath;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.chain.Params;
@@ -27,6 +28,9 @@ import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.Market;
+import org.keelrow.rules.PortfolioDoubts;
+import org.keelrow.rules.PortfolioRules;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
@@ -126,6 +130,12 @@ public record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) 
           .ifPresent(quote::setCurve);
       quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
       quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
+    }
+    if (rules instanceof PortfolioRules) {
+      warnings.add(
+          new PortfolioDoubts(
+                  PortfolioTerms.of(open.params()), host.directory().datedFixings(params.blockMs()))
+              .ofOpen(PortfolioMapping.usualDay(params.blockMs())));
     }
     warnings.remove("");
     return quote.setWarning(String.join("; ", warnings)).build();

@@ -153,6 +153,7 @@ public final class ContractNames {
       case ACCEPT_RATE -> named.getAcceptRateBuilder().setContract(id);
       case DECIDE -> named.getDecideBuilder().setContract(id);
       case WITHDRAW_ASK -> named.getWithdrawAskBuilder().setContract(id);
+      case SET_LIMIT -> named.getSetLimitBuilder().setContract(id);
       case FREEZE -> named.getFreezeBuilder().setContract(id);
       default -> named.getHandOffBuilder().setId(id);
     }
@@ -198,6 +199,7 @@ public final class ContractNames {
       case ACCEPT_RATE -> request.getAcceptRate().getContract();
       case DECIDE -> request.getDecide().getContract();
       case WITHDRAW_ASK -> request.getWithdrawAsk().getContract();
+      case SET_LIMIT -> request.getSetLimit().getContract();
       case FREEZE -> request.getFreeze().getContract();
       case HAND_OFF -> request.getHandOff().getId();
       default -> "";

@@ -2,6 +2,7 @@ package org.keelrow.node.api.common;
 
 import com.google.protobuf.ByteString;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.ContractState;
@@ -32,6 +33,10 @@ import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PortfolioOperation;
+import org.keelrow.rules.PortfolioRules;
+import org.keelrow.rules.PortfolioState;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripOperation;
 import org.keelrow.rules.StripRules;
@@ -60,19 +65,27 @@ public final class TermsMapping {
             StripTerms forward = ForwardMapping.read(terms.getForward(), names, params);
             yield new Checked(StandardRules.BOOK.named(forward.rules()), forward.toBlob());
           }
+          case PORTFOLIO ->
+              new Checked(
+                  StandardRules.BOOK.named(PortfolioRules.NAME),
+                  PortfolioMapping.read(terms.getPortfolio(), names, params.blockMs()).toBlob());
           case BALANCE -> new Checked(StandardRules.BALANCE, balance(terms.getBalance()).toBlob());
           case RAW ->
               new Checked(
                   StandardRules.BOOK.named(Inputs.text("rules", terms.getRaw().getRules(), 32)),
                   Inputs.blob("params", terms.getRaw().getParams(), ContractTerms.MAX_PARAMS));
-          case KIND_NOT_SET -> throw ApiError.invalid("terms need forward, balance or raw");
+          case KIND_NOT_SET ->
+              throw ApiError.invalid("terms need forward, portfolio, balance or raw");
         };
     checked.rules().start(checked.params());
     return checked;
   }
 
-  public static Blob read(Operation operation) {
-    Blob plain = withoutMonth(operation);
+  /**
+   * @param contract gives the terms of the contract that it is for, or null if there is none
+   */
+  public static Blob read(Operation operation, Supplier<@Nullable ContractTerms> contract) {
+    Blob plain = withoutMonth(operation, contract);
     if (operation.getMonth().isEmpty()) {
       return plain;
     }
@@ -82,7 +95,8 @@ public final class TermsMapping {
         .toBlob();
   }
 
-  private static Blob withoutMonth(Operation operation) {
+  private static Blob withoutMonth(
+      Operation operation, Supplier<@Nullable ContractTerms> contract) {
     Operation.Unwind unwind = operation.getUnwind();
     Operation.Collateral collateral = operation.getCollateral();
     return switch (operation.getKindCase()) {
@@ -98,6 +112,7 @@ public final class TermsMapping {
                   Inputs.given("seller", collateral.hasSeller(), collateral.getSeller()))
               .toBlob();
       case PAY -> new BalancePayment(Inputs.payment("pay", operation.getPay())).toBlob();
+      case PORTFOLIO -> PortfolioMapping.read(operation.getPortfolio(), contract.get()).toBlob();
       case RAW -> Inputs.blob("raw", operation.getRaw(), Step.MAX_OPERATION);
       case KIND_NOT_SET -> throw ApiError.invalid("an update needs an operation");
     };
@@ -108,6 +123,7 @@ public final class TermsMapping {
     return switch (operation.getKindCase()) {
       case MARK, UNWIND, COLLATERAL -> ForwardRules.NAME_2;
       case PAY -> BalanceRules.NAME;
+      case PORTFOLIO -> PortfolioRules.NAME;
       case RAW, KIND_NOT_SET -> "";
     };
   }
@@ -117,6 +133,8 @@ public final class TermsMapping {
     switch (terms.rules()) {
       case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
           shown.setForward(ForwardMapping.show(StripTerms.of(terms.params()), names));
+      case PortfolioRules.NAME ->
+          shown.setPortfolio(PortfolioMapping.show(PortfolioTerms.of(terms.params()), names));
       case BalanceRules.NAME -> {
         BalanceTerms balance = BalanceTerms.of(terms.params());
         shown
@@ -142,17 +160,23 @@ public final class TermsMapping {
     return switch (rules) {
       case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
           shown.setForward(ForwardMapping.show(StripState.of(version.state()).whole()));
+      case PortfolioRules.NAME ->
+          shown.setPortfolio(PortfolioMapping.show(PortfolioState.of(version.state())));
       case BalanceRules.NAME -> shown.setBalance(BalanceState.of(version.state()).gain());
       default -> shown.setRaw(bytes(version.state()));
     };
   }
 
   /** An operation that the other end sent may be anything, so it falls back to its bytes. */
-  public static Operation show(String rules, Blob operation) {
+  public static Operation show(ContractTerms terms, Blob operation) {
+    String rules = terms.rules();
     Operation.Builder shown = Operation.newBuilder().setRaw(bytes(operation));
     try {
       if (rules.equals(BalanceRules.NAME)) {
         shown.setPay(BalancePayment.of(operation).cents());
+      } else if (PortfolioMapping.termsOf(terms) instanceof PortfolioTerms portfolio) {
+        shown.setPortfolio(
+            PortfolioMapping.show(PortfolioOperation.of(operation).order(), portfolio));
       } else if (StripRules.isStripOrForward(rules)) {
         StripOperation asked = StripOperation.of(operation);
         shown.setMonth(Objects.toString(asked.month(), ""));

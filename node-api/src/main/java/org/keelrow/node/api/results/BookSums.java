@@ -77,6 +77,33 @@ final class BookSums {
     }
   }
 
+  /**
+   * @param after the last block before the range
+   */
+  void add(PortfolioResults portfolio, long after, long last) {
+    if (portfolio.closedAt() <= after) {
+      return;
+    }
+    Trade contract = portfolio.contract();
+    for (PortfolioResults.Month month : portfolio.at(after, start)) {
+      sumsOf(month, contract).forEach(sum -> sum.addBefore(month.gain()));
+    }
+    for (PortfolioResults.Month month : portfolio.at(last, end)) {
+      for (RowSum sum : sumsOf(month, contract)) {
+        if (portfolio.closedAt() <= last) {
+          sum.addClosed(contract, month.gain());
+        } else {
+          sum.add(contract, month);
+        }
+      }
+    }
+  }
+
+  private List<RowSum> sumsOf(PortfolioResults.Month month, Trade contract) {
+    total = total == null ? new RowSum(month.source()) : total;
+    return List.of(rowOf(month.source(), contract.peer, ""), total);
+  }
+
   private static boolean isBlank(List<Lot> lots, int n) {
     return lots.isEmpty() || (lots.get(n).lots() == 0 && lots.get(n).realised() == 0);
   }

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.keelrow.api.v1.Book;
@@ -37,6 +38,7 @@ public final class DeskBook {
   private final Names names;
   private final FixingBook fixings;
   private SoftReference<TradeHistory> kept = new SoftReference<>(null);
+  private SoftReference<PortfolioTrades> keptTrades = new SoftReference<>(null);
 
   public DeskBook(Host host, int account, Names names) {
     this.host = host;
@@ -75,6 +77,15 @@ public final class DeskBook {
       history = new TradeHistory(views, host.lastEvent(account), fixings);
       report.setResultUnknown(true);
     }
+    List<PortfolioResults> portfolios = List.of();
+    try {
+      portfolios = resultsOf(history, views);
+    } catch (MissingEvents | Refused away) {
+      if (to < today) {
+        throw away;
+      }
+      report.setResultUnknown(true).setPortfoliosLeftOut(history.portfolios().size());
+    }
     Months.Prices start = pricesOf(history, days, from - 1);
     Map<Hash, String> labels = by.contains(Grouping.BOOK) ? books.get() : Map.of();
     BookSums sums = new BookSums(by, labels, start, pricesOf(history, days, to));
@@ -86,11 +97,33 @@ public final class DeskBook {
       }
       inDoubt += !trade.isOther && trade.unclearUntil > start.height ? 1 : 0;
     }
+    for (PortfolioResults portfolio : portfolios) {
+      sums.add(portfolio, days.endOf(from - 1), last);
+    }
     sums.addTo(report.setContractsInDoubt(inDoubt), names);
     if (query.getWithDays() && !report.getResultUnknown()) {
-      addDays(report, history, days, from, to);
+      addDays(report, history, portfolios, days, from, to);
     }
     return (query.getAsCsv() ? report.setCsv(BookCsv.of(report)).clearRows() : report).build();
+  }
+
+  /** It makes their months known, so it comes before any prices are taken. */
+  private List<PortfolioResults> resultsOf(TradeHistory history, Views views) {
+    if (history.portfolios().isEmpty()) {
+      return List.of();
+    }
+    PortfolioTrades trades = Objects.requireNonNullElseGet(keptTrades.get(), PortfolioTrades::new);
+    keptTrades.clear(); // One that fails is left half changed.
+    long oldest =
+        history.portfolios().stream().mapToLong(held -> held.terms().since()).min().orElseThrow();
+    trades.cover(views, host.lastEvent(account), oldest);
+    keptTrades = new SoftReference<>(trades);
+    return history.portfolios().stream()
+        .map(
+            held ->
+                new PortfolioResults(
+                    held, trades.of(held.contract().address), history.months, fixings))
+        .toList();
   }
 
   private TradeHistory covering(Views views, long height, long oldestKept) {
@@ -113,7 +146,13 @@ public final class DeskBook {
    * One pass over the trades serves all the days, since fetching a trade costs more than valuing
    * it.
    */
-  private void addDays(Book.Builder report, TradeHistory history, Days days, int from, int to) {
+  private void addDays(
+      Book.Builder report,
+      TradeHistory history,
+      List<PortfolioResults> portfolios,
+      Days days,
+      int from,
+      int to) {
     Months.Prices[] prices = new Months.Prices[to - from + 2];
     long[] ends = new long[prices.length];
     long[] worth = new long[prices.length];
@@ -133,6 +172,11 @@ public final class DeskBook {
             worth[n] += trade.closedGain(month);
           }
         }
+      }
+    }
+    for (PortfolioResults portfolio : portfolios) {
+      for (int n = 0; n < prices.length; n++) {
+        worth[n] += portfolio.gainBy(ends[n], prices[n]);
       }
     }
     for (int n = 1; n < prices.length; n++) {

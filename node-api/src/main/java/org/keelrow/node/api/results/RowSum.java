@@ -7,6 +7,7 @@ import org.keelrow.api.v1.BookRow;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Leg;
+import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.MonthValue;
 
 /** The sums of one row of a report. A trade's lots come one after another. */
@@ -31,11 +32,10 @@ final class RowSum {
     long highCost;
     long lowCost;
 
-    void add(Lot lot) {
-      long lots = Math.abs(lot.lots());
-      halves += 2 * lots / lot.month().terms().unit().parts();
-      highCost += lot.price() * lots >>> Integer.SIZE;
-      lowCost += Integer.toUnsignedLong((int) (lot.price() * lots));
+    void add(long lots, LotUnit unit, long cost) {
+      halves += 2 * lots / unit.parts();
+      highCost += cost >>> Integer.SIZE;
+      lowCost += Integer.toUnsignedLong((int) cost);
     }
 
     long average() {
@@ -97,7 +97,8 @@ final class RowSum {
     }
     open.add(trade);
     unrealised += lot.gainAt(value);
-    (lot.lots() > 0 ? bought : sold).add(lot);
+    long lots = Math.abs(lot.lots());
+    (lot.lots() > 0 ? bought : sold).add(lots, lot.month().terms().unit(), lot.price() * lots);
     long used = lot.usedPpm(value);
     if (used > nearestPpm) {
       nearestPpm = used;
@@ -110,6 +111,16 @@ final class RowSum {
       } else if (leg.isPast(Side.SECOND, Leg.LOW, lot.priceAt(value))) {
         lowOnTheirs.add(trade);
       }
+    }
+  }
+
+  void add(Trade portfolio, PortfolioResults.Month month) {
+    realised += month.realised();
+    if (month.lots() != 0) {
+      open.add(portfolio);
+      unrealised += month.unrealised();
+      (month.lots() > 0 ? bought : sold)
+          .add(Math.abs(month.lots()), month.source().terms().unit(), Math.abs(month.cost()));
     }
   }
 

@@ -15,18 +15,21 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.PortfolioRules;
 import org.keelrow.rules.StripRules;
 
 /**
- * A party's forwards from some height on. It reads each record once, and again only after an event
- * about it. Earlier positions come from the events since that height. One thread uses it at a time,
- * and it is of no more use once a method has thrown.
+ * A party's forwards and portfolios from some height on. It reads each record once, and again only
+ * after an event about it. Earlier positions come from the events since that height. One thread
+ * uses it at a time, and it is of no more use once a method has thrown.
  */
 final class TradeHistory {
   final Months months = new Months();
 
   private final Fixings fixings;
   private final Map<Hash, Trade> trades = new LinkedHashMap<>();
+
+  private final Map<Hash, HeldPortfolio> portfolios = new LinkedHashMap<>();
 
   /** A freeze can put a contract back to an earlier version, and has no event. */
   private final Set<Hash> disputed = new HashSet<>();
@@ -57,6 +60,10 @@ final class TradeHistory {
 
   Collection<Trade> trades() {
     return trades.values();
+  }
+
+  Collection<HeldPortfolio> portfolios() {
+    return portfolios.values();
   }
 
   /** The first height whose events it has. */
@@ -122,7 +129,7 @@ final class TradeHistory {
         return false;
       }
     }
-    return !tradeOf(event.subject()).isOther;
+    return !tradeOf(event.subject()).isOther || portfolios.containsKey(event.subject());
   }
 
   private void ended(Views views, Event event) {
@@ -134,6 +141,8 @@ final class TradeHistory {
       trade.isOther = !StripRules.isStripOrForward(former.rules());
       if (!trade.isOther && former.state().size() > 0) {
         trade.closed(former, fixings, months);
+      } else if (former.rules().equals(PortfolioRules.NAME) && former.state().size() > 0) {
+        portfolios.put(trade.address, HeldPortfolio.ended(trade, former));
       }
     } else if (views.contract(event.subject()) instanceof ContractView view) {
       take(view, event.height());
@@ -150,16 +159,20 @@ final class TradeHistory {
     ContractTerms terms = view.terms();
     if (!view.isOpened() || view.phase() == ContractView.Phase.FAILED) {
       trades.remove(view.address());
+      portfolios.remove(view.address());
       return;
     }
     Trade trade = tradeOf(view.address());
     trade.isOther = !StripRules.isStripOrForward(terms.rules());
-    if (trade.isOther) {
+    boolean isPortfolio = terms.rules().equals(PortfolioRules.NAME);
+    if (trade.isOther && !isPortfolio) {
       return;
     }
     trade.reference = view.reference();
     trade.peer = terms.account(view.side().other());
-    if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
+    if (isPortfolio) {
+      portfolios.put(trade.address, HeldPortfolio.of(trade, view, endedBy));
+    } else if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
       var former =
           new Former.Contract(
               terms.rules(),
