@@ -68,10 +68,16 @@ function marksOf(row, marked) {
   return own && html('small', {}, `${change(own.unrealised)} at the marks`);
 }
 
+/** None for a party with a portfolio, which has no marks. */
+const markedPositions = (party) => shared('GetPositions', { party }).then((all) => all.positions, (error) => {
+  if (error.code !== 'WRONG_STATE') throw error;
+  return [];
+});
+
 async function positions(query) {
   const { party, by, to } = query;
   const book = await shared('GetBook', query);
-  const marked = !to && book.rows.some(hasNoCurve) ? (await shared('GetPositions', { party })).positions : [];
+  const marked = !to && book.rows.some(hasNoCurve) ? await markedPositions(party) : [];
   const [byIndex, byMonth] = [by.includes('INDEX'), by.includes('MONTH')];
   const total = { ...book.total, isTotal: true };
   const names = {
@@ -99,6 +105,7 @@ async function positions(query) {
       '>Collateral': (row) => dollars(row.own_collateral),
       'Nearest its cap': (row) => row.nearest_cap && link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
     }, 'No open forwards.'),
+    book.portfolios_left_out > 0 && warning(`This leaves out ${plural(book.portfolios_left_out, 'portfolio')}, since some events cannot be read.`),
     book.contracts_in_doubt > 0 &&
       warning(`The figures may be wrong for ${plural(book.contracts_in_doubt, 'contract')} that release 0.8.0 or an earlier one changed or ended since.`),
   ];

@@ -10,8 +10,10 @@ import {
 } from './forward.js';
 import { historyPanel, timeOf } from './history.js';
 import { canHandOff, findLease } from './leases.js';
+import { limitField, marginFigures, portfolioForms, settlePortfolio } from './margin.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
+import { portfolioFacts } from './portfolio.js';
 import { acceptRate, describeRise } from './rates.js';
 import { settlementPreview } from './settling.js';
 import { VIA, lifetimeField, lifetimeIn } from './trade.js';
@@ -60,7 +62,8 @@ async function headline(party, contract) {
       note(`Your stake of ${dollars(contract.stakes[contract.end.toLowerCase()])} goes to a pot on the ledger. It is paid to your ledger account, with your gain or loss, at maturity or when both ends settle. Unless an end chose to settle alone, the contract normally thaws once both are back. `,
         link('See where it is now', 'money', party)),
     !hasOpened(contract) ? note(isOver(contract) ? 'It never opened.' : 'It has not opened yet.')
-    : forward ? figures(contract, forward) : tiles(['Value to you', contract.value ? gain(contract.value) : 'not known']),
+    : contract.margin ? marginFigures(contract)
+        : forward ? figures(contract, forward) : tiles(['Value to you', contract.value ? gain(contract.value) : 'not known']),
   ];
 }
 
@@ -93,7 +96,7 @@ function figures(contract, { unit }) {
 }
 
 function terms(_, contract) {
-  const { forward, balance, raw } = contract.terms;
+  const { forward, portfolio, balance, raw } = contract.terms;
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
     contract.accepted_rate_ppm && ["Hubs' price", `you accepted ${percent(contract.accepted_rate_ppm)} a year`],
@@ -103,6 +106,7 @@ function terms(_, contract) {
     forward && ['Pricing dates', isStrip(contract) ? 'the weekdays of each month, which settles on its own average' : describeDates(forward)],
     isStrip(contract) && ['Months', describeMonths(contract).map((each) => html('div', {}, each))],
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
+    ...(portfolio ? portfolioFacts(portfolio) : []),
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
     !isOver(contract) && ['Matures', contract.maturity ? clock.when(contract.maturity) : 'not known'],
@@ -137,8 +141,9 @@ function describeDates({ month, dates }) {
 
 /** Each row is an ask, with its contract. */
 export function asksTable(party, asks) {
+  const needsALimit = ({ contract }) => contract.margin?.limit === '0';
   const decide = (row, verb, approve) =>
-    action('TRADING', verb, () => ask(party, {
+    action(approve && row.contract.margin ? 'ADMIN' : 'TRADING', verb, () => ask(party, {
       title: `${verb} ${nameOf(row.contract)}`,
       verb,
       about: [
@@ -148,8 +153,16 @@ export function asksTable(party, asks) {
         facts(...effectOf(row.contract, row)),
         terms(party, row.contract),
       ],
-      fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
-      command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
+      fields: approve ? (needsALimit(row) ? [limitField()] : []) : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
+      command: (read) => ({
+        decide: {
+          contract: row.contract.id,
+          ask: row.id,
+          approve,
+          reason: approve ? '' : read('reason'),
+          ...(approve && needsALimit(row) && { limit: read('limit', readDollars) }),
+        },
+      }),
     }), approve && 'primary');
   const withdraw = (row) =>
     !isOver(row.contract) && (row.by === row.contract.end || row.stage === 'GRANTED') &&
@@ -172,11 +185,12 @@ function actions(party, contract, lease) {
   const live = contract.phase === 'LIVE';
   const offered = [
     ...(live && contract.terms.forward ? updates(contract) : []),
-    ...(live || contract.phase === 'FROZEN' ? [settle(contract)] : []),
+    ...(live && contract.margin ? portfolioForms(contract) : []),
+    ...(live || contract.phase === 'FROZEN' ? [contract.margin ? settlePortfolio(contract) : settle(contract)] : []),
     ...(live ? [reroute(contract), ...(canHandOff(lease) ? [handOff(contract)] : []), settleAlone(contract)] : []),
   ];
   return offered.map((form) =>
-    action('TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
+    action(form.role ?? 'TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
 }
 
 /** It starts empty: the other end can move the last mark, so that is no price to suggest. */

@@ -8,6 +8,7 @@ import { html } from './dom.js';
 import { clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent } from './format.js';
 import { action, ask } from './forms.js';
 import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
+import { newPortfolio } from './margin.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
@@ -22,6 +23,7 @@ export const deskView = (party, place) => [
   approvals(party),
   positionsPanel(party, place, [
     action('ADMIN', 'Policy', () => policy(party).catch(complain)),
+    action('ADMIN', 'New portfolio', () => newPortfolio(party).catch(complain)),
     action('READ_ONLY', 'New trade', () => newTrade(party).catch(complain), 'primary'),
   ]),
   resultPanel(party),
@@ -77,7 +79,7 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
         '>Value': (row) => hasOpened(row) && (row.value ? gain(row.at_curve?.value ?? row.value) : 'not known'),
         'Cap used': ifRunning((row) => capMeter(capUsed(row))),
         Matures: (row) => !isOver(row) && (row.maturity ? clock.relative(row.maturity) : 'not known'),
-        Phase: (row) => [badge(row.phase), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
+        Phase: (row) => [badge(row.phase), !isOver(row) && row.margin?.call && html('small', {}, 'margin call'), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
       }, 'No contracts.')),
   });
 }

@@ -1,6 +1,7 @@
 // What a contract's fields mean for the party that looks at it.
 
 import { change, dollars, price, shortId, size, unitOf } from './format.js';
+import { describeOrder, indexesOf, stakesAfter } from './portfolio.js';
 
 export const nameOf = (contract) => contract.reference || shortId(contract.id);
 export const peerOf = (contract) => (contract.end === 'FIRST' ? contract.second : contract.first).name;
@@ -57,6 +58,7 @@ export function capUsed(contract) {
 
 export function describe(contract) {
   const terms = contract.terms.forward;
+  if (contract.terms.portfolio) return `portfolio of ${indexesOf(contract.terms.portfolio)}`;
   if (!terms) return contract.terms.balance ? 'running balance' : contract.terms.raw.rules;
   const side = isBuyer(contract) ? 'buy' : 'sell';
   const held = isOver(contract) ? String(terms.lots * (1 + terms.later_cut_offs.length)) : positionOf(contract).lots;
@@ -89,7 +91,8 @@ function describeStep(contract, ask) {
   const operation = ask.operation ?? {};
   if (ask.kind === 'SETTLE') {
     const at = ask.price ? `, which is a price of ${price(ask.price, terms.unit)}`
-      : contract.market ? ", which takes all of one side's collateral or fits no single price" : '';
+      : contract.market ? ", which takes all of one side's collateral or fits no single price"
+        : contract.margin ? ', beyond what has been paid' : '';
     return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you${at}`;
   }
   const months = isStrip(contract) ? ` in ${operation.month || 'each month that has lots'}` : '';
@@ -103,6 +106,7 @@ function describeStep(contract, ask) {
     const { buyer, seller } = operation.collateral;
     return describeNewCollateral(contract, sides(contract, buyer, seller));
   }
+  if (operation.portfolio) return describeOrder(contract, operation.portfolio);
   if (operation.raw) return `Apply the operation ${operation.raw}`;
   return ask.via.length ? `Move to the hubs ${ask.via.map((hub) => hub.name).join(', ')}` : 'Move to other hubs';
 }
@@ -119,11 +123,12 @@ export function effectOf(contract, { kind, operation, effect }) {
   if (!effect) return [];
   const [own, theirs] = contract.end === 'FIRST' ? ['first', 'second'] : ['second', 'first'];
   const against = contract.terms.forward
-    ? "at the published prices, or with none at the forward's own" : 'against the contract as it stands';
+    ? "at the published prices, or with none at the forward's own" : contract.margin ? 'at the curve' : 'against the contract as it stands';
+  const atRisk = contract.margin ? stakesAfter(effect, own, theirs)
+    : [['You could then lose', mostLost(effect, own, 'gained')], ['You could then win', mostLost(effect, theirs, 'lost')]];
   return [
     operation?.unwind && ['Your gain on those lots', change(effect.gain)],
-    kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own, 'gained')],
-    kind !== 'SETTLE' && ['You could then win', mostLost(effect, theirs, 'lost')],
+    ...(kind === 'SETTLE' ? [] : atRisk),
     ['Worth to you', `${change(effect.against_published)} ${against}`],
     BigInt(effect.interest) > 0n && ['More interest for you', `up to ${dollars(effect.interest)} to the hubs, until maturity`],
   ];

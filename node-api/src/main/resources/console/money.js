@@ -2,7 +2,7 @@
 
 import { call, shared, statement } from './api.js';
 import { html } from './dom.js';
-import { clock, dollars, echoDollars, plural, readDollars, shortId, words } from './format.js';
+import { change, clock, dollars, echoDollars, plural, readDollars, shortId, words } from './format.js';
 import { action, ask } from './forms.js';
 import { timeOf } from './history.js';
 import { complain } from './notices.js';
@@ -108,6 +108,12 @@ function channelActions(party, { id: channel, peer }) {
 /** One kind of event stands for both a rejection and a withdrawal. */
 const WITHDRAWAL = /^(withdrawn|the other end gave it up)/;
 
+/** A portfolio's events have their main figure in their amount. */
+function noteOf({ kind, amount, text }) {
+  if (kind === 'MARGIN_CALL') return `${text}; the time to meet it ends ${clock.when(amount)}`;
+  return ['MARGIN_PAID', 'CLOSED_OUT'].includes(kind) ? [`your gain is ${change(amount)}`, text].filter(Boolean).join('; ') : text;
+}
+
 export const eventsPanel = (party) =>
   panel({
     title: 'Latest events',
@@ -119,10 +125,10 @@ export const eventsPanel = (party) =>
         What: ({ kind, text }) => (kind === 'ASK_REJECTED' && WITHDRAWAL.test(text) ? 'ask withdrawn' : words(kind)),
         About: ({ kind, subject: id, trade }) =>
           trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })
-          : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY|COLLATERAL)/.test(kind) ? 'contract' : 'lease', party, { id }),
+          : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY|COLLATERAL|TRADED|MARGIN|CLOS)/.test(kind) ? 'contract' : 'lease', party, { id }),
         Account: (event) => event.change !== '0' && (event.channel === undefined ? 'ledger' : `channel ${event.channel}`),
         '>Change': (event) => event.change !== '0' && gain(event.change),
-        Note: (event) => wrap(event.payment ? paymentNote(event) : event.text),
+        Note: (event) => wrap(event.payment ? paymentNote(event) : noteOf(event)),
       }, 'Nothing has happened yet.');
     },
   });

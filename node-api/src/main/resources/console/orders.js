@@ -73,7 +73,7 @@ async function follow(order, wasSent, onPending = () => {}) {
 }
 
 /** These come from the clock, a quote or the latest mark, or make no other deal, so a repeat may differ in them. */
-const INCIDENTAL = ['cut_off', 'accept_rate_ppm', 'seen_version', 'ask_lifetime_ms', 'confirm'];
+const INCIDENTAL = ['cut_off', 'first_cut_off', 'curve_height',  'accept_rate_ppm', 'seen_version', 'ask_lifetime_ms', 'confirm'];
 
 const essenceOf = (commands) => JSON.stringify(JSON.parse(toJson(commands)), (key, value) => (INCIDENTAL.includes(key) ? undefined : value));
 

@@ -1,0 +1,50 @@
+// A portfolio in words, as one of its ends sees it.
+
+import { change, clock, dollars, percent, price, size, unitOf, words } from './format.js';
+
+export const indexesOf = (terms) => terms.indexes.map((each) => each.name).join(', ');
+
+export const unitIn = (contract, index) => contract.terms.portfolio.indexes.find((each) => each.name === index).unit;
+
+function span(first, months) {
+  const last = new Date(`${first}-01`);
+  last.setUTCMonth(last.getUTCMonth() + months - 1);
+  return months === 1 ? first : `${first} to ${last.toISOString().slice(0, 7)}`;
+}
+
+export function describeOrder(contract, { trade, top_up: topUp, waive }) {
+  if (topUp) return 'Pay out the value, and bring both stakes to their targets';
+  if (!trade) return waive ? 'Waive the margin until the next curve' : 'Go on at the latest curve';
+  const unit = unitIn(contract, trade.index);
+  return `You ${trade.buyer === contract.end ? 'buy' : 'sell'} ${size(trade.lots, unit)} lots${trade.months > 1 ? ' a month' : ''}`
+    + ` of ${trade.index} for ${span(trade.month, trade.months)} at ${price(trade.price, unit)} a ${unitOf(unit)}`
+    + (trade.id && ` (${trade.id})`) + (waive ? ', and waive the margin until the next curve' : '');
+}
+
+export const describeTimeOff = (terms) =>
+  `each end can safely be off for less than ${clock.length(terms.grace_blocks)} at a time. No top-up is signed meanwhile, so if it is off`
+  + ` for longer, a move of about ${percent(BigInt(terms.call_move_ppm) / 1000n * 1000n)} may close the portfolio at the curve`;
+
+export const portfolioFacts = (terms) => [
+  ['Publisher', terms.publisher],
+  ...terms.indexes.map((each) => ['Index', `${each.name} by the ${words(each.unit)}, on a margin of ${percent(each.margin_ppm)}`]),
+  ['Months', `${span(terms.first_month, terms.months)}; the first cut-off is ${clock.when(terms.first_cut_off)}`],
+  ['Each stake follows', `${terms.cushion_ppm / 1e6} times the margin, and is at least ${dollars(terms.least_stake)}`],
+  ['Time off', describeTimeOff(terms)],
+];
+
+export function describeCall({ call, closed_out: closedOut }) {
+  const why = [['you were', call.own_shortfall], ['they were', call.their_shortfall]]
+    .filter(([, cents]) => cents !== '0').map(([who, cents]) => `${who} short by ${dollars(cents)}`).join(', and ')
+    || 'its last step was at a curve 30 days ago';
+  const next = closedOut ? 'It was closed out.'
+    : call.closing ? 'It is too late to meet it, and the portfolio is closing.'
+      : `Meet it ${clock.height < call.meet_by ? clock.relative(call.meet_by) : 'now'}, or the next curve after that closes the portfolio.`;
+  return `Margin call: ${why}. ${next}`;
+}
+
+/** Its stakes follow its margin, so only the limit says what it can lose. */
+export const stakesAfter = ({ gain, stakes }, own, theirs) => [
+  gain !== '0' && ['It pays you', change(gain)],
+  ['Stakes afterwards', `${dollars(stakes[own])} yours, ${dollars(stakes[theirs])} theirs`],
+];
