@@ -22,6 +22,7 @@ class LeftOutAmountsTest extends ScriptedApiTestBase {
       update { contract: 'ID' operation { unwind { lots: 77 price: 77 } } }
       update { contract: 'ID' operation { collateral { buyer: 77 seller: 77 } } }
       accept_rate { contract: 'ID' rate_ppm: 77 }
+      set_limit { contract: 'ID' limit: 77 }
       open_channel { peer: 'bob' deposit: 77 }
       deposit { channel: 0 amount: 77 }
       transfer { to: 'bob' amount: 77 }
@@ -55,6 +56,9 @@ class LeftOutAmountsTest extends ScriptedApiTestBase {
             RouteChoice.deadline RouteChoice.renew_at Unwind.lots DecideAsk.ask WithdrawAsk.ask
             ChannelAmount.amount TransferFunds.amount IndexValue.revision IndexValue.height
             RedeemFunds.amount SignOrder.amount SignOrder.redemption CheckFixings.cost_before
+            Index.margin_ppm Portfolio.first_cut_off Portfolio.day_blocks Portfolio.cushion_ppm
+            Portfolio.least_stake Portfolio.curve_height Portfolio.grace_blocks Portfolio.call_move_ppm
+            Trade.lots OpenContract.limit DecideAsk.limit SetLimit.limit
             """
                 .split("\\s+"));
   }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.node.api.access.Caller;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -70,6 +71,20 @@ class QuotedRatesTest {
     assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(200);
     host.height += 2;
     assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(300);
+  }
+
+  @Test
+  void anOpenThatAQuoteHoldsKeepsItsLimit() {
+    QuotedRates quoted = new QuotedRates(new ScriptedHost(folder), 2);
+    var open =
+        new Command.Open(
+            1, BalanceRules.NAME, open(1).params(), "", Route.ANY, Ask.Scope.USUAL, false, 500);
+    quoted.put(DESK, ALICE, open, 100);
+
+    Command.Open held = quoted.hold(DESK, ALICE, open);
+
+    assertThat(held.scope()).isNotEqualTo(open.scope());
+    assertThat(held.limit()).isEqualTo(500);
   }
 
   private static Caller caller(String id) {
