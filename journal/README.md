@@ -136,7 +136,7 @@ is a measurement, investigation or review, which decides no design.
 - [dialling](dialling.md): A dial races a name's addresses and the last one that worked, so it needs no name service. **Current.**
 - [relays](relays.md): Members behind NAT are called through old hubs, by the usual TLS inside a tunnel. **Current.**
 - [vitals](vitals.md): A slow request is looked at while it waits, and pings name whom it waits for. **Current.**
-- [keeper-restarts](keeper-restarts.md): A restarted keeper was slow because it checked its records in unoptimised code. **Current.**
+- [keeper-restarts](keeper-restarts.md): Why keepers and nodes were slow to restart, and how a start shows without a digest that it has lost nothing. **Current.**
 - [peer-budget](peer-budget.md): Which connection is closed when a bound is reached. **Partly replaced** by [thirty-thousand-nodes](thirty-thousand-nodes.md), at replicas.
 - [child-processes](child-processes.md): Leaving no process running after a demo or drill. **Current.**
 

@@ -94,3 +94,41 @@ A node whose own check took over 5 s warned that no keeper answered, and suggest
 
 **Both goals are still missed.** A node's check of its own records took a quarter of its first 12 s in one profile, most of it in AES without the processor's help. Native code for the digest would save most of that.
 A keeper's check is near its floor, so only a digest that can be checked in parts would take it off the path.
+
+## No digest at a start, in 0.9.0
+
+**Problem.** On one core with a keeper and 80,000 contracts, a node served after 31 s and the keeper counted after 29. Over half of each went on the digest.
+
+**What the digest was for.** RocksDB checks each block as it reads it, and each table's size and identity as it opens. What it misses is a whole table that a cut or damaged `MANIFEST`
+no longer names, while a later watermark or checkpoint lives on: [store-1](bugs/store-1.md) and [store-8](bugs/store-8.md). That can be seen without reading a record.
+
+| option | |
+|---|---|
+| Native code for the digest | Not built. The start would still grow with the book. |
+| A digest in parts, each checked at its first use | Not built. It changes the seal, and a node loads all of its parties at once. |
+| Vote or serve first, and check afterwards | No. A node would sign from old records. |
+| A checksum of the `MANIFEST` | Not built. RocksDB writes that file when it likes. |
+| For a node, a ring of numbered marks | Our first design. A small table that lies within one mark's span can go unseen, and an old one outlives the ring. |
+| **For a node, a chain** | Each batch adds a key and deletes the last one's. A lost table loses a deletion, so two keys are left, and stay until a full comparison passes. |
+| **For a keeper, a list of its tables** | It makes and merges every table itself, so it stores their names with each change. |
+
+A start that finds either broken compares everything first, as before. So do the first start after an upgrade, and a keeper that lost power in the moment between a change of tables and its list.
+Otherwise the comparison still runs, but later: a node's on a snapshot at the scrubber's pace, and a keeper's after its usual rest.
+
+**What it costs.** A flipped bit in the middle of a table used to be found before the process counted. It is now found by the first read of that block, or by the scrubber, so no record is used unchecked.
+A bug that wrote wrong records to a node's own disk is found some time after its next start, and not during it.
+
+A supervisor, a keeper of four logs with 330 MB of records, and a node of 300 traders with 80,000 contracts shared one core. All had the ahead-of-time cache, and their files were in the page cache.
+The host was crowded. The keeper's log had a tail in the first row only.
+
+| seconds from the supervisor's start | the node serves | the keeper counts for all |
+|---|---|---|
+| Before | 30.5, 31.9 | 28.5, 29.1 |
+| **No digest** | 13.7, 13.6 | 6.9, 7.4 |
+| And the node first | 10.4 | 20.3 |
+
+**A wrong belief.** We took the node's head start to be in force. It had never been: the supervisor asked for the node's age before it had started it. Mended, it gave the last row,
+since a node that has just begun to serve keeps the core busy. So it is gone.
+
+**What is left.** Of the 13.6 s, the supervisor takes 1.6 and the keeper 3.7. The node's 8.3 are the compilers 2.3, loading its parties 2.4, the API 0.9 and the rest of its setup. Loading still grows with the live book,
+since a party rebuilds its agenda and Merkle trees. Leaving out the cache's profiles or its checksum gained nothing that stood out from the noise, in one run each.

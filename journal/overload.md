@@ -83,6 +83,38 @@ during those runs, since a contract files its marks once it has had eight. On a 
 **What is left.**
 
 - Each queue finds its own overload, and needs five finished commands for that. With fifty traders on the slow node, 297 of 5,000 updates a second were done, with a p99 of 23 s. Thousands of small queues would take minutes.
-- A node that has just started is slow until it is compiled, and refuses a load that it could bear a minute later.
-- The queue at a sender has no classes. Keepers and replicas are unchanged.
-- A node that is behind still gives up a renewal when the others on its path do, unless it is an end with mandates.
+- The queue at a sender has no classes. Replicas are unchanged.
+
+### A cold or starved node
+
+Five seconds of growth cannot tell an overload from a node that is not yet compiled, or whose host has taken its core for a while. Such a node then threw away all but two seconds of its queue.
+
+| option | |
+|---|---|
+| Ask the JVM whether its compiler is busy | Not built. It says nothing of a starved node, and on a fifth of a core the compiler is busy for minutes. |
+| Compare with the best rate so far | Not built. A cold node has none. |
+| **Also wait until the queue holds ten seconds of work, and the rate has stopped rising** | A short overload is then a burst. At five times the capacity nothing changes, since five seconds bring twenty of work. |
+
+The price is at slighter overloads. At twice the capacity the first refusal comes after about 10 s and not 7, and a request can wait that long. `AdmissionTest` has a cold node, a starved one and a slight overload.
+
+### A renewal in a node's own mail
+
+A hub with the complete term in its unread mail took the renewal for failed, and planned a hand-off. It now reads that mail first, for at most a quarter of the time that is left until the deadline.
+A neighbour can keep the mail old, and the rest is needed for the hand-off. `BehindHubTest` has both sides of that bound. The others on the path cannot know why a party is late,
+so a renewal that it has not yet signed still fails at the usual height.
+
+### Swamped keepers
+
+The log counted as congested at 2 MB, and credit looked only at unread mail. Slow keepers take many seconds for 2 MB, and their nodes read all mail at once.
+A node is now *swamped* while it has a quorum, and some hundreds of updates wait for a save that is over a second old. It then halves its grants for updates, and begins one command for every 16 messages.
+Renewals keep their credit.
+
+All four keepers had a fiftieth of a core each, and 6,000 updates a second were offered for 30 s.
+
+| | done a second | p50 / p99, s | late | p50 from 5 to 20 s after the load fell, s |
+|---|---|---|---|---|
+| Before, once | 1,485 | 18.7 / 28.2 | 253 | 8.3 |
+| After, twice | 1,473; 1,531 | 13.2 / 22.6; 11.1 / 20.9 | 5; 0 | 6.5; 2.2 |
+
+Work done counts all that was begun in those 30 s. We had expected a collapse, and there was none. **Recovery in 5 s is still missed,** though such keepers took a second or two for an update even at 300 a second.
+About 5,000 updates stay inside the parties, and a keeper that is silent for 2 s no longer counts as a quorum's member, which ends the throttle.

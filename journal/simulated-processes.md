@@ -59,7 +59,10 @@ claims stand, and an honest hub loses $1.5 million. With the fix that seed passe
 knowing that bug: a dead hub, an exit, cheats and thin lines.
 
 A second mutation, a keeper that confirms an entry before it has synced it, survived the two checks that were run on it. A loss needs most keepers and the node's
-disk to fail within one sync, and the product bears much of that. It is not in the list, since no seed is known to catch it.
+disk to fail within one sync, and the product bears much of that.
+
+So the simulator now looks at the keeper itself. `Votes` notes the last entry that each has confirmed, and fails the run if it starts without that entry on a disk that nobody has spoilt.
+A keeper's disk also stops 100 ms before it loses power, so that a sync is usually under way. MUTRESULT
 
 In today's code it has found no bug, in about 30 drills and 8 checks. That is far too few to mean much. On one busy core with the quick compiler, a drill
 takes about 40 s, and a check with 30 s of faults about 150 s.

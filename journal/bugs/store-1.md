@@ -18,3 +18,5 @@ keepers are asked again.
 `RestoreTest.aCopyThatIsDamagedWhileItWaitsOnTheDiskIsNotInstalled`.
 
 **Cost.** Each start of a node reads and seals all of its records.
+
+**Since 0.9.0** a start waits for this comparison [only if a table may be lost](../keeper-restarts.md#no-digest-at-a-start-in-090).

@@ -19,3 +19,5 @@ keepers set aside every other node's files. So only that node's records are repl
 
 **Wrong guesses.** My first test cut 600 bytes, as the script does. On its small database RocksDB refused to open, so it now cuts 100.
 The next passed without the fix, since the other keepers caught up from this one's log. It now asks this keeper for a full copy.
+
+**Since 0.9.0** a start waits for this comparison [only if a table may be lost](../keeper-restarts.md#no-digest-at-a-start-in-090).
