@@ -62,7 +62,7 @@ A second mutation, a keeper that confirms an entry before it has synced it, surv
 disk to fail within one sync, and the product bears much of that.
 
 So the simulator now looks at the keeper itself. `Votes` notes the last entry that each has confirmed, and fails the run if it starts without that entry on a disk that nobody has spoilt.
-A keeper's disk also stops 100 ms before it loses power, so that a sync is usually under way. MUTRESULT
+A keeper's disk also stops 100 ms before it loses power, so that a sync is usually under way. Twelve drills still missed the mutation, since few of them kill a keeper. The second promise check, seed 3, catches it: a keeper had confirmed entry 633, and started with 632.
 
 In today's code it has found no bug, in about 30 drills and 8 checks. That is far too few to mean much. On one busy core with the quick compiler, a drill
 takes about 40 s, and a check with 30 s of faults about 150 s.
