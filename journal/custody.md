@@ -30,3 +30,24 @@ by two people also shows that the third's halves are as they were written. It ca
 A card ends in a checksum. Any 32 bytes are an X25519 key, so a slip in copying one would otherwise go unnoticed until the day of the restore.
 
 A custodian's key is under a passphrase of its own, since the two key files meet on one machine and may be left there.
+
+## Paying once from the treasury
+
+A command that was cut short must be safe to run again, perhaps on another machine with another copy of the file.
+
+| option | why not |
+|---|---|
+| Keep only the transfer that is under way | A rerun after a success whose report was lost pays again. |
+| Take a used sequence number as proof | Another copy may have used that number for another payment. |
+| **A reference for each payment, looked up in the ledger's postings, with every signed transfer kept** | Chosen. The number stops a double payment, and the postings say which payment took it. |
+
+The balance is read before the postings. So a payment that lands between the two reads has the number under which the rerun signs, and only one acts.
+
+## Sweeping
+
+The first design swept only while no channel wanted a deposit. A hub nearly always has a newcomer whose match waits for room in its share, so a stranger
+could have stopped its sweeps for good. A sweep now leaves what the channels want, and takes the rest. It works that out from the channels each time. The
+rebalancer's own list would be cheaper, but is empty after a start.
+
+A sweep is an ordinary request to the ledger, saved with its sequence number before it is sent, so a restart cannot repeat it. It runs once a window,
+since an account has one transfer under way at a time and the owner needs a turn.

@@ -42,6 +42,7 @@ final class Converters {
   static void addTo(CommandLine root) {
     root.registerConverter(Dollars.class, Dollars::parse)
         .registerConverter(PartyPolicy.Marks.class, PolicyCommand::parseMarks)
+        .registerConverter(PartyPolicy.Sweep.class, PolicyCommand::parseSweep)
         .registerConverter(Size.class, Size::parse)
         .registerConverter(Period.class, explained(Period::read))
         .registerConverter(Percent.class, Percent::parse)

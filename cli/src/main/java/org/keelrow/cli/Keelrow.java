@@ -39,6 +39,7 @@ import org.keelrow.cli.network.ReplanCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.network.StandbyCommand;
+import org.keelrow.cli.network.TreasuryCommands;
 import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Output;
 import org.keelrow.drill.DrillCommand;
@@ -103,6 +104,7 @@ public final class Keelrow implements Effects.Owner {
               JoinCommands.class,
               BackupCommands.class,
               CustodianCommands.class,
+              TreasuryCommands.class,
               KeyCommands.class,
               KeeperCommands.class,
               RecoverCommand.class,

@@ -25,17 +25,15 @@ public record Registration(Hash network, Blob key, Profile profile, Signature co
   /** Reads what {@link #toString} wrote. */
   public static Registration parse(String text) {
     try {
-      return In.decode(
-          Base64.getUrlDecoder().decode(text.strip()),
-          in ->
-              new Registration(
-                  Hash.read(in.format(FORMAT)),
-                  Blob.read(in, 32),
-                  Profile.read(in),
-                  Signature.read(in)));
+      return In.decode(Base64.getUrlDecoder().decode(text.strip()), Registration::from);
     } catch (IllegalArgumentException | Malformed e) {
       throw new DeployException("That is not a whole registration. Copy all of the line.");
     }
+  }
+
+  static Registration from(In in) {
+    return new Registration(
+        Hash.read(in.format(FORMAT)), Blob.read(in, 32), Profile.read(in), Signature.read(in));
   }
 
   @Override

@@ -134,4 +134,10 @@ class NodeFilesTest {
         .hasMessageContaining("line 2")
         .hasMessageNotContaining(key);
   }
+
+  @Test
+  void aConfigNamesNoTreasury() {
+    assertThatThrownBy(() -> NodeFiles.policy(Map.of("sweep", Map.of("treasury", 1, "keep", 0))))
+        .hasMessageContaining("set it with 'keelrow policy'");
+  }
 }

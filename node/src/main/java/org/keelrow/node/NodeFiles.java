@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.codec.In;
@@ -28,7 +29,9 @@ public final class NodeFiles {
 
   /** A policy as a config's {@code [node.policy]} table. */
   public static Map<String, Object> policyTable(Policy policy) {
-    return TABLES.convertValue(policy, new TypeReference<>() {});
+    Map<String, Object> table = TABLES.convertValue(policy, new TypeReference<>() {});
+    table.values().removeIf(Objects::isNull);
+    return table;
   }
 
   /** {@link Policy#DEFAULT}, with whatever the table sets. */
@@ -39,6 +42,10 @@ public final class NodeFiles {
           (part, fields) -> {
             if (!(fields instanceof Map<?, ?> given)) {
               throw new ConfigException("node.policy." + part + ": must be a table");
+            }
+            if (policy.path(part).isNull()) {
+              // It names one party's treasury or tokens, which only the API can check.
+              throw new ConfigException("node.policy." + part + ": set it with 'keelrow policy'");
             }
             policy.withObjectProperty(part).setAll(TABLES.<ObjectNode>valueToTree(given));
           });

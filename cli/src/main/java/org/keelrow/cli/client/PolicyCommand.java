@@ -181,7 +181,28 @@ public final class PolicyCommand implements Runnable {
       description = "Open and fund again a channel that a hub's absence closed")
   private Optional<Boolean> reopen;
 
+  @Option(
+      names = "--sweep",
+      paramLabel = "TREASURY:KEEP",
+      description = "Transfer the account's spare funds above KEEP to a treasury; 'off' stops")
+  private Optional<PartyPolicy.Sweep> sweep;
+
   @Mixin private Order order;
+
+  /** Reads {@code TREASURY:KEEP}. */
+  public static PartyPolicy.Sweep parseSweep(String text) {
+    String[] pair = text.split(":", -1);
+    if (text.equals("off")) {
+      return PartyPolicy.Sweep.getDefaultInstance();
+    } else if (pair.length != 2 || pair[0].isEmpty()) {
+      throw new TypeConversionException(
+          "'" + text + "' is not a treasury and an amount, such as acme-treasury:500,000");
+    }
+    return PartyPolicy.Sweep.newBuilder()
+        .setTreasury(pair[0])
+        .setKeep(Dollars.parse(pair[1]).cents())
+        .build();
+  }
 
   /** Reads {@code LOW:HIGH}. */
   public static PartyPolicy.Marks parseMarks(String text) {
@@ -256,6 +277,7 @@ public final class PolicyCommand implements Runnable {
     match.map(Dollars::cents).ifPresent(change::setMatchLimit);
     matchShare.map(Percent::ppm).ifPresent(change::setMatchSharePpm);
     reopen.ifPresent(change::setReopen);
+    sweep.ifPresent(change::setSweep);
     return change.build();
   }
 
@@ -297,6 +319,12 @@ public final class PolicyCommand implements Runnable {
             (neighbour, marks) ->
                 facts.row("Rebalances " + neighbour, between(marks.getLow(), marks.getHigh())));
     facts.row("Reopens with a hub that is back", policy.getReopen() ? "yes" : "no");
+    if (policy.hasSweep()) {
+      facts.row(
+          "Sweeps",
+          "spare funds above %s to %s"
+              .formatted(Dollars.of(policy.getSweep().getKeep()), policy.getSweep().getTreasury()));
+    }
     if (lendingChanged || HubCommands.isHub(summary)) {
       facts.row(
           "Renews leases",

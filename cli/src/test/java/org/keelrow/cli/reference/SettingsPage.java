@@ -79,6 +79,9 @@ public final class SettingsPage {
     page.table("key", "default", "meaning");
     for (RecordComponent part : Policy.class.getRecordComponents()) {
       Object defaults = part.getAccessor().invoke(Policy.DEFAULT);
+      if (defaults == null) {
+        continue; // No config can set it.
+      }
       for (RecordComponent field : part.getType().getRecordComponents()) {
         String key = new SnakeCaseStrategy().translate(part.getName() + "." + field.getName());
         page.row(Page.code(key), Page.code(field.getAccessor().invoke(defaults)), meaning(field));

@@ -233,6 +233,11 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
+  public long depositsWanted() {
+    return channels.depositsWanted();
+  }
+
+  @Override
   public long spareFunds() {
     return account.spare();
   }

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -9,7 +10,11 @@ import org.keelrow.protocol.doc.LeaseTerms;
 
 /** What a party does unprompted. A hub's rate and size limits are in its published offer. */
 public record Policy(
-    Trading trading, Lending lending, Rebalancing rebalancing, TrustLimits trustLimits)
+    Trading trading,
+    Lending lending,
+    Rebalancing rebalancing,
+    TrustLimits trustLimits,
+    @Nullable Sweep sweep)
     implements Writable {
   /** Approves nothing that moves money, and lends without a limit of its own. */
   public static final Policy DEFAULT =
@@ -23,13 +28,22 @@ public record Policy(
   /** The first byte. Layout 1 starts with a flag instead, and each lacks the later ones' fields. */
   private static final int LAYOUT = 3;
 
+  /** Only a policy that uses its fields is written in this one. */
+  private static final int WITH_CUSTODY = 4;
+
+  /** With no treasury. */
+  public Policy(
+      Trading trading, Lending lending, Rebalancing rebalancing, TrustLimits trustLimits) {
+    this(trading, lending, rebalancing, trustLimits, null);
+  }
+
   /** With the default limits on trust. */
   public Policy(Trading trading, Lending lending, Rebalancing rebalancing) {
     this(trading, lending, rebalancing, TrustLimits.DEFAULT);
   }
 
   public static Policy read(In in) {
-    long first = in.upTo(LAYOUT);
+    long first = in.upTo(WITH_CUSTODY);
     boolean old = first < 2;
     boolean trustAnyone = old ? first == 1 : in.flag();
     return new Policy(
@@ -49,7 +63,16 @@ public record Policy(
             in.id(),
             old ? Lending.SILENT_HUB_BLOCKS : in.id()),
         first < LAYOUT ? new Rebalancing(in.cents(), in.cents()) : Rebalancing.read(in),
-        old ? TrustLimits.DEFAULT : TrustLimits.read(in));
+        old ? TrustLimits.DEFAULT : TrustLimits.read(in),
+        first < WITH_CUSTODY ? null : new Sweep(in.id(), in.cents()));
+  }
+
+  /** The account's spare funds above {@code keep} cents go to the treasury. */
+  public record Sweep(int treasury, long keep) implements Writable {
+    @Override
+    public void write(Out out) {
+      out.count(treasury).count(keep);
+    }
   }
 
   /**
@@ -241,11 +264,15 @@ public record Policy(
 
   @Override
   public void write(Out out) {
-    out.u8(LAYOUT).flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
+    out.u8(sweep == null ? LAYOUT : WITH_CUSTODY);
+    out.flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
     out.count(trading.maxRatePpm).flag(trading.reroute).count(trading.rateRisePpm);
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
     out.count(lending.silentHubBlocks);
     out.put(rebalancing).put(trustLimits);
+    if (sweep != null) {
+      out.put(sweep);
+    }
   }
 }

@@ -147,7 +147,21 @@ public final class PolicyMapping {
                 ? names.accounts("trust_publishers", change.getTrustPublishers().getPartiesList())
                 : policy.trustLimits().publishers(),
             Inputs.index("trust_days", next.getTrustDays()),
-            next.getTrustAnyPrice()));
+            next.getTrustAnyPrice()),
+        change.hasSweep() ? sweep(change.getSweep(), names) : policy.sweep());
+  }
+
+  /** A slip in the name must not give a trader all the money. */
+  private static Policy.@Nullable Sweep sweep(PartyPolicy.Sweep sweep, Names names) {
+    if (sweep.equals(PartyPolicy.Sweep.getDefaultInstance())) {
+      return null;
+    }
+    int treasury = names.account("treasury", sweep.getTreasury());
+    Inputs.require(
+        names.directory().listing(treasury) instanceof Status.Listing listed
+            && listed.profile().node().isZero(),
+        names.nameOf(treasury) + " has a node, so it is no treasury");
+    return new Policy.Sweep(treasury, Inputs.given("keep", sweep.hasKeep(), sweep.getKeep()));
   }
 
   public static PartyPolicy show(Policy policy, Names names) {
@@ -179,6 +193,9 @@ public final class PolicyMapping {
     shown
         .getTrustPublishersBuilder()
         .addAllParties(policy.trustLimits().publishers().stream().map(names::nameOf).toList());
+    if (policy.sweep() instanceof Policy.Sweep(int treasury, long keep)) {
+      shown.getSweepBuilder().setTreasury(names.nameOf(treasury)).setKeep(keep);
+    }
     PartyPolicy.Caps.Builder caps = shown.getCapsBuilder();
     for (Policy.Cap cap : policy.lending().caps()) {
       caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents());

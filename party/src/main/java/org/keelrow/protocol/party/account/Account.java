@@ -18,6 +18,7 @@ public final class Account {
 
   private final AccountContext c;
   private final BalanceRows rows;
+  private final Sweeps sweeps = new Sweeps();
   private final List<Payment> refusals = new ArrayList<>();
 
   /** Whether the next balance may sum up blocks whose payments the party is not shown. */
@@ -117,11 +118,14 @@ public final class Account {
   }
 
   public boolean needsBlocks() {
-    return !c.self.ledgerRequests().isEmpty();
+    return !c.self.ledgerRequests().isEmpty() || sweeps.isDue(c);
   }
 
   public void atBlock() {
     LedgerRequests.atBlock(c);
+    if (sweeps.isDue(c)) {
+      sweeps.run(c, spare());
+    }
   }
 
   public boolean isUnderWay(long id) {

@@ -99,6 +99,10 @@ final class LedgerRequests {
     return c.self.balance().transfers();
   }
 
+  static boolean isUsingASequence(AccountContext c) {
+    return any(c, item -> item instanceof Item.Sequenced || item instanceof Item.Register);
+  }
+
   static void sponsor(AccountContext c, long id, Item.Register registration) {
     Refusal.WRONG_STATE.unless(
         c.directory.accountWithKey(registration.key()) == null,
@@ -106,8 +110,7 @@ final class LedgerRequests {
     String name = registration.profile().name();
     Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
     Refusal.OVERLOADED.unless(
-        !any(c, item -> item instanceof Item.Sequenced || item instanceof Item.Register),
-        "another transfer or registration is under way");
+        !isUsingASequence(c), "another transfer or registration is under way");
     List<Item> items = Sponsorships.items(c, registration);
     afford(c, registration.funds(), price(c, items) + (items.size() - 1) * c.params.fee());
     start(c, id, items);

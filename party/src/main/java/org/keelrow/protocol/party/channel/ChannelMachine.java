@@ -287,6 +287,10 @@ public final class ChannelMachine {
     c.channels.saved(batch, repayments::takesSaved, Stored::markReady);
   }
 
+  public long depositsWanted() {
+    return Rebalancer.depositsWanted(c) + c.reopening.depositsWanted(c);
+  }
+
   public boolean needsBlocks() {
     return !c.busy.isEmpty()
         || c.rebalancer.isWaiting(c)

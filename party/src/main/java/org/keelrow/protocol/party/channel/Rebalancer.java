@@ -55,6 +55,13 @@ final class Rebalancer {
     return channel.funding.is(Mode.MATCHED) && c.marksOf(channel.peer()) == null;
   }
 
+  static long depositsWanted(ChannelContext c) {
+    return c.channels.inMemory().stream()
+        .filter(channel -> !isMatched(c, channel) || c.lastHeard.containsKey(channel.peer()))
+        .mapToLong(channel -> Math.max(0, needOf(c, channel).cents))
+        .sum();
+  }
+
   static long requestId(ChannelState channel) {
     return Requests.idOf("rebalance", out -> out.count(channel.id()));
   }

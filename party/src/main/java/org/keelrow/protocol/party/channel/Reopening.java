@@ -92,6 +92,13 @@ final class Reopening {
     }
   }
 
+  long depositsWanted(ChannelContext c) {
+    return lost.values().stream()
+        .filter(old -> !old.funding.isFinished() && isAwaited(c, old))
+        .mapToLong(old -> stakeFor(c, old))
+        .sum();
+  }
+
   private static boolean isAwaited(ChannelContext c, ChannelState old) {
     Policy.Marks marks = c.marksOf(old.peer());
     return old.status().closed()
