@@ -61,3 +61,64 @@ contract four minutes later.
 | A trade's id is saved with the complete version, and not with the signature. | A second trade under that id would have to be built on that version. A failed step then needs no undoing. |
 | A portfolio looks at its publisher every four hours, and nothing tells it of a curve. | A seal is seen before it counts, so the next look is at the very block. |
 | The ledger finds a price by height, and skips seals that were overtaken. | Its work for one payout then grows with the days, and not with the seals that a publisher has paid for. |
+
+## In the simulator
+
+About a third of the schedules keep portfolios beside everything else. The audit's second model tries each block in turn, and takes its book from the
+trades that an end told its owner of, and not from the state's cash. Of 20,000 schedules, 1,197 had a portfolio that paid twice, 495 a close-out after a
+payment, 189 a close-out of a frozen portfolio, 62 a trade after a thaw, and 27 a payment from a pot after a freeze. That last is thin, so
+`PayingMovesTest` scripts it, with the other ways to dodge a payment.
+
+No seed found a fault in the rules or the party. Two faults were found by reading, before any seed ran:
+
+- A top-up that was signed in time can complete after the state before it has matured. The settlement that was queued meanwhile would then have been
+  signed for a portfolio that was not mature at all. Until now, nothing could put a maturity off once it had come.
+- A move that pays and keeps its stakes looked like a re-route, and would have left its hubs each time.
+
+My first checks passed too easily, and the mutations showed it:
+
+- `CALLS_MET` excused any schedule in which an owner closed a channel. Every schedule ends with that, so it could never fail.
+- `WITHIN_LIMIT` looked only at what was lost in the end. Few portfolios lose their whole stake, so it now weighs every signature too.
+- Of the first workload's orders, one in twelve was done. The rest went to portfolios that had not opened or had ended.
+
+`sim/mutate` catches all 32 mutations, whose names start with `portfolio-`:
+
+| mutation | caught by |
+|---|---|
+| It lets a curve count although it was corrected in time. | `CALLS_ACT`, seed 2 |
+| It prices a month that has no index value at nothing. | `END_PAID`, seed 6 |
+| It asks a margin for bought months only. | `CALLS_ACT`, seed 2 |
+| It makes no call when an end is short. | `CALLS_ACT`, seed 2 |
+| It makes no call after 30 days. | `END_PAID`, seed 6 |
+| It closes at the first seal after a call. | `END_PAID`, seed 2 |
+| It closes out at the curve that made the call. | `CALLS_ACT`, seed 2 |
+| With no curves, it waits for the last long-stop. | `CALLS_ACT`, seed 1 |
+| It pays more than the payer's stake. | `PAYS_ONCE`, seed 640 |
+| It does not take a payment out of the cash. | `END_PAID`, seed 0 |
+| The ledger refunds the lease that owes a payment. | a script |
+| The ledger forgets the payment of a settled version. | a script |
+| The ledger knows of no close-out, and pays at the last cut-off. | `CALLS_ACT`, seed 8 |
+| It signs an operation that its order does not give. | `MARGIN_HELD`, seed 6 |
+| It signs on a curve that is 30 days old. | a script |
+| It trades a month that has no price. | `MARGIN_HELD`, seed 180 |
+| It signs while it is closing. | a script |
+| It settles unasked before it has matured. | `CALLS_ACT`, seed 27 |
+| It settles although a top-up has put off the maturity. | a script |
+| It signs a trade that leaves an end short, with no waiver. | `MARGIN_HELD`, seed 5 |
+| It trades a matured month at any price. | `MARGIN_HELD`, seed 930 |
+| It signs past its limit. | `WITHIN_LIMIT`, seed 2 |
+| It counts only the stake against its limit. | `WITHIN_LIMIT`, seed 645 |
+| It signs a payment by another lease than the one that it leaves. | `PAYS_ONCE`, seed 180 |
+| It signs a payment by the lease that it stays on. | `PAYS_ONCE`, seed 8 |
+| It moves again before the last payment is made. | a script |
+| It signs a move back onto the lease that owes a payment. | a script |
+| It closes the lease that owes a payment at its stakes. | `PAYS_ONCE`, seed 0 |
+| With no rules, it takes an old lease for one that is refunded. | a script |
+| It lets a trade's id act twice. | `PAYS_ONCE`, seed 6 |
+| It pays a whole stake with no person. | `MARGIN_HELD`, seed 200 |
+| It never asks for a margin step. | `CALLS_MET`, seed 1400 |
+
+## What is left
+
+- The ledger's work for one `CollectPot` can reach about 250 curves of 340 months, for terms and seals that are made for it. That was not timed.
+- A portfolio's stakes have been tried only at the simulator's sizes. How long 30,000 margin steps take after one curve was not measured.

@@ -2,7 +2,9 @@ package org.keelrow.rules;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Curves;
@@ -11,7 +13,8 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * What a portfolio's months are worth, by a curve until they mature. Each answer for a height
- * depends only on the blocks before it. It remembers each month's maturity, so it is for one task.
+ * depends only on the blocks before it. It remembers what it has read, so it serves no later height
+ * than the fixings had reached.
  */
 public final class PortfolioPrices {
   /** A lot's price counts up to this many cents, so that no sum can overflow. */
@@ -28,10 +31,57 @@ public final class PortfolioPrices {
 
   private record Final(long maturity, OptionalLong price) {}
 
+  /** One month of one index. A state is followed through many curves, so each is looked up once. */
+  private final class Month {
+    final Lots.Slot slot;
+    final long cutOff;
+    final int parts;
+    final NavigableMap<Long, Fixings.Revision> posted;
+    @Nullable Final settled;
+
+    Month(Lots.Slot slot) {
+      Refusal.INVALID.unless(terms.has(slot), "the portfolio has no such index or month");
+      PortfolioTerms.Index index = terms.indexes().get(slot.index());
+      this.slot = slot;
+      cutOff = terms.cutOff(slot.month());
+      parts = index.unit().parts();
+      posted =
+          curves.prices(
+              index.name(), index.unit().word(), terms.firstMonth().plusMonths(slot.month()));
+    }
+
+    boolean hasMatured(long height) {
+      return height >= cutOff && height >= settled().maturity;
+    }
+
+    OptionalLong price(long curve, long height) {
+      return hasMatured(height) ? settled().price : onCurve(curve);
+    }
+
+    Final settled() {
+      if (settled == null) {
+        Settlement settlement = terms.month(slot.index(), slot.month()).settlement(fixings);
+        OptionalLong average = settlement.average(1);
+        settled =
+            new Final(
+                settlement.maturity(),
+                average.isPresent()
+                    ? bounded(average.getAsLong())
+                    : onCurve(curveBy(settlement.maturity())));
+      }
+      return settled;
+    }
+
+    OptionalLong onCurve(long curve) {
+      Map.Entry<Long, Fixings.Revision> whole = posted.floorEntry(curve);
+      return whole == null ? OptionalLong.empty() : bounded(whole.getValue().value() / parts);
+    }
+  }
+
   private final PortfolioTerms terms;
   private final Fixings fixings;
   private final Curves curves;
-  private final Map<Lots.Slot, Final> finals = new HashMap<>();
+  private final Map<Lots.Slot, Month> months = new HashMap<>();
 
   public PortfolioPrices(PortfolioTerms terms, Fixings fixings) {
     this.terms = terms;
@@ -51,18 +101,20 @@ public final class PortfolioPrices {
   }
 
   public boolean hasMatured(Lots.Slot slot, long height) {
-    return height >= maturity(slot, height);
+    return month(slot).hasMatured(height);
   }
 
   /** Its maturity if that has come by the height, and otherwise the next at which it could. */
   long maturity(Lots.Slot slot, long height) {
-    long cutOff = terms.cutOff(slot.month());
-    return height < cutOff ? cutOff : Math.min(finalOf(slot).maturity, height + terms.correction());
+    Month month = month(slot);
+    return height < month.cutOff
+        ? month.cutOff
+        : Math.min(month.settled().maturity, height + terms.correction());
   }
 
   /** A lot's final price if it has matured by the height, and otherwise its price on a curve. */
   public OptionalLong price(Lots.Slot slot, long curve, long height) {
-    return hasMatured(slot, height) ? finalOf(slot).price : onCurve(slot, curve);
+    return month(slot).price(curve, height);
   }
 
   /** No honest end signs for a month with no price, so that counts as 0. */
@@ -71,12 +123,11 @@ public final class PortfolioPrices {
     long[] bought = new long[terms.indexes().size()];
     long[] sold = new long[bought.length];
     for (Map.Entry<Lots.Slot, Long> held : state.lots().bySlot().entrySet()) {
-      Lots.Slot slot = held.getKey();
-      Refusal.INVALID.unless(terms.has(slot), "the state is of another portfolio");
-      long worth = held.getValue() * price(slot, curve, height).orElse(0);
+      Month month = month(held.getKey());
+      long worth = held.getValue() * month.price(curve, height).orElse(0);
       value += worth;
-      if (!hasMatured(slot, height)) {
-        (worth > 0 ? bought : sold)[slot.index()] += Math.abs(worth);
+      if (!month.hasMatured(height)) {
+        (worth > 0 ? bought : sold)[month.slot.index()] += Math.abs(worth);
       }
     }
     long margin = 0;
@@ -98,26 +149,8 @@ public final class PortfolioPrices {
     return cents / million * ppm + Math.ceilDiv(cents % million * ppm, million);
   }
 
-  private Final finalOf(Lots.Slot slot) {
-    return finals.computeIfAbsent(
-        slot,
-        _ -> {
-          Settlement settlement = terms.month(slot.index(), slot.month()).settlement(fixings);
-          OptionalLong average = settlement.average(1);
-          return new Final(
-              settlement.maturity(),
-              average.isPresent()
-                  ? bounded(average.getAsLong())
-                  : onCurve(slot, curveBy(settlement.maturity())));
-        });
-  }
-
-  private OptionalLong onCurve(Lots.Slot slot, long curve) {
-    PortfolioTerms.Index index = terms.indexes().get(slot.index());
-    OptionalLong whole =
-        curves.valueAt(
-            curve, index.name(), index.unit().word(), terms.firstMonth().plusMonths(slot.month()));
-    return whole.isEmpty() ? whole : bounded(whole.getAsLong() / index.unit().parts());
+  private Month month(Lots.Slot slot) {
+    return months.computeIfAbsent(slot, Month::new);
   }
 
   private static OptionalLong bounded(long price) {

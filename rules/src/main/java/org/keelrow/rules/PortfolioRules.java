@@ -21,14 +21,12 @@ import org.keelrow.protocol.rules.Refusal;
 public final class PortfolioRules implements MarginRules {
   public static final String NAME = "portfolio.1";
 
-  private record Known(Blob params, Blob state, long height, Margin margin) {}
-
   private final boolean forOne;
   private final Function<Blob, PortfolioTerms> terms;
   private final Function<Blob, PortfolioState> states;
 
-  /** One contract's last margin, which each of its steps asks for many times. */
-  private @Nullable Known known;
+  /** One contract's last, which each of its steps asks for many times. */
+  private @Nullable PortfolioDrafts known;
 
   PortfolioRules(boolean forOne) {
     this.forOne = forOne;
@@ -94,7 +92,10 @@ public final class PortfolioRules implements MarginRules {
 
   @Override
   public long outcome(Blob params, Blob state, Fixings fixings) {
-    Margin last = calls(params, state, fixings).at(latestMaturity(params));
+    PortfolioTerms its = terms.apply(params);
+    Margin last =
+        new MarginCalls(its, states.apply(state), new PortfolioPrices(its, fixings))
+            .at(its.longStop());
     return states.apply(state).within(last.value());
   }
 
@@ -148,17 +149,7 @@ public final class PortfolioRules implements MarginRules {
 
   @Override
   public Margin margin(Blob params, Blob state, Fixings fixings, long height) {
-    if (known instanceof Known last
-        && last.height == height
-        && last.state.equals(state)
-        && last.params.equals(params)) {
-      return last.margin;
-    }
-    Margin margin = calls(params, state, fixings).at(height);
-    if (forOne && height <= fixings.height()) {
-      known = new Known(params, state, height, margin);
-    }
-    return margin;
+    return drafts(params, state, fixings, height).margin();
   }
 
   /** It opens with no lots, so a later curve than its first cannot have called it. */
@@ -205,18 +196,20 @@ public final class PortfolioRules implements MarginRules {
     return trade == null ? null : trade.id();
   }
 
-  private MarginCalls calls(Blob params, Blob state, Fixings fixings) {
-    PortfolioTerms its = terms.apply(params);
-    return new MarginCalls(its, states.apply(state), new PortfolioPrices(its, fixings));
-  }
-
   private PortfolioDrafts drafts(Blob params, Blob state, Fixings fixings, long height) {
     PortfolioTerms its = terms.apply(params);
-    return new PortfolioDrafts(
-        its,
-        states.apply(state),
-        new PortfolioPrices(its, fixings),
-        margin(params, state, fixings, height),
-        height);
+    PortfolioState now = states.apply(state);
+    PortfolioDrafts last =
+        known != null && known.height() == height && known.terms().equals(its) ? known : null;
+    if (last != null && last.state().equals(now)) {
+      return last;
+    }
+    PortfolioPrices prices = last != null ? last.prices() : new PortfolioPrices(its, fixings);
+    var drafts =
+        new PortfolioDrafts(its, now, prices, new MarginCalls(its, now, prices).at(height), height);
+    if (forOne && height <= fixings.height()) {
+      known = drafts;
+    }
+    return drafts;
   }
 }

@@ -23,7 +23,7 @@ public final class StandardRules {
 
   /** These, and the kinds that this loader's jars provide. */
   public static RuleBook foundBy(ClassLoader jars) {
-    List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2, STRIP));
+    List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2, STRIP, PORTFOLIO));
     ServiceLoader.load(ContractRules.class, jars).forEach(added::add);
     return new RuleBook(List.of(FORWARD, BALANCE), added);
   }

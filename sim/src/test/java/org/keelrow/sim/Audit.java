@@ -28,6 +28,7 @@ import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.rules.PortfolioState;
 import org.keelrow.rules.StandardRules;
 
 /**
@@ -173,6 +174,10 @@ final class Audit {
     return certain && pot.height() <= term.deadline() ? verdict : null;
   }
 
+  long gainFrom(int end, LeaseTerms lease) {
+    return principalGain(end, lease, outcome(end, lease));
+  }
+
   /** What an end got from a lease over its stake. A hub gets back exactly what it lent. */
   private long principalGain(int account, LeaseTerms terms, Verdict verdict) {
     int position = terms.parties().indexOf(account);
@@ -202,7 +207,7 @@ final class Audit {
     long gained = 0;
     for (LeaseTerms lease : archive.leases.values()) {
       if (lease.contract().equals(contract) && lease.parties().contains(account)) {
-        gained += principalGain(account, lease, outcome(account, lease));
+        gained += gainFrom(account, lease);
       }
     }
     Side side = account == terms.first() ? Side.FIRST : Side.SECOND;
@@ -242,7 +247,9 @@ final class Audit {
                 : StandardRules.BOOK
                     .named(terms.rules())
                     .outcome(terms.params(), version.state(), world.chain.fixings);
-        gains.add(Math.clamp(gain, -lease.stakes().first(), lease.stakes().second()));
+        gains.add(
+            paidBy(terms, version)
+                + Math.clamp(gain, -lease.stakes().first(), lease.stakes().second()));
       }
     }
     for (Release release : archive.releases) {
@@ -250,10 +257,17 @@ final class Audit {
           && release.lease().equals(frozen.shown().lease())
           && release.expiry() >= world.defences.potPaidAt.getOrDefault(release.lease(), 0L)
           && archive.hasSigned(account, release)) {
-        gains.add(release.leftShare() - archive.terms(release.lease()).stakes().first());
+        gains.add(
+            paidBy(terms, frozen.shown())
+                + release.leftShare()
+                - archive.terms(release.lease()).stakes().first());
       }
     }
     return gains;
+  }
+
+  private static long paidBy(ContractTerms terms, ContractVersion version) {
+    return PortfolioDesks.isOne(terms) ? PortfolioState.of(version.state()).paid() : 0;
   }
 
   private void checkSignedOnce(int account) {

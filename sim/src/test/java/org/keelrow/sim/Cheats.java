@@ -44,6 +44,7 @@ final class Cheats {
   private final LoneCheats lone;
   private final MandateCheats mandates;
   private final InterestCheats interest;
+  private final PortfolioCheats portfolios;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -89,6 +90,7 @@ final class Cheats {
     lone = new LoneCheats(world, loot, claims);
     mandates = new MandateCheats(world, loot, claims, forgeries);
     interest = new InterestCheats(world, clients, loot, claims.fast);
+    portfolios = new PortfolioCheats(world, loot, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -141,6 +143,7 @@ final class Cheats {
     informers.onBlock();
     thaws.onBlock(block);
     lone.onBlock(block);
+    portfolios.onBlock();
     if (world.plan.hasInterestPlots()) {
       interest.onBlock(block);
     }

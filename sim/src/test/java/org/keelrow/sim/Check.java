@@ -20,6 +20,18 @@ enum Check {
   SIGNED_AS_SEEN,
   /** Promise 9. */
   PAYOUT_SET,
+  /** Each payment of a portfolio arrives once, and each trade's id acts once. */
+  PAYS_ONCE,
+  /** No honest end signs an operation of a portfolio after the seal that closes it. */
+  CLOSES_BLIND,
+  /** Every unmet call closes its portfolio out, and none does so early. */
+  CALLS_ACT,
+  /**
+   * An honest end signs only at the latest curve, and with no end short unless its owner said so.
+   */
+  MARGIN_HELD,
+  /** No end loses more in a portfolio than its limit. */
+  WITHIN_LIMIT,
   /** The keepers' promise: what a node was told is saved is never lost. */
   SAVES_KEPT,
   /** Rule 8: keepers can answer all that the ledger would still take. */
@@ -35,6 +47,8 @@ enum Check {
   PRICE_HELD,
   /** Promise 11. */
   HARM_BOUNDED,
+  /** Honest ends that can meet a call are never closed out. */
+  CALLS_MET,
   /** Rule 1. */
   SIGNS_ONCE,
   /** Rule 1: a keeper reads no signature of its party that is not saved. */

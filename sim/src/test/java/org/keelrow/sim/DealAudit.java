@@ -121,7 +121,9 @@ record DealAudit(World world, Clients clients) {
 
   private static boolean needsConsent(ContractTerms terms, Step step) {
     return step.kind() == Step.Kind.SETTLE
-        || (StripModel.termsOf(terms).isPresent() && !step.isPathOnly() && !isMark(terms, step));
+        || ((StripModel.termsOf(terms).isPresent() || PortfolioDesks.isOne(terms))
+            && !step.isPathOnly()
+            && !isMark(terms, step));
   }
 
   private static boolean isMark(ContractTerms terms, Step step) {

@@ -54,7 +54,8 @@ class MoneyReportsTest {
   @ParameterizedTest
   @ValueSource(longs = {3769, 15216})
   void aLateClaimBreaksNoPromise(long seed) {
-    assertThatCode(() -> Schedule.of(seed, null).run()).doesNotThrowAnyException();
+    assertThatCode(() -> Schedule.of(seed, null).withoutPortfolios().run())
+        .doesNotThrowAnyException();
   }
 
   private static Stream<String> failureOf(long seed) {

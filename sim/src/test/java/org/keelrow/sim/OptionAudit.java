@@ -169,7 +169,15 @@ final class OptionAudit {
     return switch (step.kind()) {
       case APPLY -> rules.manner(step.operation()) != ContractRules.Manner.MARK;
       case MOVE -> !step.isPathOnly() || !contract.isOpened();
-      case SETTLE -> world.height() < rules.maturity(contract.terms().params());
+      case SETTLE ->
+          world.height()
+              < (PortfolioDesks.isOne(contract.terms())
+                  ? rules.maturity(
+                      contract.terms().params(),
+                      contract.version().state(),
+                      world.chain.fixings,
+                      world.height())
+                  : rules.maturity(contract.terms().params()));
     };
   }
 

@@ -56,7 +56,8 @@ class OutcomesTest {
   @ParameterizedTest
   @ValueSource(longs = {2169529, 2615319, 10146239, 10181289})
   void anOpenEndsThoughItsContractFreezesBelowTheVersionThatCompletedIt(long seed) {
-    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    assertThatCode(new Schedule(Plan.of(seed), null).withoutPortfolios()::run)
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest

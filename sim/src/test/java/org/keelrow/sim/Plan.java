@@ -177,6 +177,11 @@ record Plan(
     return commands > 0 && seed / 10 % 7 < 4;
   }
 
+  /** Whether the outsider posts curves, and traders also keep portfolios. */
+  boolean hasPortfolios() {
+    return commands > 0 && (seed / 10 + 5) % 23 < 8;
+  }
+
   boolean hasAnIssuer() {
     return commands > 0 && seed / 10 % 13 > 10;
   }

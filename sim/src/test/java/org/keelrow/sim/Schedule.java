@@ -12,6 +12,8 @@ final class Schedule {
   final World world;
   final Clients clients;
   private final KeptDefences kept;
+  private final PortfolioAudit portfolioAudit;
+  private boolean hasPortfolios;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
     this(plan, StandardRules.BOOK.latest(), lines);
@@ -22,6 +24,15 @@ final class Schedule {
     clients = new Clients(world);
     kept = new KeptDefences(world);
     new InterestLimits(world).watch();
+    portfolioAudit = new PortfolioAudit(world, clients);
+    portfolioAudit.watch();
+    hasPortfolios = plan.hasPortfolios();
+  }
+
+  /** For a seed that is kept for what it did before there were portfolios. */
+  Schedule withoutPortfolios() {
+    hasPortfolios = false;
+    return this;
   }
 
   /**
@@ -64,6 +75,10 @@ final class Schedule {
     Harms harms = new Harms(world, clients);
     harms.watch();
     workload.schedule();
+    PortfolioDesks desks = new PortfolioDesks(world, clients, workload);
+    if (hasPortfolios) {
+      desks.schedule();
+    }
     new Squeezes(world, clients).schedule();
     if (world.plan.hasAnIssuer()) {
       new Banking(world, clients).schedule();
@@ -81,6 +96,7 @@ final class Schedule {
     new CashOut(world, clients).tradeAgain();
     world.runUntil(Long.MAX_VALUE, () -> !cheats.isActive());
     harms.checkPaths();
+    desks.awaitTheEnd();
     finish();
     return world.trace.fingerprint();
   }
@@ -98,6 +114,7 @@ final class Schedule {
     }
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
+    portfolioAudit.run();
     new Audit(world, clients).run();
   }
 

@@ -184,7 +184,7 @@ class SchedulesTest {
 
   @Test
   void anEndWithNoStakeHandsOffASpareLeaseInTime() {
-    Schedule.of(7263069, null).run();
+    Schedule.of(7263069, null).withoutPortfolios().run();
   }
 
   @Test
@@ -209,9 +209,12 @@ class SchedulesTest {
 
   /** A seed takes another course under each edition. */
   private static void passes(long seed) {
-    assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
+    assertThatCode(Schedule.of(seed, null).withoutPortfolios()::run).doesNotThrowAnyException();
     for (int edition = 2; edition <= Edition.LATEST; edition++) {
-      assertThatCode(new Schedule(Plan.of(seed), Chain.BOOK.latest().numbered(edition), null)::run)
+      assertThatCode(
+              new Schedule(Plan.of(seed), Chain.BOOK.latest().numbered(edition), null)
+                      .withoutPortfolios()
+                  ::run)
           .doesNotThrowAnyException();
     }
   }

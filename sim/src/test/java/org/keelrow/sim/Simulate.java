@@ -34,6 +34,9 @@ final class Simulate implements Callable<Integer> {
       description = "Only seeds with copied transactions, as all long ones have.")
   private boolean onlyCopies;
 
+  @Option(names = "--portfolios", description = "Only seeds with portfolios.")
+  private boolean onlyPortfolios;
+
   @Option(names = "--threads", description = "Default ${DEFAULT-VALUE}.")
   private int threads = 4;
 
@@ -98,7 +101,9 @@ final class Simulate implements Callable<Integer> {
         i < count && failed.get() < stopAfter;
         i = next.getAndIncrement()) {
       long seed = from + i;
-      if (kinds.contains(Long.toString(seed % 10)) && (!onlyCopies || Plan.of(seed).hasCopies())) {
+      if (kinds.contains(Long.toString(seed % 10))
+          && (!onlyCopies || Plan.of(seed).hasCopies())
+          && (!onlyPortfolios || Plan.of(seed).hasPortfolios())) {
         run.incrementAndGet();
         try {
           Schedule schedule = schedules.apply(seed);

@@ -2,7 +2,9 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -11,14 +13,21 @@ import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.rules.PortfolioState;
+import org.keelrow.rules.StandardRules;
 
 /** What the quick seeds must get into, so that passing them means something. */
 enum Situation {
@@ -95,6 +104,34 @@ enum Situation {
   A_WITHDRAWN_ASK(run -> did(run, Command.WithdrawAsk.class)),
   A_STALE_ASK(run -> wasStale(run, Command.Settle.class)),
   AN_APPROVAL_OF_A_STALE_ASK(run -> wasStale(run, Command.Decide.class)),
+  A_PORTFOLIO_THAT_PAYS_TWICE(
+      run ->
+          run.world.honest().stream()
+              .anyMatch(
+                  host ->
+                      mostAlike(
+                              host.events().stream()
+                                  .filter(event -> event.kind() == Event.Kind.MARGIN_PAID),
+                              Event::subject)
+                          > 1)),
+  A_PAYMENT_FROM_A_POT(
+      run ->
+          run.world.archive.steps.keySet().stream()
+              .anyMatch(version -> isPaidByAPot(run, version))),
+  A_PORTFOLIO_THAT_THAWS_AND_TRADES(
+      run -> toldInOrder(run, Event.Kind.CONTRACT_THAWED, Event.Kind.TRADED)),
+  A_LATE_CALL_THAT_IS_MET(run -> toldInOrder(run, Event.Kind.MARGIN_CALL, Event.Kind.MARGIN_PAID)),
+  A_CLOSE_OUT_AFTER_A_PAYMENT(
+      run -> toldInOrder(run, Event.Kind.MARGIN_PAID, Event.Kind.CLOSED_OUT)),
+  A_FROZEN_CLOSE_OUT(run -> toldInOrder(run, Event.Kind.CONTRACT_DISPUTED, Event.Kind.CLOSED_OUT)),
+  A_FREED_MONTH(
+      run ->
+          run.world.honest().stream()
+              .flatMap(host -> host.events().stream())
+              .anyMatch(
+                  event ->
+                      event.former() instanceof Former.Operation(Blob operation)
+                          && "".equals(StandardRules.PORTFOLIO.tradeId(operation)))),
   A_DEPOSIT(run -> did(run, Command.Deposit.class)),
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
@@ -195,6 +232,31 @@ enum Situation {
     return run.world.chain.fastPots.values().stream()
         .anyMatch(
             pot -> test.test(pot, requireNonNull(run.world.chain.ledger.lease(pot.address()))));
+  }
+
+  private static boolean isPaidByAPot(Schedule run, ContractVersion version) {
+    return run.world.archive.contracts.get(version.contract()) instanceof ContractTerms terms
+        && PortfolioDesks.isOne(terms)
+        && run.world.chain.claimOn(version.contract()) instanceof Status.Contract frozen
+        && frozen.shown().equals(version)
+        && !version.lease().isZero()
+        && PortfolioState.of(version.state()).payment() instanceof LeasePayment payment
+        && run.world.defences.potPaidAt.getOrDefault(payment.lease(), 0L) > frozen.claimedAt();
+  }
+
+  /** Whether an honest end told of one thing, and later of another, in the same contract. */
+  private static boolean toldInOrder(Schedule run, Event.Kind first, Event.Kind then) {
+    for (Host host : run.world.honest()) {
+      Set<Hash> subjects = new HashSet<>();
+      for (Event event : host.events()) {
+        if (event.kind() == first) {
+          subjects.add(event.subject());
+        } else if (event.kind() == then && subjects.contains(event.subject())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean hasPacked(Schedule run, Records.Kind kind) {

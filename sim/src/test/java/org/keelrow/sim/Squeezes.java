@@ -111,7 +111,7 @@ final class Squeezes {
     }
     Blob state = held.state();
     List<Step> steps = List.of();
-    if (move != null) {
+    if (move != null && !PortfolioDesks.isOne(contract.terms())) {
       Blob operation =
           contract.terms().rules().equals(BalanceRules.NAME)
               ? new BalancePayment(1).toBlob()

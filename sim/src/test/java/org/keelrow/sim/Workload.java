@@ -2,7 +2,10 @@ package org.keelrow.sim;
 
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -43,6 +46,7 @@ final class Workload {
   private final Clients clients;
   private final Dice dice;
   private final List<ContractTerms> contracts = new ArrayList<>();
+  private final Map<Hash, Supplier<Blob>> orders = new HashMap<>();
   private final List<Integer> kinds;
   private final int withdrawPercent;
   private final Publisher publisher;
@@ -95,6 +99,12 @@ final class Workload {
         new Owner(world, clients, world.host(trader)).schedule();
       }
     }
+  }
+
+  /** Has the owners use every command on a portfolio too. */
+  void include(ContractTerms portfolio, Supplier<Blob> order) {
+    contracts.add(portfolio);
+    orders.put(portfolio.address(), order);
   }
 
   void update(Hash contract, int end) {
@@ -297,6 +307,9 @@ final class Workload {
   }
 
   private Blob operation(ContractTerms terms) {
+    if (orders.get(terms.address()) instanceof Supplier<Blob> order) {
+      return order.get();
+    }
     if (terms.rules().equals(BalanceRules.NAME)) {
       return new BalancePayment(dice.between(100_00, 8_000_00)).toBlob();
     }

@@ -6,7 +6,6 @@ import java.time.YearMonth;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings.Revision;
@@ -100,7 +99,7 @@ public record Curves(Fixings fixings, int publisher) {
 
   /** A month that a curve leaves out keeps its last price. Null if it has never had one. */
   public @Nullable Price price(Seal curve, String index, String unit, YearMonth month) {
-    Map.Entry<Long, Revision> price = postedBy(curve.height, index, unit, month);
+    Map.Entry<Long, Revision> price = prices(index, unit, month).floorEntry(curve.height);
     if (price == null) {
       return null;
     }
@@ -108,17 +107,12 @@ public record Curves(Fixings fixings, int publisher) {
     return new Price(price.getValue().value(), first.date);
   }
 
-  /** The same without its date, on the curve that was sealed at a height. */
-  public OptionalLong valueAt(long seal, String index, String unit, YearMonth month) {
-    Map.Entry<Long, Revision> price = postedBy(seal, index, unit, month);
-    return price == null ? OptionalLong.empty() : OptionalLong.of(price.getValue().value());
-  }
-
-  private Map.@Nullable Entry<Long, Revision> postedBy(
-      long height, String index, String unit, YearMonth month) {
-    return fixings
-        .byHeight(publisher, index + FORWARD, unit + FORWARD, dateOf(month))
-        .floorEntry(height);
+  /**
+   * All of a month's prices, by the heights at which they were posted. A curve has the last by its
+   * seal.
+   */
+  public NavigableMap<Long, Revision> prices(String index, String unit, YearMonth month) {
+    return fixings.byHeight(publisher, index + FORWARD, unit + FORWARD, dateOf(month));
   }
 
   private NavigableMap<Long, Revision> seals() {

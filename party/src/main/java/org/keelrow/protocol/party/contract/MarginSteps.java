@@ -40,13 +40,13 @@ final class MarginSteps {
       return;
     }
     dropOutdated(c, contract);
-    if (contract.side != Side.FIRST
-        || contract.asks.all().stream().anyMatch(ask -> isOwn(ask.step()))) {
-      return;
-    }
+
     List<Blob> orders = dueOrders(c, contract, rules);
     if (orders.isEmpty()) {
       contract.margining.startAfresh();
+      return;
+    } else if (contract.side != Side.FIRST
+        || contract.asks.all().stream().anyMatch(ask -> isOwn(ask.step()))) {
       return;
     }
     Blob state = contract.versions.held().state();
