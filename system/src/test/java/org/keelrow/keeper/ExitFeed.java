@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.wire.BlockPart;
@@ -14,6 +15,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.store.Alarm;
 
 /** Stands in for a replica in a mass exit: each follower gets a snapshot of open hand-offs. */
 record ExitFeed(Hash network, int handOffs) implements FrameHandler {
@@ -38,11 +40,11 @@ record ExitFeed(Hash network, int handOffs) implements FrameHandler {
   }
 
   private BlockPart part(int first, int end) {
-    Out statuses = new Out();
+    Out alarms = new Out();
     for (int lease = first; lease < end; lease++) {
-      statuses.put(handOff(lease));
+      alarms.put(Objects.requireNonNull(Alarm.of(handOff(lease))));
     }
-    return new BlockPart(HEIGHT, true, List.of(), statuses.toBytes(), end == handOffs);
+    return new BlockPart(HEIGHT, true, List.of(), alarms.toBytes(), end == handOffs);
   }
 
   private static Status handOff(int lease) {

@@ -76,12 +76,12 @@ class KeptDirectoryTest {
               1,
               net.network.id(),
               new Request.Follow(List.of(0), null, null, new Blob(names.toBytes()))));
-      long bytes = frames.take().length;
+      long bytes = 0;
       for (boolean last = false; !last; ) {
         byte[] frame = frames.take();
         bytes += frame.length;
         In in = new In(frame);
-        last = Frames.readId(in) == 1 && in.flag() && BlockPart.read(in).last();
+        last = Frames.readId(in) == 1 && in.flag() && !in.isDone() && BlockPart.read(in).last();
       }
       return bytes;
     }

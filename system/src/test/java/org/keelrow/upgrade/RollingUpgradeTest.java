@@ -162,8 +162,7 @@ class RollingUpgradeTest {
       claims.get(0).run();
       roll("1 forward", machines.next, half);
       assertThat(status(machines.next))
-          .contains(
-              "Edition %d is in force".formatted(Edition.LATEST), "until every replica has it");
+          .contains("Edition %d is in force".formatted(Edition.LATEST), "would leave behind");
       roll("2 back", machines.old, half);
       claims.get(1).run();
       roll("3 forward", machines.next, rolled);
