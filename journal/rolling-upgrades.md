@@ -63,4 +63,23 @@ absent members with one option, where it gave each name.
 - The new field was never written at first, since its record changes only with the ledger's era. The test now waits to see it read by a standby.
 - The census first counted the test's own probe as a keeper. A follower of every account is now left out.
 
+## The guard on formats
+
+| option | verdict |
+|---|---|
+| Hash the bytes of random values of each type | Not built. It misses a party's records, which are written by hand, and those are the formats that change most. |
+| Run the last release's archive against this one | It needs that archive in CI, and finds only what its traffic happens to use. `UpgradeCheck` does it by hand. |
+| **Hash each class's calls of the codecs, from its bytecode** | Chosen. It covers about 500 classes in 6 s. It also trips when code only moves, and misses two fields of one kind that swap places. |
+
+It shows that a format has changed, and not that the change waits for the edition. Only a reader checks that.
+
 ## Figures
+
+These are single runs on seven cores of a shared machine, with no cache of classes.
+
+| what | figure |
+|---|---|
+| The small test: three replicas, four keepers, a hub with a standby and three nodes of traders | 102 s, with no failed command |
+| Its slowest command while the hub's machine went forward and back | 0.9 s |
+| Its slowest while a node with no standby restarted | 5.9 s, and 16 s on three busy cores with the optimiser on |
+| From 0.8.0, stopping three replicas until a node of 0.8.0 had paid through the new ones | 20 s, on three busy cores |
