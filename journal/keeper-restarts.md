@@ -132,3 +132,6 @@ since a node that has just begun to serve keeps the core busy. So it is gone.
 
 **What is left.** Of the 13.6 s, the supervisor takes 1.6 and the keeper 3.7. The node's 8.3 are the compilers 2.3, loading its parties 2.4, the API 0.9 and the rest of its setup. Loading still grows with the live book,
 since a party rebuilds its agenda and Merkle trees. Leaving out the cache's profiles or its checksum gained nothing that stood out from the noise, in one run each.
+
+The digest also used to get AES and SHA compiled before a node's first save. We gave a restarted node the keeper's compiler commands, on one core under 1,300 updates a second and without the cache.
+From 15 to 25 s after the kill the p50 was 285 ms against 1,150, in one pair of runs on a crowded host. That is too little to choose by. Both runs refused about 10,000 updates.

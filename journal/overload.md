@@ -118,3 +118,16 @@ All four keepers had a fiftieth of a core each, and 6,000 updates a second were 
 
 Work done counts all that was begun in those 30 s. We had expected a collapse, and there was none. **Recovery in 5 s is still missed,** though such keepers took a second or two for an update even at 300 a second.
 About 5,000 updates stay inside the parties, and a keeper that is silent for 2 s no longer counts as a quorum's member, which ends the throttle.
+
+### A bystander
+
+A node of six traders had a fifth of a core, and was offered 5,000 updates a second, nearly all between two members. That is about eight times what it did. A client of a quiet party marked one contract, ten times a second at most.
+It ran once, on a crowded host.
+
+| the quiet party is on | usual p50 / p99, ms | in the flood | refused |
+|---|---|---|---|
+| The flooded node | 69 / 498 | 770 / 1,819 | none of 44 |
+| The node that floods it, and deals with the flooded member | 28 / 402 | 714 / 1,955 | none of 46 |
+
+0.8.0 took 24 s in a like case. **The goal of three times the usual p99 is missed,** at 3.7 and 4.9 times. Both parties share one line of credit with the flood, which may be why.
+Our first probe used the next busiest traders, and 125 of 134 marks of one were refused. Its own load was half of the node's capacity, so it was no bystander.
