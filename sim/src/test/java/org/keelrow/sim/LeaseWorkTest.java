@@ -79,6 +79,19 @@ class LeaseWorkTest {
   }
 
   @Test
+  void aPayeeTellsOfAPaymentOnceItIsSaved() {
+    Hash contract = open("open", 100_00, Route.via(HUBS));
+    network.run();
+    Blob payment = new BalancePayment(5).toBlob();
+    parties.get(0).party().onCommand(0, "pay", new Command.Update(contract, payment));
+    network.run();
+
+    List<Event> events = new ArrayList<>();
+    views(1).events(0, events::add);
+    assertThat(events.getLast().kind()).isEqualTo(Event.Kind.CONTRACT_UPDATED);
+  }
+
+  @Test
   void withFarKeepersAMarkTakesASaveMoreAndItsReplyWaitsForThat() {
     Hash contract = openForward();
     parties.get(0).party().onKeepers(true);
