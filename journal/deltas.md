@@ -80,6 +80,9 @@ passing writes, the node's copy and all checkpoints. We know of no design that f
 An open gains too, since half of its 15 writes of channels are passing. Counted over 6,400 opens, they now take 220 bytes each, and an open 15.4 KB in one log.
 We tried taking every write with an unchanged answer for passing. That saved 3.5% on leases and nothing on contracts, where two writes an open then had to be folded.
 
+**Mutations.** `sim/world` finds a start that ignores its deltas at its first seed. A takeover that does not tell its head start of the folds survived four
+seeds, so that rule has a scripted test, as the other five have.
+
 ## The CPU
 
 These are µs for each mark, from one profile of warm fixings with deltas. The profile is as flat as [before](party-costs.md).
