@@ -50,6 +50,9 @@ work out a removal, its event and the totals take either that or a whole lease, 
 
 **Cost.** It is about 250 lines. A lease that is not advanced after its last removal must be known to have nothing to do, which `ShelvedLeases.waitsOnlyForRemovals` decides. Others stay in memory whole.
 
+**Mutations.** `fast-drop-repaid` and `fast-r3-active` both survive on 0.8.0. The first had come to need a second rule broken, and is caught with that edit added. We did not find why the second survives.
+Its script watches for a hub's proposal, and since 0.7.0 it is the end that proposes, which is the likely cause.
+
 ## Young leases
 
 The ledger takes a fast hand-off of a lease under half a window old only if a channel on its path is claimed. A hub hands off as soon as it decides to claim, so before the ledger shows that.
