@@ -5,7 +5,7 @@ import assert from 'node:assert/strict';
 import { readFile } from 'node:fs/promises';
 import {
   act, api, card, check, closeNotices, execute, fill, follow, hold, insist, lastEvent, look, month, nodeOf, openContract, press, run,
-  see, seeEvent, signIn, step, submit, trade, visit,
+  see, seeEvent, signIn, step, submit, trade, until, visit,
 } from './driver.mjs';
 
 async function showsNoLiveFigures(page) {
@@ -792,5 +792,48 @@ await check(async () => {
     const { terms } = await api(nodeOf.miller, 'GetContract', { party: 'miller', id: reference });
     const { height } = await api(nodeOf.miller, 'GetCutOff', { month });
     assert.ok(Math.abs(terms.forward.cut_off - height) < 1000, `${terms.forward.cut_off} is not near ${height}`);
+  });
+
+  await step('a portfolio is opened, approved with a limit, traded, shown and settled', async () => {
+    const [index, reference] = [`NET-${run}`, `P-${run}`];
+    const date = new Date().toISOString().slice(0, 10);
+    await execute('miller', index, { post_curve: { date, prices: [{ index, month, price: 2_000_000, unit: 'DAY' }] } });
+    const [page, other] = [await signIn('charterer'), await signIn('shipowner')];
+    // A curve counts after a sixth of a day, so the form is given a shorter one.
+    await page.route('**/DraftPortfolio', (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), day_blocks: 60 }) }));
+    const sealed = (await api(nodeOf.miller, 'GetNode', {})).height;
+    await until('the curve counts', async () => (await api(nodeOf.charterer, 'GetNode', {})).height - sealed > 10);
+    const approve = async (fields) => {
+      await press(other.getByRole('row', { name: reference }), 'Approve');
+      await fill(other, fields);
+    };
+    await press(page, 'New portfolio');
+    await fill(page, { peer: 'shipowner', publisher: 'miller', indexes: `${index}:day:20%`, limit: '500,000', reference });
+    await press(page, 'Open');
+    for (const shown of ['a year on both stakes', 'safely be off for less than']) await see(page.locator('dialog'), shown);
+    await insist(page, 'Open', 'its day is 60 blocks');
+    await approve({ limit: '400,000' });
+    await see(other.locator('dialog'), 'on a margin of 20.00%');
+    await insist(other, 'Approve', 'its day is 60 blocks');
+
+    await openContract(page, reference);
+    await see(page, 'No position.');
+    await act(page, 'Trade', { side: 'buy', index, month, lots: '30', price: '19,900', trade: 'T1' });
+    await see(other, `You sell 30 lots of ${index} for ${month} at $19,900.00 a day (T1)`);
+    await approve({});
+    await submit(other, 'Approve');
+    for (const shown of ['+$3,000.00', '$120,000.00']) await see(page.locator('.tiles'), shown);
+    await act(page, 'Change limit', { limit: '450,000' });
+    await see(page.locator('.tiles'), '$450,000.00');
+    await look(page, 'portfolio');
+    await see(card(other, 'Positions').getByRole('row').filter({ hasText: index }), '-$3,000.00');
+    await look(other, 'portfolio-positions');
+
+    await act(page, 'Settle');
+    await see(other, 'Settle, with -$3,000.00 for you');
+    await approve({});
+    await submit(other, 'Approve');
+    await see(page, 'Paid to you');
+    await see(page.locator('.tiles'), '+$3,000.00');
   });
 });

@@ -70,7 +70,7 @@ export const card = (page, name) => page.getByRole('region', { name });
 export async function fill(page, fields) {
   for (const [name, value] of Object.entries(fields)) {
     const field = page.locator(`dialog [name=${name}]`);
-    await (value === true ? field.check() : ['side', 'unit'].includes(name) ? field.selectOption(value) : field.fill(value));
+    await (value === true ? field.check() : await field.evaluate((each) => each.tagName === 'SELECT') ? field.selectOption(value) : field.fill(value));
   }
 }
 

@@ -309,8 +309,8 @@ const handOff = ({ id }) => ({
   command: () => ({ hand_off: { id } }),
 });
 
-const settleAlone = ({ id }) => ({
+const settleAlone = ({ id, margin }) => ({
   verb: 'Settle alone',
-  about: 'For when the other end is silent. It freezes the contract for good, and pays at maturity by the index.',
+  about: `For when the other end is silent. It freezes the contract for good, and pays ${margin ? 'at the curve when it is closed out' : 'at maturity by the index'}.`,
   command: () => ({ freeze: { contract: id } }),
 });

@@ -42,11 +42,11 @@ async function totals(party) {
   const ifKnown = (cents) => (unknown ? 'not known' : gain(cents));
   return [feeWarning(summary), low, tiles(
     ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
-    ['Collateral', dollars(total.own_collateral), `behind ${plural(total.contracts, 'forward')}`],
+    ['Collateral', dollars(total.own_collateral), 'behind forwards; a portfolio has its own stakes'],
     ["Today's result", ifKnown(total.result), 'since midnight in UTC, before interest and fees'],
     ['Unrealised', gain(total.unrealised), 'at the published prices'],
-    ['Realised', gain(total.realised), 'on unwound or matured lots of open forwards'],
-    ['Closed today', ifKnown(total.closed), `the whole gain of ${plural(total.contracts_closed, 'forward')}`])];
+    ['Realised', gain(total.realised), 'on unwound, netted or matured lots of open contracts'],
+    ['Closed today', ifKnown(total.closed), `the whole gain of ${plural(total.contracts_closed, 'contract')}`])];
 }
 
 function approvals(party) {

@@ -18,7 +18,7 @@ export function marginFigures(contract) {
   const { margin } = contract;
   const inAll = ['Your gain in all', gain(contract.value), `of which margin steps have paid ${change(margin.paid)}`];
   const called = margin.call && warning(describeCall(margin));
-  if (isOver(contract)) return [called, tiles(inAll)];
+  if (isOver(contract) || margin.closed_out) return [called, tiles(inAll)];
   return [
     called,
     margin.blocked && warning(`The top-up waits: ${margin.blocked}.`),

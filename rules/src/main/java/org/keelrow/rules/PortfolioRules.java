@@ -133,6 +133,11 @@ public final class PortfolioRules implements MarginRules {
   }
 
   @Override
+  public String doubt(Blob params, Fixings fixings) {
+    return new PortfolioDoubts(terms.apply(params), fixings).ofIndexes();
+  }
+
+  @Override
   public boolean marksMaySetPayout() {
     return false;
   }

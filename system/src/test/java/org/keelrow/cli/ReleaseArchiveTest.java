@@ -50,7 +50,10 @@ class ReleaseArchiveTest {
             "Every hub has its money back",
             "100 updates",
             "At maturity",
-            "add up to $0.00")
+            "add up to $0.00",
+            "net 30 days need margin: $90,000.00",
+            "has been paid $48,000.00, and each stake is now $148,500.00",
+            "has its $148,500.00 back")
         .contains("1,000 updates")
         .containsPattern("london +\\$10,000,000.00 +its (left|right)")
         .containsPattern("dubai +\\$10,000,000.00 +its (left|right)")

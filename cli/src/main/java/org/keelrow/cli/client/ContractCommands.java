@@ -287,11 +287,13 @@ public final class ContractCommands {
     order.send(
         Request.newBuilder().setFreeze(FreezeContract.newBuilder().setContract(contract.getId())),
         _ ->
-            "The claim is on the ledger. Your node collects at maturity"
-                + (contract.getMaturity() == 0
-                    ? ""
-                    : ", " + order.session().times().when(contract.getMaturity()))
-                + ".");
+            contract.hasMargin()
+                ? "The claim is on the ledger. Your node collects when the portfolio is closed out, which follows a margin call, or 30 days after its last step's curve."
+                : "The claim is on the ledger. Your node collects at maturity"
+                    + (contract.getMaturity() == 0
+                        ? ""
+                        : ", " + order.session().times().when(contract.getMaturity()))
+                    + ".");
   }
 
   @Command(description = "Move a contract, also a handed-off one, to other hubs")

@@ -200,7 +200,7 @@ public final class MoneyCommands {
         session.json()
             ? Book.getDefaultInstance()
             : session.calls().getBook(BookQuery.newBuilder().setParty(session.party()).build());
-    long unbooked = today.getTotal().getRealised();
+    long unbooked = today.getTotal().getRealised() - today.getTotal().getRealisedInPortfolios();
     session.print(
         page,
         screen -> {
@@ -209,7 +209,7 @@ public final class MoneyCommands {
           screen.show(months);
           if (unbooked != 0) {
             screen.say(
-                ("This leaves out %s that open contracts have realised, which is booked when they"
+                ("This leaves out %s that open forwards have realised, which is booked when they"
                         + " end. 'keelrow positions' gives it for each month.")
                     .formatted(Dollars.change(unbooked)));
           }

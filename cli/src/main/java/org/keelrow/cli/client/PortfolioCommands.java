@@ -108,7 +108,7 @@ public final class PortfolioCommands {
     session.print(
         contract,
         screen -> {
-          screen.show(PortfolioText.months(contract.getMargin()), "No position.");
+          screen.show(PortfolioText.months(contract), "No position.");
           screen.blank();
           screen.show(ContractText.facts(contract, session.times()));
         });

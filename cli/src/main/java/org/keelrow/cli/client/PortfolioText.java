@@ -65,9 +65,17 @@ final class PortfolioText {
             order.getWaive() ? ", and " + waiver : "");
   }
 
-  static Table months(PortfolioMargin margin) {
+  private static boolean isOver(Contract contract) {
+    return contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED;
+  }
+
+  /** Empty once it has no position. */
+  static Table months(Contract contract) {
     Table table = Table.of("index", "month", ">net lots", ">worth", "");
-    for (PortfolioMargin.Month month : margin.getMonthsList()) {
+    if (isOver(contract) || contract.getMargin().getClosedOut()) {
+      return table;
+    }
+    for (PortfolioMargin.Month month : contract.getMargin().getMonthsList()) {
       table.row(
           month.getIndex(),
           month.getMonth(),
@@ -109,15 +117,16 @@ final class PortfolioText {
   private static void addMargin(Table facts, Contract contract, Times times) {
     PortfolioMargin margin = contract.getMargin();
     facts.row("Paid so far", Dollars.change(margin.getPaid()));
-    facts.row(
-        "Value not yet paid",
-        Dollars.change(margin.getValue()) + " by the curve of " + margin.getCurveDate());
+
     if (margin.hasCall()) {
       facts.row("Margin call", call(margin, times));
     }
-    if (contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED) {
+    if (isOver(contract)) {
       return;
     }
+    facts.row(
+        "Value not yet paid",
+        Dollars.change(margin.getValue()) + " by the curve of " + margin.getCurveDate());
     facts.row(
         "Margin",
         "%s, for a target of %s"

@@ -21,7 +21,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Starts the local network on a fast clock, and tells the {@link Story} on it. */
-@Command(name = "demo", description = "Run one forward's whole life on a real local network")
+@Command(
+    name = "demo",
+    description = "Run a forward's whole life, and a portfolio's, on a real local network")
 public final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--keep",
@@ -114,6 +116,7 @@ public final class DemoCommand implements Callable<Integer> {
         site.homes().size()
             + " processes are up: the ledger's replicas, keepers, and nodes for the hubs and desks.");
     new Story(site, narrator).tell();
+    new PortfolioStory(site, narrator).tell();
   }
 
   private static String length(Params clock, long blocks) {

@@ -3,8 +3,10 @@ package org.keelrow.deploy.whole;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
+import com.google.protobuf.util.JsonFormat;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,12 +31,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.sheet.Period;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Book;
 import org.keelrow.api.v1.BookQuery;
+import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.DoubtQuery;
 import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.cli.Outcome;
@@ -156,6 +163,59 @@ class CurvesOnNetworkTest {
   }
 
   @Test
+  void aPortfoliosDaysEqualASpreadsheetsBesideAForwardsAndStaySo() throws Exception {
+    postCurve(first, 22_000, 24_000, 27_000);
+    open("APR", "buy", year + "-04", "5", 22_000);
+    openAPortfolio();
+    trade("buy 30", year + "-04", 21_900);
+    trade("sell 10", year + "-Q2", 24_000);
+    Map<String, Long> day1 =
+        Map.of("04", 30 * 100L + 10 * 2_000L, "05", 10 * -1_000L, "06", 10 * -1_000L);
+    assertThat(results("positions")).isEqualTo(day1);
+    assertThat(as("alice", "positions --json").done()).contains("\"rows\"");
+    assertThatThrownBy(() -> alice().getPositions(PartyQuery.getDefaultInstance()))
+        .hasMessageContaining("has a portfolio");
+    assertThat(as("alice", "contract list --index c5tc --month " + year + "-06").done())
+        .contains("portfolio of C5TC", "+$3,000.00");
+
+    LocalDate second = nextDay(first);
+    postCurve(second, 22_100, 24_100, 27_000);
+    Map<String, Long> day2 = Map.of("04", 25 * 100L, "05", 10 * -100L, "06", 10 * -100L);
+    assertThat(results("positions")).isEqualTo(day2);
+    assertThat(as("bob", "profit --by counterparty").done()).containsPattern("alice .*-\\$500.00");
+
+    // The third day sells more of April than is held, and then ends the portfolio at the curve.
+    LocalDate third = nextDay(second);
+    trade("sell 27", year + "-04", 22_300);
+    Map<String, Long> day3 = Map.of("04", 27 * 200L, "05", 0L, "06", 0L);
+    assertThat(results("positions")).isEqualTo(day3);
+    assertThat(rows("positions").getFirst().getFields())
+        .containsSubsequence(
+            "5", "22000.00", "7", "22300.00", "-2", "22100.00", "1900.00", "29000.00");
+    await("the curve", () -> portfolio("alice").getMargin().getCurveDate().equals("" + second));
+    approved("portfolio settle P");
+    await("the payout", () -> as("alice", "portfolio show P").done().contains("Paid to you"));
+    assertThat(portfolio("bob").getValue()).isEqualTo(-8_400_00);
+
+    nextDay(third);
+    for (boolean onANewDisk : List.of(false, true)) {
+      if (onANewDisk) {
+        restartAliceOnAnEmptyDisk();
+      }
+      assertThat(results("positions")).isEqualTo(Map.of("04", 0L));
+      assertThat(results("positions --as-of " + third)).isEqualTo(day3);
+      assertThat(results("positions --as-of " + second)).isEqualTo(day2);
+      assertThat(results("positions --as-of " + first)).isEqualTo(day1);
+      Book book =
+          alice().getBook(BookQuery.newBuilder().setFrom("" + first).setWithDays(true).build());
+      assertThat(book.getDaysList())
+          .extracting(day -> day.getResult() / 100)
+          .containsExactly(sum(day1), sum(day2), sum(day3), 0L);
+      assertThat(book.getTotal().getClosed()).isEqualTo(8_400_00);
+    }
+  }
+
+  @Test
   void aBlottersBooksSplitTheResultAndACurveWarnsOfLowCollateral() throws Exception {
     network.ledgerLag = Duration.ZERO;
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
@@ -273,6 +333,68 @@ class CurvesOnNetworkTest {
     assertThat(result.getOutcome()).as(result.toString()).isEqualTo(Result.Outcome.DONE);
   }
 
+  /**
+   * Its stakes are so large that no margin step is due, and its day so short that a curve soon
+   * counts.
+   */
+  private void openAPortfolio() throws Exception {
+    String open =
+        "portfolio open bob --ref P --publisher far --index C5TC:day --limit 2,000,000 --least-stake 900,000 --day 30s --first-month %d-04 --cut-off %d"
+            .formatted(year, 500 * BLOCKS_A_DAY);
+    await("a curve that counts", () -> as("alice", open).err().contains("Time off"));
+    approved(open + " --confirm", "--confirm --limit 2,000,000");
+
+    String secret =
+        alice()
+            .createToken(
+                AccessToken.newBuilder()
+                    .setParty("alice")
+                    .setRole(AccessToken.Role.TRADING)
+                    .setDailyLimit(9_000_000_00)
+                    .build())
+            .getSecret();
+    Request.Builder waiver = Request.newBuilder().setRequestId("by a token");
+    waiver
+        .getUpdateBuilder()
+        .setContract("P")
+        .getOperationBuilder()
+        .getPortfolioBuilder()
+        .setWaive(true);
+    Request.Builder limit = Request.newBuilder().setRequestId("by a token too");
+    limit.getSetLimitBuilder().setContract("P").setLimit(1);
+    for (Request.Builder request : List.of(waiver, limit)) {
+      assertThat(alice(secret).execute(request.build()).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+  }
+
+  private void trade(String size, String month, int price) throws Exception {
+    await(
+        "a curve that counts",
+        () ->
+            as("alice", "fixings curve")
+                .done()
+                .contains("The curve of " + portfolio("alice").getMargin().getCurveDate()));
+    approved("portfolio trade P %s C5TC %s %d --id T%d".formatted(size, month, price, price));
+  }
+
+  private void approved(String line, String... approval) throws Exception {
+    String request = line + " --request-id " + UUID.randomUUID();
+    as("alice", request + " --wait 1s").failed(3);
+    await("the ask", () -> as("bob", "contract list --waiting").done().contains("To approve"));
+    long ask = portfolio("bob").getAsksList().getLast().getId();
+    as(
+            "bob",
+            "contract approve P --wait 90s --ask=%d %s".formatted(ask, String.join(" ", approval)))
+        .done();
+    as("alice", request).done();
+  }
+
+  private Contract portfolio(String party) throws IOException {
+    Contract.Builder contract = Contract.newBuilder();
+    JsonFormat.parser().merge(as(party, "portfolio show P --json").done(), contract);
+    return contract.build();
+  }
+
   private LocalDate nextDay(LocalDate day) throws Exception {
     LocalDate next = day.plusDays(1);
     setLedgerToNoonOf(next);
@@ -319,8 +441,12 @@ class CurvesOnNetworkTest {
   }
 
   private KeelrowGrpc.KeelrowBlockingStub alice() {
+    return alice(network.home("alice").operatorToken());
+  }
+
+  private KeelrowGrpc.KeelrowBlockingStub alice(String token) {
     URI api = URI.create("http://" + network.home("alice").config().nodeSettings().api());
-    return new KeelrowClient(api, network.home("alice").operatorToken()).calls();
+    return new KeelrowClient(api, token).calls();
   }
 
   private Outcome as(String party, String line) {

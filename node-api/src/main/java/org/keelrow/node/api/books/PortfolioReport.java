@@ -40,7 +40,10 @@ public final class PortfolioReport {
     this.terms = terms;
     this.fixings = fixings;
     state = view.isOpened() ? PortfolioState.of(view.version().state()) : terms.opening();
-    height = isOver() ? Math.min(view.progressedAt(), fixings.height()) : fixings.height();
+    height =
+        view.version().settled()
+            ? Math.min(view.progressedAt(), fixings.height())
+            : fixings.height();
     margin = RULES.margin(view.terms().params(), state.toBlob(), fixings, height);
     sign = view.side().pick(1, -1);
   }
@@ -55,7 +58,7 @@ public final class PortfolioReport {
     shown.setValue(gain()).setMargin(margin());
     if (!view.isOpened()) {
       shown.setWarning(doubts().ofOpen(PortfolioMapping.usualDay(blockMs)));
-    } else if (hasMatured()) {
+    } else if (hasMatured() && (!isOver() || paidByItsRules())) {
       shown.setMaturity(margin.maturity());
     }
   }
@@ -83,6 +86,15 @@ public final class PortfolioReport {
     return view.version().settled() || view.phase() == ContractView.Phase.ENDED;
   }
 
+  private boolean wasClosedOut() {
+    return margin.closedOut() && paidByItsRules();
+  }
+
+  /** Curves go on after its ends have agreed on another gain, and then tell nothing. */
+  private boolean paidByItsRules() {
+    return ViewMapping.valueOf(view, null) == sign * state.within(margin.value());
+  }
+
   private boolean hasMatured() {
     return margin.maturity() <= height;
   }
@@ -104,7 +116,7 @@ public final class PortfolioReport {
     if (!view.isOpened()) {
       return shown;
     }
-    if (margin.call() instanceof Margin.Call call && (!isOver() || margin.closedOut())) {
+    if (margin.call() instanceof Margin.Call call && (!isOver() || wasClosedOut())) {
       shown
           .setClosedOut(margin.closedOut())
           .getCallBuilder()

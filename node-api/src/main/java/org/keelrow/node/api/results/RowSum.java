@@ -56,6 +56,7 @@ final class RowSum {
   private final Count lowOnTheirs = new Count();
   private long unrealised;
   private long realised;
+  private long inPortfolios;
   private long closed;
   private long before;
   private long own;
@@ -116,6 +117,7 @@ final class RowSum {
 
   void add(Trade portfolio, PortfolioResults.Month month) {
     realised += month.realised();
+    inPortfolios += month.realised();
     if (month.lots() != 0) {
       open.add(portfolio);
       unrealised += month.unrealised();
@@ -130,6 +132,7 @@ final class RowSum {
             .setContracts(open.trades)
             .setUnrealised(unrealised)
             .setRealised(realised)
+            .setRealisedInPortfolios(inPortfolios)
             .setOwnCollateral(own)
             .setTheirCollateral(theirs)
             .setLowOnOwnCollateral(lowOnOwn.trades)
