@@ -8,19 +8,20 @@ The first model ran no check against a broken product.
 
 - **`ReplyAudit`** takes any `TOO_OLD` for a signature on an issuer's order as true. It should require that the signer missed a block.
 - **`payout_in_doubt`** is tested only where it is true, so a node that always set it would pass. `EmptyChannelTest` should require it to be false where the record can tell.
-- **Two gaps that remain have no test that is expected to fail.** A keeper still takes a line for a replaced identity that it never had, which a folder restored
-  from an old backup can sign. And a change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
-- **The simulator of real processes** has no seed that is known to catch a keeper which confirms an entry before its sync. That mutation was dropped, and should
-  come back with such a seed.
+- **One gap that remains has no test that is expected to fail.** A change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
 - **`KeptMachineTest`** is the only test that a row with no price waits after a rise, and it now shows that only if the rise wins a race. A test of
   `RowQuotes.pricedLate` should fix the order.
+- **`replica upgrade` must refuse to leave anyone behind, and no usual run checks that.** `RollingUpgradeTest` does so only with `-Drolling.full=true`. Nothing checks
+  that it refuses while a member of a ledger of 0.7.0 is away, which `KeptMachineOf07Test` should do before it gives `--leave-behind`.
+- **The hold on a ledger of 0.7.0 or earlier** takes a node that follows in full to have found its keepers, and no test shows that. By reading it is false of a node with a standby,
+  since `Node.start` follows before it opens the log. The hold could then lift while that node's keepers see no window, and only its own `WindowWatch` would defend it. This was not reproduced.
 
 ## Verdicts
 
 | check | change | verdict |
 |---|---|---|
 | `RecoverTest` | No retry with a newer code. A new case has a plan that is 61 minutes old. | Stricter. The expected failure stays for a newer plan. |
-| `ServeLinesTest`, `TwoCopiesTest` | The expected failure at a keeper gives way to a passing test at the standby that signs. | Weaker, with a reason that covers only a standby. See above. |
+| `ServeLinesTest`, `TwoCopiesTest` | The expected failure at a keeper gives way to a passing test at the standby that signs. | Weaker, with a reason that covered only a standby. [A restored folder](bugs/tally-3.md) now has its test too. |
 | `Rig.recover` | It puts the operator's old token back as the new one. | As strict for money and saves. No run of the rig meets a changed token, which `RecoverTest` and `StoppedTokensTest` cover. |
 | `StoppedTokensTest` | The older log now comes with the steps of `recover`, and the test passes. | As strict. `RecoverTest` shows that the real command takes those steps. |
 | `BackupTest`, `TwoCopiesTest` | A restore must make a new token, and the old one must be refused. | Stricter. What the old test required is no longer the design. |
@@ -52,7 +53,7 @@ The first model ran no check against a broken product.
 | `SchedulesTest` | Six seeds are no longer expected to fail. | Stricter. Five run under every edition, and 7263069 only under the latest, as before. |
 | The ledger's `FaultsTest` | Its follower must be current [before the first fault](bugs/a-late-first-snapshot.md). | As strict in what it requires, and the count needs that wait. It no longer meets, by chance, a freeze before a follower's first snapshot. The cause was inferred from logs. |
 | `LeaseWorkTest.aClose` | A close may write 24,500 bytes, where it was 24,400. | Weaker by 0.4%, with a sound reason: each end's last event now has the contract's earlier state. The counts of writes are still exact. |
-| `UnboundCallsTest`, `sim/world-mutations.toml` | `JvmMetrics` is excused, and the mutation `keeper-confirms-unsynced` is dropped. | The excuse is sound. Both files are new in 0.9.0, and the dropped mutation is [recorded as a gap](simulated-processes.md). |
+| `UnboundCallsTest`, `sim/world-mutations.toml` | `JvmMetrics` is excused, and the mutation `keeper-confirms-unsynced` is dropped. | The excuse is sound. Both files are new in 0.9.0, and the dropped mutation [is back](simulated-processes.md). |
 | [The number of tests at once](bugs/a-herd-of-starts.md) | 16 tests of whole machines on 32 cores, where there were 48, and the linter after them. | As strict in every limit and workload. The suite gives less chance load, which no test asked for. A failure of the linter still fails the run. |
 | The simulator's `InterestAudit` and `Audit` | They end at `stoppedAt`. | As strict: `InterestLimits` checks that height by itself. |
 | The drill's `LeaseBook` | It ends at `stoppedAt`. | Was weaker, since it trusted the height. Now only a stop that a block explains counts. |
@@ -65,3 +66,32 @@ The first model ran no check against a broken product.
 | `ServingTest` | It follows the new feed of windows. | As strict for what is left out. `WindowFeedTest` and `DrillTest` show that windows arrive. |
 | The browser check, `OnANetworkTest` | New steps. | Stricter. |
 | `StagedClaims` | A switch to stage stale claims. | Not taken, since it could silently drop a defence. [Two targets for faults](unaided-defence.md) replace it. |
+
+## The last changes
+
+A third model read what changed from commit d8993161 to 23023939, apart from new files. It too read diffs, and ran none of these checks.
+
+| check | change | verdict |
+|---|---|---|
+| `UpgradeTest`, a keeper that is left behind | The test that the rules stay is deleted. | **Weaker.** The command still refuses, but only a run that is asked for checks it. See above. |
+| `UpgradeTest`, the hold, and `AttendanceTest` | One test of an absent member remains. The tests of a majority of keepers, and of naming each member, are deleted. | **Weaker.** Naming is gone from the product, but what replaces the count of keepers has no test. See above. A stranger that follows must still lift nothing. The height is now watched until the census settles, where it was for 12 s. |
+| `KeptMachineOf07Test` | Machines of 0.7.0 are finalised at their start. That of 0.8.0 needs no command. | Weaker, with a sound reason: a ledger with a member away cannot go on otherwise. No folder of 0.7.0 now trades under its own edition, and no refusal of the command is checked. Stricter for 0.8.0. |
+| `UpgradeCheck` | From 0.7.0 or earlier it finalises at the restart. Its audit is now `Books`. | Weaker, with the same reason: no dispute crosses the restart under the old edition. Every assertion of the audit is kept, and `KeptMachineTest` still sees a new forward refused. |
+| `TestNetwork.goOnWithoutKeepers`, `ArchivingReplicas` | The hold is lifted by finalising. | As strict for the forked replica and the postings, whose assertions are the same. |
+| `LedgerProbe`, `Machines`, `Trading`, `Desk` | The probe prints only channels and leases. The rest serves a second test. | As strict. The old plan and its limits are the same. |
+| `SchedulesTest`, `OutcomesTest`, `MoneyReportsTest` | Kept seeds run with no portfolios. | As strict, since that is the workload that they had. Nothing shows that each still meets its old bug, now that an open saves less often. |
+| `Plan`, `Schedule`, `Workload`, `Cheats`, `Situation`, `Check` | About a third of the seeds also have portfolios, with six more checks and seven more situations. | Stricter. No old check or situation is gone. |
+| `Audit.fairGains`, `OptionAudit`, `Squeezes`, `DealAudit` | Each has a case for a portfolio. | As strict for other contracts. For a portfolio the first two take its payments and its maturity from the product's own state and rules, so they are not independent there. |
+| `EarlyMailTest` | The offer must reach Bob and another hub must save it, where Bob had to save it. | As strict. The stalled party must still have saved nothing, and the fault and the audit are the same. A new case has Bob save within a block. |
+| `LeaseWorkTest`, `FarApart` | An open has 55 writes for 56. Saves, messages and a mark's flushes are now counted. | Stricter. |
+| `ExitWorkTest` | After a full block, a few removals must all wait, and many must not. It was half of the channels. | As strict: the counts are exact, and all must still be repaid by the next block. The case that waits has a fifth of the leases. |
+| `LateFirstStartTest` | A joined node's late start must be refused. | Stricter. |
+| `Votes`, `Program`, `Rocks` | A keeper must start with all that it confirmed, and its disk stops 100 ms before its power. A flipped bit excuses it. | Stricter. The excuse covers only that keeper's earlier votes. Histories have changed, and the mutation `keeper-follows-everything` was not sought again. |
+| `sim/mutations.toml`, `sim/mutate`, `Simulate` | Patterns follow the code, and two mutations also disable the shelf of repaid leases. | As strict. None is dropped, and each names the same test. |
+| `WindowFeedTest`, `WatchtowerTest`, `ExitFeed` | They use alarms for statuses. | As strict in order and in time. `WindowFeedTest` makes what it expects with `Alarm.of`, so it would miss a mistake there. |
+| `HandshakesTest`, `StrangersTest`, `FrameReaderTest`, `ConnectionTest` | They use the new greeting. | As strict. `GreetingTest` has its bytes. |
+| `KeptDirectoryTest`, `StalledFollowerTest`, `WriteBehindStoreTest`, `AotCacheTest` | They follow new frames or signatures. | As strict. Every byte is still counted. |
+| `StoredStateTest`, `RecordCodecs`, `LeftOutAmountsTest` | Their lists have deltas and a portfolio's fields. | As strict for what they had. The simulator saves no deltas, so only `DeltasTest` and runs of real processes meet them. |
+| `HeadStartTest` | Deleted with its class. | Nothing is left for it to test. |
+| The drill's `Bulk` and `Spread` | Opens pass a full lane, and the largest machines go to the busiest nodes. | The audit is the same. Times compare only between runs of one drill. |
+| The browser check, `ReleaseArchiveTest`, `CurvesOnNetworkTest` | New steps. | Stricter. |
