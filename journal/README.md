@@ -24,6 +24,7 @@ is a measurement, investigation or review, which decides no design.
 - [python-client](python-client.md): A Python client. **Current.**
 - [promises-of-0.9.0](promises-of-0.9.0.md): The promises of 0.9.0, checked from outside. **Current.**
 - [a-hundred-machines-for-0.9.0](a-hundred-machines-for-0.9.0.md): The full market on 115 machines, for 0.9.0. **Current.**
+- [compilers-on-one-core](compilers-on-one-core.md): Compilers on one core. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**
 - [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option. **Partly replaced** by [edition-3](edition-3.md), in which a frozen contract thaws.

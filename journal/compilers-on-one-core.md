@@ -1,0 +1,32 @@
+# Compilers on one core
+
+**Problem.** On [115 machines](a-hundred-machines-for-0.9.0.md) a traders' node that had lost power served again after 15 to 26 s. But its core then stayed full
+for 60 to 140 s, under a load that had left two fifths of it idle. Such nodes appear to have been the exit's tail. On one, the optimising compiler (C2) had 5% of
+the core for those two minutes, and 81% as soon as the load ended. It runs at a niceness of 7. Until it is done, hot methods run in the quick compiler's (C1)
+code that profiles them, which keeps the core full, which keeps C2 waiting.
+
+**Method.** The same machines ran 20,000 updates a second on a book of 100,000. Twenty-three traders' nodes were killed at once and started again, with one of
+four settings each, and watched for 125 s. There were two such rounds, which were not audited. Each cell is the median of five or six machines, with the worst
+in brackets. Times are from the kill, and the idle share was read every 12 s.
+
+| setting | serves, s | its core is a tenth idle again, s | mean update since the start, s | machines that refused updates |
+|---|---|---|---|---|
+| As built | 13 (16) | about 105 (never) | 2.8 (3.7) | 0 of 5 |
+| C2 at the usual priority | 13 (19) | about 60 | 3.3 (4.6) | 0 of 6 |
+| C2 above the workers, which needs root | 17 (20) | about 45 | 3.3 (6.7) | 3 of 6 |
+| **C1 alone** | **11 (12)** | **about 25** | **1.6 (2.1)** | 0 of 6 |
+| Second round: fewer methods profiled at once (`Tier3DelayOn=1`) | 12 (13) | about 75 (never) | 2.1 (3.4) | 1 of 5 |
+| No profiles from the cache (`-AOTReplayTraining`) | 14 (14) | about 65 | 3.8 (5.8) | 2 of 6 |
+| Both of those | 15 (17) | about 110 (never) | 6.8 (14.4) | 4 of 6 |
+| **C1 alone, again** | **9 (11)** | **about 25** | **1.2 (1.7)** | 0 of 6 |
+
+**Choice.** A node on one core uses C1 alone. Once warm, those machines were about 22% idle, and those with optimised code about 32%. So this gives up a tenth
+of the core for good, to be whole again a minute sooner. Where the network costs less than these machines' tunnels did, the share lost will be larger. The
+machines that had just opened the book gained too, since updates were new code to them. A keeper stays as it was, because only optimised code uses the
+processor's AES and SHA instructions for its checks.
+
+**Wrong guesses.** I expected a higher priority for C2 to be the cure. It has about 20 s of work, and whenever it does that, requests wait. I then expected
+less profiling to give C1's start and C2's end, but it only put the end off. [An earlier page](cold-processes.md) had dropped C1 alone for its warm cost, which
+it had not measured.
+
+**Not measured here.** Only traders' nodes were compared. A hub seals and decodes more for each packet, so it may lose more than a tenth.
