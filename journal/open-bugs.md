@@ -43,8 +43,10 @@
 | A cell such as `C5 Apr-35` is not compared with its row's month. | By reading |
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
 | At that load a new node's standby served first, which `CutOffCopyTest` does not expect. | Seen once |
-| A node that is cold or starved refuses work that it could do a minute later. On starved cores `naps.toml` had 14,965 updates refused after the waking. | Seen once |
-| A node that is behind, and has no mandates, still gives up a renewal when the others on its path do. | By reading |
+| A node that was restarted on one core under 1,300 updates a second refused about 10,000 of them. A node's start still grows with its live book. | Seen |
+| Swamped keepers take 10 to 20 s to recover, and a bystander on a flooded node has four or five times its usual p99. | Seen |
+| The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
+| A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
 | An import of a blotter with 100,000 rows had not returned after several minutes. | Seen once |
 | The first report of a book after a start took 1.1 s for 42,200 trades. | Seen |
 | A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
@@ -54,7 +56,11 @@
 - Outside `unaided.toml`, a drill's count of answered stale claims includes the cheats' own answers.
 - [The simulator of real processes](simulated-processes.md) takes about a minute a seed. It has no model of CPU cost or full disks, and its workloads have no tokens or notices.
 - The simulator's `ReplyAudit` excuses any signature that gets `TOO_OLD`, and `payout_in_doubt` is tested only where it is true.
-- A mutation in which a keeper confirms a save before its sync survived the two seeds of the real processes that were tried.
+- The mutation `fast-r3-active` survives, as it does on 0.8.0. About ten others may no longer match their sources.
+- No tester has tried a portfolio's paying move, a rolling upgrade or the custodians. The drill and the promise check have no portfolios.
+- No test through the API has a portfolio's hand-off, freeze, matured month or capped gain.
+- The scripts of the swamp bugs and the scenarios of overload have not been run since admission began to bear a queue of 10 s.
+- The container's image has not been built, and its example has not run on Kubernetes.
 - The dashboard's queries were run in Prometheus, but it has not been loaded into Grafana.
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
 - A stale claim at the end of `RandomProceduresTest`, which checks only that each keeper has caught up.
