@@ -62,3 +62,8 @@ machines that had lost power were still full when the exit began, and the last r
 **Beside it, on one machine.** `short-exit.toml` ran alternately on 0.8.0 and on e24c33db, which has admission and classes of mail but none of the later work on
 speed. The exits took 18.8, 13.9 and 14.6 s, against 12.2, 15.4 and 14.8. The host held back the first of those runs the most. So ending the
 collapse neither cost nor gained anything that shows on a quiet machine.
+
+## The next question
+
+Does a one-core node without the optimising compiler end the exit's tail, and what does it cost hubs in the book and the exit? Only traders' nodes were compared,
+under updates alone. The same scenario on as many machines answers that.
