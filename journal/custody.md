@@ -51,3 +51,29 @@ rebalancer's own list would be cheaper, but is empty after a start.
 
 A sweep is an ordinary request to the ledger, saved with its sequence number before it is sent, so a restart cannot repeat it. It runs once a window,
 since an account has one transfer under way at a time and the owner needs a turn.
+
+## A second approval
+
+| where it is decided | why not |
+|---|---|
+| In the API, before the party sees the request | The API cannot weigh a deal on the state on which it will be signed, nor tell a repeat from a new try. Trading tokens' limits began there, and had to move. |
+| On the ledger, with two signatures | Every update would need both people. |
+| **In the party, at the moment that it would take the request** | Chosen. The approval is used up in the batch that takes the request, so no crash or takeover separates them. |
+
+**The amount is for a day, and for all tokens together.** A limit for each request stops nothing, since a program can send thousands of smaller ones.
+
+**The approval starts the request**, under the token that asked. Leaving that to the asker's next repeat was simpler, but a command line gives up after
+30 s. A token's secret and a blotter's file cannot be kept in a proposal, so those two are asked for again.
+
+**What has no measure always waits.** A portfolio's trade can give away its whole limit, and added rules can do anything.
+
+**A near miss.** The first draft told the party who asked at the one place where the API hands over a command. A raw operation with no age takes another
+way, since it may be a mark, and it can also be a running balance's payment. It would have passed unweighed. A test now sends one.
+
+**Revocations do not wait.** A stolen token must stop at once, even while the keepers are away. So the operator can revoke every approver, and a recovery does.
+
+| way out of that | why not |
+|---|---|
+| None | The policy could never change, and the money could leave only at the day's amount. |
+| A change passes after a week with no rejection | The operator's token alone could then end the guard, by revoking the approvers and waiting. |
+| **A file in the node's folder, named for one proposal** | Chosen. Whoever can write there already has the key. |

@@ -127,4 +127,26 @@ await check(async () => {
       await isCurrent(each);
     }
   });
+
+  await step('a payment above the policy\'s amount waits until a second person has seen and approved it', async () => {
+    const node = nodeOf.miller;
+    const admin = (label) => api(node, 'CreateToken', { party: 'miller', role: 'ADMIN', label });
+    const tokens = [await admin('Ann'), await admin('Ben')];
+    await execute('miller', 'guard', { set_policy: { second_approval: { above: 1000, approvers: tokens.map(({ id }) => id) } } });
+    const [ann, ben] = await Promise.all(tokens.map(({ secret }) => visit(new URL(`#token=${secret}`, node))));
+    await follow(ann, 'Money');
+    await act(ann, 'Transfer', { to: 'shipowner', amount: '37.25' });
+    await see(ann.locator('.notice.warn'), 'needs a second approval');
+    await follow(ann, 'Proposals');
+    await press(ann, 'Approve');
+    await press(ann.locator('dialog'), 'Approve');
+    await see(ann.locator('dialog'), 'the token that asked cannot approve');
+    await follow(ben, 'Proposals');
+    await press(ben, 'Approve');
+    for (const shown of ['(Ann)', '$37.25', 'to: "shipowner"']) await see(ben.locator('dialog'), shown);
+    await look(ben, 'proposal', false);
+    await submit(ben, 'Approve');
+    await see(ben, 'Nothing waits.');
+    await see(ann.locator('.notice.good'), '$37.25');
+  });
 });

@@ -13,6 +13,7 @@ import { moneyView } from './money.js';
 import { clearNotices } from './notices.js';
 import { abandonOrders, resumeOrders } from './orders.js';
 import { repeat } from './panels.js';
+import { proposalsView } from './proposals.js';
 import { vitalsView } from './vitals.js';
 import { address, button, note, warning } from './widgets.js';
 
@@ -23,6 +24,7 @@ const VIEWS = {
   desk: { tab: 'Desk', draw: deskView },
   hub: { tab: 'Hub', draw: hubView },
   money: { tab: 'Money', draw: moneyView },
+  proposals: { tab: 'Proposals', draw: proposalsView },
   ledger: { tab: 'Ledger', draw: ledgerView },
   vitals: { tab: 'Vitals', draw: vitalsView },
   contract: { under: 'desk', draw: contractView },

@@ -43,6 +43,7 @@ final class Converters {
     root.registerConverter(Dollars.class, Dollars::parse)
         .registerConverter(PartyPolicy.Marks.class, PolicyCommand::parseMarks)
         .registerConverter(PartyPolicy.Sweep.class, PolicyCommand::parseSweep)
+        .registerConverter(PartyPolicy.SecondApproval.class, PolicyCommand::parseSecondApproval)
         .registerConverter(Size.class, Size::parse)
         .registerConverter(Period.class, explained(Period::read))
         .registerConverter(Percent.class, Percent::parse)

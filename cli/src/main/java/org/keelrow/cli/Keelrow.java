@@ -23,6 +23,7 @@ import org.keelrow.cli.client.LedgerCommands;
 import org.keelrow.cli.client.MoneyCommands;
 import org.keelrow.cli.client.PolicyCommand;
 import org.keelrow.cli.client.PortfolioCommands;
+import org.keelrow.cli.client.ProposalCommands;
 import org.keelrow.cli.client.SwitchoverCommand;
 import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.client.VitalsCommand;
@@ -87,6 +88,7 @@ public final class Keelrow implements Effects.Owner {
               HubCommands.class,
               VitalsCommand.class,
               PolicyCommand.class,
+              ProposalCommands.class,
               MoneyCommands.class),
           new Group(
               "For issuers, publishers, sponsors and auditors",

@@ -475,7 +475,8 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public void offer(
       int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
-    Shard.Way way = bulk && command instanceof Command.Update ? Shard.Way.BULK : Shard.Way.REQUEST;
+    Shard.Way way =
+        bulk && command.asGiven() instanceof Command.Update ? Shard.Way.BULK : Shard.Way.REQUEST;
     submit(account, requestId, command, way, callback);
   }
 

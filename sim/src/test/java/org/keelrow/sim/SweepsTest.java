@@ -53,7 +53,8 @@ class SweepsTest {
   private void sweep(Policy.Rebalancing funding) {
     Policy usual = Policy.DEFAULT;
     var sweep = new Policy.Sweep(treasury, KEEP);
-    var policy = new Policy(usual.trading(), usual.lending(), funding, usual.trustLimits(), sweep);
+    var policy =
+        new Policy(usual.trading(), usual.lending(), funding, usual.trustLimits(), sweep, null);
     scene.done(scene.clients.ask(BOB, new Command.SetPolicy(policy)));
   }
 

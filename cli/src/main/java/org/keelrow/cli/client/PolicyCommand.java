@@ -187,7 +187,29 @@ public final class PolicyCommand implements Runnable {
       description = "Transfer the account's spare funds above KEEP to a treasury; 'off' stops")
   private Optional<PartyPolicy.Sweep> sweep;
 
+  @Option(
+      names = "--second-approval",
+      paramLabel = "DOLLARS:ID:ID",
+      description =
+          "Beyond this much in 24 hours, and to change policy or tokens, need a second of these admin tokens; 'off' ends that")
+  private Optional<PartyPolicy.SecondApproval> secondApproval;
+
   @Mixin private Order order;
+
+  /** Reads {@code DOLLARS:ID:ID}, with any more ids. */
+  public static PartyPolicy.SecondApproval parseSecondApproval(String text) {
+    List<String> parts = List.of(text.split(":", -1));
+    if (text.equals("off")) {
+      return PartyPolicy.SecondApproval.getDefaultInstance();
+    } else if (parts.size() < 3) {
+      throw new TypeConversionException(
+          "'" + text + "' is not an amount and the ids of two or more tokens, with colons between");
+    }
+    return PartyPolicy.SecondApproval.newBuilder()
+        .setAbove(Dollars.parse(parts.getFirst()).cents())
+        .addAllApprovers(parts.subList(1, parts.size()))
+        .build();
+  }
 
   /** Reads {@code TREASURY:KEEP}. */
   public static PartyPolicy.Sweep parseSweep(String text) {
@@ -278,6 +300,7 @@ public final class PolicyCommand implements Runnable {
     matchShare.map(Percent::ppm).ifPresent(change::setMatchSharePpm);
     reopen.ifPresent(change::setReopen);
     sweep.ifPresent(change::setSweep);
+    secondApproval.ifPresent(change::setSecondApproval);
     return change.build();
   }
 
@@ -324,6 +347,14 @@ public final class PolicyCommand implements Runnable {
           "Sweeps",
           "spare funds above %s to %s"
               .formatted(Dollars.of(policy.getSweep().getKeep()), policy.getSweep().getTreasury()));
+    }
+    if (policy.hasSecondApproval()) {
+      PartyPolicy.SecondApproval guard = policy.getSecondApproval();
+      facts.row(
+          "Needs a second approval",
+          "beyond %s in 24 hours, from token %s"
+              .formatted(
+                  Dollars.of(guard.getAbove()), String.join(" or ", guard.getApproversList())));
     }
     if (lendingChanged || HubCommands.isHub(summary)) {
       facts.row(

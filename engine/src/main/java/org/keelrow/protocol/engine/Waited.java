@@ -15,6 +15,7 @@ record Waited(Params params, long from, long to) {
       return command;
     }
     return switch (command) {
+      case Command.Asked(var given, var asker) -> new Command.Asked(applyTo(given), asker);
       case Command.Limited(Command.Once given, var limit) ->
           new Command.Limited((Command.Once) applyTo(given), limit);
       case Command.Open(

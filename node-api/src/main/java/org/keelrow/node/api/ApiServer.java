@@ -93,7 +93,7 @@ public final class ApiServer implements AutoCloseable {
     Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
     Audit audit = new Audit(access, tokens);
-    Commands commands = new Commands(host, access, audit);
+    Commands commands = new Commands(host, access, audit, tokens);
     Blotters blotters = new Blotters(host, access.names(), audit);
     TokenRecords tokenRecords = new TokenRecords(host, tokens);
     tokens.beforeEachCheck(tokenRecords::catchUp);

@@ -65,6 +65,7 @@ import org.keelrow.api.v1.Portfolio;
 import org.keelrow.api.v1.Positions;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
+import org.keelrow.api.v1.ProposalList;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Request;
@@ -480,6 +481,20 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
     change(out, caller -> tokens.revoke(caller, token.getId()));
+  }
+
+  @Override
+  public void listProposals(PartyQuery query, StreamObserver<ProposalList> out) {
+    answer(
+        out,
+        caller -> {
+          int account = access.party(caller, query.getParty(), Role.ADMIN);
+          return commands
+              .countersigning()
+              .list(
+                  account,
+                  id -> listings.contract(account, ObjectQuery.newBuilder().setId(id).build()));
+        });
   }
 
   @Override

@@ -196,7 +196,9 @@ public final class ScriptedHost implements Host {
   }
 
   @Override
-  public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+  public void submit(int account, String requestId, Command sent, Consumer<Reply> callback) {
+    // As at a party whose policy has no guard, it does not matter who asks.
+    Command command = sent instanceof Command.Asked asked ? asked.command() : sent;
     if (state != State.SERVING) {
       callback.accept(new Reply.Failed(Refusal.OVERLOADED, "starting"));
       return;

@@ -3,12 +3,16 @@ package org.keelrow.protocol.party;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Asker;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
@@ -48,6 +52,7 @@ final class Commands {
       Reply.Failed failed = Reply.Failed.of(refused);
       if (command.asGiven() instanceof Command.Once once) {
         c.requests.refused(id, once, failed);
+        c.proposals.onRefused(id);
       }
       reply = failed;
     }
@@ -64,6 +69,13 @@ final class Commands {
       long id, String requestId, Command command, @Nullable TokenLimit limit) {
     Account account = machines.account;
     return switch (command) {
+      case Command.Asked(Command given, Asker asker) ->
+          c.policy().guard() instanceof Policy.Guard guard
+              ? c.proposals.run(id, asker, guard, () -> start(id, requestId, given, null))
+              : start(id, requestId, given, null);
+      case Command.Countersign decision ->
+          c.requests.atOnce(id, decision, () -> c.proposals.countersign(decision));
+      case Command.Permit permit -> permit(permit);
       case Command.Limited limited -> startLimited(id, requestId, limited);
       case Command.CountOpens opens -> countOpens(id, opens);
       case Command.Open open -> machines.contracts.onOpen(id, requestId, open, limit);
@@ -90,7 +102,7 @@ final class Commands {
       case Command.Sponsor sponsor ->
           onLedger(id, sponsor, () -> account.onSponsor(id, sponsor.registration()));
       case Command.Publish publish -> onLedger(id, publish, () -> account.onPublish(id, publish));
-      case Command.SetPolicy set -> c.requests.atOnce(id, set, () -> setPolicy(set.policy()));
+      case Command.SetPolicy set -> c.requests.atOnce(id, set, () -> setPolicy(id, set.policy()));
       case Command.Refuse refuse ->
           c.requests.atOnce(
               id,
@@ -122,9 +134,28 @@ final class Commands {
   private @Nullable Reply onLedger(long id, Command.Once command, Runnable start) {
     Reply.Done done = c.requests.begin(id, command);
     if (done == null && !machines.account.isUnderWay(id)) {
+      c.proposals.admit(costOf(command));
       start.run();
     }
     return done;
+  }
+
+  /** A listing sets a hub's price, and says where the party's mail goes. */
+  private static long costOf(Command.Once onLedger) {
+    return switch (onLedger) {
+      case Command.Transfer transfer -> transfer.amount();
+      case Command.Sponsor sponsor -> sponsor.registration().funds();
+      case Command.ToIssuer(Item.Redeem redeem, _) -> redeem.amount();
+      case Command.Deposit _, Command.Withdraw _, Command.OpenChannel _ -> 0;
+      case Command.PostFixings _, Command.PostCurve _ -> 0;
+      default -> Proposal.UNWEIGHED;
+    };
+  }
+
+  private Reply permit(Command.Permit permit) {
+    c.proposals.admitForTheHost(
+        permit.centsAtRate().applyAsLong(c.policy().trading().dearestPathPpm()));
+    return Reply.Done.with(c.height());
   }
 
   private void deposit(long id, Command.Deposit deposit) {
@@ -152,7 +183,11 @@ final class Commands {
     return null;
   }
 
-  private Reply.Done setPolicy(Policy policy) {
+  private Reply.Done setPolicy(long id, Policy policy) {
+    c.proposals.admit(Proposal.UNWEIGHED);
+    if (!Objects.equals(policy.guard(), c.policy().guard())) {
+      c.proposals.onNewGuard(id);
+    }
     boolean startsDraining = policy.lending().draining() && !c.policy().lending().draining();
     c.self.setPolicy(policy);
     machines.channels.onPolicy(startsDraining);

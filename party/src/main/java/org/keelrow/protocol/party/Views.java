@@ -15,6 +15,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.MarkTrace;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -23,6 +24,7 @@ import org.keelrow.protocol.party.contract.AskOutcomes;
 import org.keelrow.protocol.party.contract.ContractRecord;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.PartyState;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.core.TokenUses;
@@ -146,6 +148,11 @@ public final class Views {
   /** What one request counts for against a token's limit. */
   public long tokenUse(String token, String requestId) {
     return TokenUses.saved(store, account, token, Requests.idOf(account, requestId));
+  }
+
+  /** Whether its policy makes anything wait for a second token. */
+  public boolean hasGuard() {
+    return PartyState.load(store, account).policyOr(Policy.DEFAULT).guard() != null;
   }
 
   /** A note that {@code Command.PutNotes} saved. */

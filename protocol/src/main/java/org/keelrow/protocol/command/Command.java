@@ -23,7 +23,11 @@ import org.keelrow.protocol.store.Write;
 public sealed interface Command {
   /** The command without any limit that it is held to. */
   default Command asGiven() {
-    return this instanceof Limited limited ? limited.command() : this;
+    return switch (this) {
+      case Asked asked -> asked.command().asGiven();
+      case Limited limited -> limited.command();
+      default -> this;
+    };
   }
 
   /** A command that takes effect once for its request id. The others are safe to repeat anyway. */
@@ -472,6 +476,24 @@ public sealed interface Command {
    * Every reply has that as its subject. It is kept for as long as that request is.
    */
   record FirstMeaning(String requestId, Hash meaning, Blob asked) implements Derived {}
+
+  /** A token's command, which the policy may hold for a second token's approval. */
+  record Asked(Command command, Asker asker) implements Command {}
+
+  /** Approves or rejects a {@link Proposal}, by its code. Done when saved. */
+  record Countersign(String proposal, boolean approve) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(80).text(proposal).flag(approve);
+    }
+  }
+
+  /**
+   * Asks whether the host may do something for a token, once. Done when saved.
+   *
+   * @param centsAtRate the most that it could cost, given the most that the hubs may charge
+   */
+  record Permit(LongUnaryOperator centsAtRate) implements Command {}
 
   /** A command whose deal, if it makes one, counts against a token's limit. */
   record Limited(Once command, TokenLimit limit) implements Command {}

@@ -14,7 +14,8 @@ public record Policy(
     Lending lending,
     Rebalancing rebalancing,
     TrustLimits trustLimits,
-    @Nullable Sweep sweep)
+    @Nullable Sweep sweep,
+    @Nullable Guard guard)
     implements Writable {
   /** Approves nothing that moves money, and lends without a limit of its own. */
   public static final Policy DEFAULT =
@@ -31,10 +32,10 @@ public record Policy(
   /** Only a policy that uses its fields is written in this one. */
   private static final int WITH_CUSTODY = 4;
 
-  /** With no treasury. */
+  /** With no treasury, and no second approval. */
   public Policy(
       Trading trading, Lending lending, Rebalancing rebalancing, TrustLimits trustLimits) {
-    this(trading, lending, rebalancing, trustLimits, null);
+    this(trading, lending, rebalancing, trustLimits, null, null);
   }
 
   /** With the default limits on trust. */
@@ -64,7 +65,28 @@ public record Policy(
             old ? Lending.SILENT_HUB_BLOCKS : in.id()),
         first < LAYOUT ? new Rebalancing(in.cents(), in.cents()) : Rebalancing.read(in),
         old ? TrustLimits.DEFAULT : TrustLimits.read(in),
-        first < WITH_CUSTODY ? null : new Sweep(in.id(), in.cents()));
+        first < WITH_CUSTODY ? null : in.maybe(i -> new Sweep(i.id(), i.cents())),
+        first < WITH_CUSTODY ? null : in.maybe(Guard::read));
+  }
+
+  /**
+   * What waits for a second token.
+   *
+   * @param above the cents that all tokens together may pay or put at risk in a day without one
+   * @param approvers the ids of the tokens that may approve what another has asked for
+   */
+  public record Guard(long above, List<String> approvers) implements Writable {
+    public static final int MOST_APPROVERS = 20;
+
+    private static Guard read(In in) {
+      return new Guard(in.cents(), in.list(MOST_APPROVERS, i -> i.text(Proposal.MAX_TOKEN)));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(above).count(approvers.size());
+      approvers.forEach(out::text);
+    }
   }
 
   /** The account's spare funds above {@code keep} cents go to the treasury. */
@@ -264,15 +286,16 @@ public record Policy(
 
   @Override
   public void write(Out out) {
-    out.u8(sweep == null ? LAYOUT : WITH_CUSTODY);
+    boolean hasCustody = sweep != null || guard != null;
+    out.u8(hasCustody ? WITH_CUSTODY : LAYOUT);
     out.flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
     out.count(trading.maxRatePpm).flag(trading.reroute).count(trading.rateRisePpm);
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
     out.count(lending.silentHubBlocks);
     out.put(rebalancing).put(trustLimits);
-    if (sweep != null) {
-      out.put(sweep);
+    if (hasCustody) {
+      out.maybe(sweep).maybe(guard);
     }
   }
 }

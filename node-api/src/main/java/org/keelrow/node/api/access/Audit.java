@@ -154,6 +154,7 @@ public final class Audit implements AutoCloseable {
       case SETTLE,
           DECIDE,
           WITHDRAW_ASK,
+          COUNTERSIGN,
           FREEZE,
           HAND_OFF,
           DECLINE_RENEWAL,
@@ -304,7 +305,7 @@ public final class Audit implements AutoCloseable {
     return entry.getKey() + entry.getToken().hashCode();
   }
 
-  private static String actionOf(Request request) {
+  static String actionOf(Request request) {
     return request.getCommandCase().name().toLowerCase(Locale.ROOT);
   }
 

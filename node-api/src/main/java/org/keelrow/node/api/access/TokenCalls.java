@@ -10,6 +10,7 @@ import org.keelrow.api.v1.TokenList;
 import org.keelrow.api.v1.TokenQuery;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.protocol.command.Proposal;
 
 /** The calls that manage tokens and show what they did. Its methods block. */
 public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Audit audit) {
@@ -21,12 +22,19 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
         monitor
             ? ""
             : access.names().nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
+    permit(operator, party, "create_token", wanted.toBuilder().setParty(party).build());
     return recorded(
         operator, "create_token", records.create(wanted.toBuilder().setParty(party).build()));
   }
 
   public AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
+    records.catchUp();
+    if (tokens.withId(change.getId()) instanceof Caller known) {
+      AccessToken token = known.token();
+      var named = change.toBuilder().setLabel(token.getLabel()).setRole(token.getRole());
+      permit(operator, token.getParty(), "update_token", named.setParty(token.getParty()).build());
+    }
     return recorded(
         operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
   }
@@ -61,6 +69,20 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
         ? audit.page(null, query)
         : audit.page(
             access.names().nameOf(access.party(caller, query.getParty(), Role.ADMIN)), query);
+  }
+
+  /** A revocation never asks, since it must stop a stolen token at once. */
+  private void permit(Caller operator, String party, String action, AccessToken wanted) {
+    if (access.names().find(party) instanceof Integer account
+        && access.host().accounts().contains(account)) {
+      new Askers(access.host())
+          .permit(
+              operator,
+              account,
+              action,
+              () -> TextFormat.printer().printToString(wanted),
+              _ -> Proposal.UNWEIGHED);
+    }
   }
 
   private AccessToken withUse(AccessToken token) {

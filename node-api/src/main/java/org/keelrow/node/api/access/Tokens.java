@@ -305,6 +305,11 @@ public final class Tokens {
     return byId.get(id);
   }
 
+  /** The same, but it finds the operator's too, as this copy's own. */
+  public @Nullable Caller anyWithId(String id) {
+    return id.equals(OPERATOR.getId()) ? operators.get(ownOperator) : withId(id);
+  }
+
   public Map<String, Caller> byId() {
     return byId;
   }

@@ -3,6 +3,7 @@ package org.keelrow.node.api.blotter;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
+import org.keelrow.node.api.access.Askers;
 import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.TradingLimits;
@@ -114,11 +116,24 @@ public final class Blotters implements AutoCloseable {
       count(
           caller, account, List.of(), change.riskAtRate(change.changes(), host.network().params()));
     }
+    new Askers(host)
+        .permit(
+            caller,
+            account,
+            "import_blotter",
+            () -> change.changes().stream().map(this::inWords).collect(joining()),
+            change.riskAtRate(change.changes(), host.network().params()));
     if (change.changes().isEmpty()) {
       audit.done(caller, importEntry(account, List.of(), "changed"));
     } else {
       audit.begun(caller, importEntry(account, change.changes(), "to change"));
     }
+  }
+
+  /** Without what may differ when the same file is imported again. */
+  private String inWords(TradeNote row) {
+    var terms = row.show(names).toBuilder().clearState().clearDetail().clearContract();
+    return TextFormat.printer().emittingSingleLine(true).printToString(terms).strip() + "\n";
   }
 
   private AuditEntry.Builder importEntry(int account, List<TradeNote> rows, String what) {

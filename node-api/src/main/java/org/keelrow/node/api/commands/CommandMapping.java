@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AcceptRate;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.CountersignProposal;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.OpenContract;
@@ -66,6 +67,7 @@ final class CommandMapping {
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS, CHECK_FIXINGS -> Role.ADMIN;
       case POST_CURVE, REDEEM, SIGN_ORDER, SET_LIMIT -> Role.ADMIN;
+      case COUNTERSIGN -> request.getCountersign().getApprove() ? Role.ADMIN : Role.TRADING;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
@@ -150,6 +152,7 @@ final class CommandMapping {
           new Command.CheckFixings(
               fixings(request.getCheckFixings().getPost(), Command.CheckFixings.MAX_VALUES),
               Inputs.cents("cost_before", request.getCheckFixings().getCostBefore()));
+      case COUNTERSIGN -> countersign(request.getCountersign());
       case SET_POLICY, PUBLISH -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
@@ -230,6 +233,12 @@ final class CommandMapping {
     Inputs.range("gain", settle.getGain(), -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
     return new Command.Settle(
         contract(settle.getContract()), settle.hasGain() ? settle.getGain() : null, scope);
+  }
+
+  private static Command countersign(CountersignProposal decision) {
+    Inputs.require(
+        decision.getProposal().matches("[0-9a-f]{24}"), "proposal must be all 24 digits of an id");
+    return new Command.Countersign(decision.getProposal(), decision.getApprove());
   }
 
   private static Command sponsor(SponsorParty sponsor) {

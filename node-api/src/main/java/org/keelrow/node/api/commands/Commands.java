@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.RequestIds;
@@ -28,9 +29,11 @@ import org.keelrow.api.v1.Terms;
 import org.keelrow.node.Host;
 import org.keelrow.node.Revocable;
 import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Askers;
 import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
+import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.books.StepResults;
 import org.keelrow.node.api.common.ApiError;
@@ -75,6 +78,8 @@ public final class Commands {
   private final QuotedRates quoted;
   private final OtherParties others;
   private final Waits waits;
+  private final Askers askers;
+  private final Countersigning countersigning;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
   private final Tries tries = new Tries();
 
@@ -107,7 +112,7 @@ public final class Commands {
     }
   }
 
-  public Commands(Host host, Access access, Audit audit) {
+  public Commands(Host host, Access access, Audit audit, Tokens tokens) {
     this.audit = audit;
     this.host = host;
     this.access = access;
@@ -115,6 +120,12 @@ public final class Commands {
     this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
     this.others = new OtherParties(access, tries);
     this.waits = new Waits(host);
+    this.askers = new Askers(host);
+    this.countersigning = new Countersigning(this, access, tokens, audit);
+  }
+
+  public Countersigning countersigning() {
+    return countersigning;
   }
 
   public Waits waits() {
@@ -272,7 +283,13 @@ public final class Commands {
     tries.begin(accepted.account(), accepted.request().getRequestId());
     waits.begin(accepted);
     ApprovalWait.start(
-        answer -> submit(accepted, answer),
+        answer -> {
+          if (accepted.request().hasCountersign()) {
+            countersigning.submit(accepted, share, reply -> submit(accepted, reply), answer);
+          } else {
+            submit(accepted, answer);
+          }
+        },
         accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
@@ -289,6 +306,7 @@ public final class Commands {
   private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
     BooleanSupplier isRevoked = accepted.caller()::isStopped;
+    UnaryOperator<Command> asked = command -> askers.of(accepted.caller(), request, command);
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host)
           .submit(
@@ -296,6 +314,7 @@ public final class Commands {
               request.getRequestId(),
               mark,
               request.getBulk(),
+              asked,
               new Revocable(isRevoked, callback));
       return;
     }
@@ -305,9 +324,10 @@ public final class Commands {
             host.offer(
                 accepted.account(),
                 request.getRequestId(),
-                limited && command instanceof Command.Once once
-                    ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
-                    : command,
+                asked.apply(
+                    limited && command instanceof Command.Once once
+                        ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
+                        : command),
                 request.getBulk(),
                 new Revocable(isRevoked, reply));
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
@@ -490,12 +510,17 @@ public final class Commands {
         Profile next = PolicyMapping.change(listed, summary.withdrawnOffer(), request.getPublish());
         command = new Command.Publish(next, asked, listed.revision());
       } else {
+        countersigning.checkApprovers(accepted.account(), request.getSetPolicy());
         Policy next = PolicyMapping.change(summary.policy(), request.getSetPolicy(), names);
         command = new Command.SetPolicy(next, asked);
       }
     } catch (ApiError | Malformed refused) {
       command = refuse(request, refused);
     }
-    host.submit(accepted.account(), request.getRequestId(), command, callback);
+    host.submit(
+        accepted.account(),
+        request.getRequestId(),
+        askers.of(accepted.caller(), request, command),
+        callback);
   }
 }

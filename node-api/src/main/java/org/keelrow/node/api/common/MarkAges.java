@@ -2,6 +2,7 @@ package org.keelrow.node.api.common;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
@@ -50,9 +51,18 @@ public record MarkAges(Host host) {
     return RequestIds.ageMs(request.getRequestId()).isPresent() ? AgeBy.ID : AgeBy.CLIENT;
   }
 
-  /** The callback gets one reply, on any thread. */
+  /**
+   * The callback gets one reply, on any thread.
+   *
+   * @param asked says who asks, since a raw operation may be no mark
+   */
   public void submit(
-      int account, String requestId, Command.Update mark, boolean bulk, Consumer<Reply> callback) {
+      int account,
+      String requestId,
+      Command.Update mark,
+      boolean bulk,
+      UnaryOperator<Command> asked,
+      Consumer<Reply> callback) {
     host.offer(
         account,
         ID_PREFIX + requestId,
@@ -67,7 +77,7 @@ public record MarkAges(Host host) {
                 byId.isPresent()
                     ? mark.aged(Math.max(ageMs, byId.getAsLong()), AgeBy.ID)
                     : mark.aged(ageMs, AgeBy.HOST);
-            host.offer(account, requestId, aged, bulk, callback);
+            host.offer(account, requestId, asked.apply(aged), bulk, callback);
           } else {
             callback.accept(reply);
           }

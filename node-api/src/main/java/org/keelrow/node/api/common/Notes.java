@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.party.Views;
@@ -36,7 +39,21 @@ public record Notes(Host host, int account) {
 
   /** Visits from the given row's key on, for as long as the visitor returns true. */
   public void rows(Blob from, Predicate<Blob> visitor) {
-    host.views(account).notes(from, (id, note) -> startOf(id) < TOKEN && visitor.test(note));
+    host.views(account)
+        .notes(from, (id, note) -> startOf(id) < Proposal.NOTE && visitor.test(note));
+  }
+
+  /** The party writes these itself. */
+  public void proposals(Consumer<Proposal> visitor) {
+    host.views(account)
+        .notes(
+            new Blob(new Out().u8(Proposal.NOTE).toBytes()),
+            (id, note) -> {
+              if (startOf(id) == Proposal.NOTE) {
+                visitor.accept(In.decode(note.bytes(), Proposal::read));
+              }
+              return startOf(id) == Proposal.NOTE;
+            });
   }
 
   public void quotes(BiPredicate<Blob, Blob> visitor) {
@@ -63,7 +80,12 @@ public record Notes(Host host, int account) {
 
   /** The same for any command that is done when it is saved. */
   public Reply.Done save(String requestId, Command command) {
-    return done(await(submit(requestId, command)));
+    return done(ask(requestId, command));
+  }
+
+  /** Blocks for any reply. */
+  public Reply ask(String requestId, Command command) {
+    return await(submit(requestId, command));
   }
 
   /** The party as it is now, saved or not. Blocks. */

@@ -148,7 +148,17 @@ public final class PolicyMapping {
                 : policy.trustLimits().publishers(),
             Inputs.index("trust_days", next.getTrustDays()),
             next.getTrustAnyPrice()),
-        change.hasSweep() ? sweep(change.getSweep(), names) : policy.sweep());
+        change.hasSweep() ? sweep(change.getSweep(), names) : policy.sweep(),
+        change.hasSecondApproval() ? guard(change.getSecondApproval()) : policy.guard());
+  }
+
+  private static Policy.@Nullable Guard guard(PartyPolicy.SecondApproval given) {
+    if (given.equals(PartyPolicy.SecondApproval.getDefaultInstance())) {
+      return null;
+    }
+    List<String> approvers = given.getApproversList().stream().distinct().sorted().toList();
+    Inputs.range("the number of approvers", approvers.size(), 2, Policy.Guard.MOST_APPROVERS);
+    return new Policy.Guard(Inputs.given("above", given.hasAbove(), given.getAbove()), approvers);
   }
 
   /** A slip in the name must not give a trader all the money. */
@@ -195,6 +205,9 @@ public final class PolicyMapping {
         .addAllParties(policy.trustLimits().publishers().stream().map(names::nameOf).toList());
     if (policy.sweep() instanceof Policy.Sweep(int treasury, long keep)) {
       shown.getSweepBuilder().setTreasury(names.nameOf(treasury)).setKeep(keep);
+    }
+    if (policy.guard() instanceof Policy.Guard(long above, List<String> approvers)) {
+      shown.getSecondApprovalBuilder().setAbove(above).addAllApprovers(approvers);
     }
     PartyPolicy.Caps.Builder caps = shown.getCapsBuilder();
     for (Policy.Cap cap : policy.lending().caps()) {

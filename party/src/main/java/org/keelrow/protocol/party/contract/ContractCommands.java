@@ -6,6 +6,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
@@ -208,6 +209,7 @@ final class ContractCommands {
     boolean setsALimit = decide.approve() && decide.limit() != 0;
     if (setsALimit) {
       Portfolios.checkLimit(c, contract, decide.limit(), deals.limit());
+      c.proposals.admit(Proposal.UNWEIGHED);
     }
     if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
@@ -227,6 +229,7 @@ final class ContractCommands {
   static Reply.Done setLimit(ContractContext c, Command.SetLimit set, TokenDeals deals) {
     ContractState contract = find(c, set.contract());
     Portfolios.checkLimit(c, contract, set.limit(), deals.limit());
+    c.proposals.admit(Proposal.UNWEIGHED);
     contract.margining.setLimit(set.limit());
     MarginSteps.onLimit(c, contract);
     return new Reply.Done(contract.address, c.height(), null);

@@ -30,6 +30,7 @@ public class MachineContext {
   public final Journal journal;
   public final Store saved;
   public final Requests requests;
+  public final Proposals proposals;
   public final PartyState self;
   private final LedgerTime time;
   private final Signer signer;
@@ -53,6 +54,7 @@ public class MachineContext {
     self = PartyState.load(setup.store(), account);
     journal = new Journal(self, time);
     requests = new Requests(setup.store(), account, batches, time, outbox);
+    proposals = new Proposals(this, setup.store(), account);
   }
 
   protected MachineContext(MachineContext shared) {
@@ -68,6 +70,7 @@ public class MachineContext {
     credit = shared.credit;
     journal = shared.journal;
     requests = shared.requests;
+    proposals = shared.proposals;
     saved = shared.saved;
     self = shared.self;
     time = shared.time;

@@ -161,7 +161,7 @@ public final class PartyState extends Stored {
     return (withdrawnOffer == null ? out : out.put(withdrawnOffer)).toBytes();
   }
 
-  Policy policyOr(Policy fallback) {
+  public Policy policyOr(Policy fallback) {
     return policy == null ? fallback : policy;
   }
 

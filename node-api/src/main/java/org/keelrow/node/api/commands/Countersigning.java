@@ -1,0 +1,217 @@
+package org.keelrow.node.api.commands;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TextFormat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.ProposalList;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.WaitingProposal;
+import org.keelrow.node.api.access.Access;
+import org.keelrow.node.api.access.Askers;
+import org.keelrow.node.api.access.Audit;
+import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.Share;
+import org.keelrow.node.api.access.Tokens;
+import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ContractNames;
+import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.Notes;
+import org.keelrow.node.api.common.QueryThreads;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Proposal;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Shows approvers what waits, and starts what they approve. The party decides who may. */
+public record Countersigning(Commands commands, Access access, Tokens tokens, Audit audit) {
+  /**
+   * Blocks.
+   *
+   * @param contracts gives one by its id
+   */
+  public ProposalList list(int account, Function<String, Contract> contracts) {
+    ProposalList.Builder list = ProposalList.newBuilder();
+    for (Proposal proposal : waiting(account)) {
+      AuditEntry asked = askedIn(proposal);
+      WaitingProposal.Builder shown =
+          list.addProposalsBuilder()
+              .setId(proposal.code())
+              .setToken(proposal.token())
+              .setLabel(
+                  tokens.anyWithId(proposal.token()) instanceof Caller by
+                      ? by.token().getLabel()
+                      : "")
+              .setAction(asked.getAction())
+              .setRequestId(asked.getRequest().getRequestId())
+              .setText(asked.getDetail() + contextOf(asked, contracts))
+              .setContract(asked.getContract())
+              .setExpiresAt(proposal.expiry())
+              .setApprovedBy(proposal.approver());
+      if (proposal.cents() < Proposal.UNWEIGHED) {
+        shown.setAtRisk(proposal.cents());
+      }
+    }
+    return list.build();
+  }
+
+  /** A request on a contract does not say what that is, and a decision does not say on what. */
+  private static String contextOf(AuditEntry asked, Function<String, Contract> contracts) {
+    if (asked.getContract().isEmpty()) {
+      return "";
+    }
+    Contract contract;
+    try {
+      contract = contracts.apply(asked.getContract());
+    } catch (ApiError gone) {
+      return gone.detail() + "\n";
+    }
+    Contract.Builder context =
+        Contract.newBuilder()
+            .setReference(contract.getReference())
+            .setFirst(contract.getFirst())
+            .setSecond(contract.getSecond())
+            .setEnd(contract.getEnd())
+            .setTerms(contract.getTerms());
+    Request request = asked.getRequest();
+    contract.getAsksList().stream()
+        .filter(ask -> request.hasDecide() && ask.getId() == request.getDecide().getAsk())
+        .forEach(context::addAsks);
+    return "on the contract {\n" + TextFormat.printer().printToString(context).indent(2) + "}\n";
+  }
+
+  /** Approvers must be able to approve, or the guard could never be changed again. */
+  void checkApprovers(int account, PartyPolicy change) {
+    for (String id : change.getSecondApproval().getApproversList()) {
+      Inputs.require(
+          tokens.anyWithId(id) instanceof Caller named
+              && !named.isStopped()
+              && named.token().getRole() == Role.ADMIN
+              && named.token().getParty().equals(access.names().nameOf(account)),
+          "approvers: " + Inputs.quoted(id) + " is not the id of an admin token of this party");
+    }
+  }
+
+  /**
+   * The callback gets one reply, on any thread.
+   *
+   * @param party gives the decision to the party
+   */
+  void submit(
+      Commands.Accepted decision,
+      Share share,
+      Consumer<Consumer<Reply>> party,
+      Consumer<Reply> callback) {
+    inTheBackground(
+        callback,
+        () -> {
+          String code = decision.request().getCountersign().getProposal();
+          // Once it is approved, its asker's next repeat may take it away.
+          Proposal proposal =
+              waiting(decision.account()).stream()
+                  .filter(one -> one.code().equals(code))
+                  .findAny()
+                  .orElse(null);
+          party.accept(
+              reply -> {
+                if (proposal != null && reply instanceof Reply.Done) {
+                  inTheBackground(
+                      callback, () -> follow(decision, proposal, share, reply, callback));
+                } else {
+                  callback.accept(reply);
+                }
+              });
+        });
+  }
+
+  private void follow(
+      Commands.Accepted decision,
+      Proposal proposal,
+      Share share,
+      Reply done,
+      Consumer<Reply> callback) {
+    AuditEntry asked = askedIn(proposal);
+    Caller asker = tokens.anyWithId(proposal.token());
+    boolean approves = decision.request().getCountersign().getApprove();
+    String party = access.names().nameOf(decision.account());
+    audit.done(
+        decision.caller(),
+        AuditEntry.newBuilder()
+            .setParty(party)
+            .setAction(approves ? "approved" : "rejected")
+            .setRequestId(asked.getRequest().getRequestId())
+            .setDetail(
+                "proposal %s of token %s (%s)%s: %s %s"
+                    .formatted(
+                        proposal.code(),
+                        proposal.token(),
+                        asker == null ? "" : asker.token().getLabel(),
+                        new Askers(access.host()).hasTheFiles(decision.caller(), decision.request())
+                            ? ", by a file on the node"
+                            : "",
+                        asked.getAction(),
+                        String.join(" ", asked.getDetail().lines().map(String::strip).toList()))));
+    if (!approves || !asked.hasRequest()) {
+      callback.accept(done);
+    } else if (asker == null) {
+      callback.accept(new Reply.Failed(Refusal.FORBIDDEN, "the token that asked has been revoked"));
+    } else {
+      Request request = asked.getRequest().toBuilder().setParty(party).build();
+      commands.submit(
+          ContractNames.hasReference(request)
+              ? commands.acceptByReference(asker, request)
+              : commands.accept(asker, request),
+          share,
+          // If the party was too busy to take it, the approver's repeat tries again.
+          reply ->
+              callback.accept(
+                  reply instanceof Reply.Failed failed && failed.code().isTransient()
+                      ? new Reply.Failed(failed.code(), failed.detail())
+                      : done));
+    }
+  }
+
+  private static void inTheBackground(Consumer<Reply> callback, Runnable work) {
+    var _ =
+        QueryThreads.start(
+            () -> {
+              try {
+                work.run();
+              } catch (RuntimeException failure) {
+                ApiError error = ApiError.of(failure);
+                Refusal code =
+                    switch (error.code()) {
+                      case UNAUTHENTICATED -> Refusal.FORBIDDEN;
+                      default -> Refusal.NOT_READY;
+                    };
+                String whose = code == Refusal.FORBIDDEN ? "for whoever asked, " : "";
+                callback.accept(new Reply.Failed(code, whose + error.detail()));
+              }
+              return true;
+            });
+  }
+
+  private List<Proposal> waiting(int account) {
+    List<Proposal> all = new ArrayList<>();
+    new Notes(access.host(), account).proposals(all::add);
+    long height = access.host().health().height();
+    all.removeIf(one -> one.expiry() < height);
+    all.sort(Comparator.comparingLong(Proposal::expiry));
+    return all;
+  }
+
+  private static AuditEntry askedIn(Proposal proposal) {
+    try {
+      return AuditEntry.parseFrom(proposal.asked().bytes());
+    } catch (InvalidProtocolBufferException damaged) {
+      throw new Malformed("a proposal's record is damaged: " + damaged.getMessage());
+    }
+  }
+}
