@@ -40,7 +40,9 @@ import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PortfolioMargin;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.cli.Outcome;
@@ -213,6 +215,43 @@ class CurvesOnNetworkTest {
           .containsExactly(sum(day1), sum(day2), sum(day3), 0L);
       assertThat(book.getTotal().getClosed()).isEqualTo(8_400_00);
     }
+  }
+
+  @Test
+  void aPortfoliosMaturedMonthIsRealisedAndACutGainShowsAsItWasPaid() throws Exception {
+    postCurve(first, 22_000, 24_000, 27_000);
+    String open =
+        "portfolio open bob --ref P --publisher far --index C5TC:half-day --limit 2,000,000 --least-stake 200,000 --day 3s --first-month %d-04 --cut-off %d"
+            .formatted(year, alice().getNode(NodeQuery.getDefaultInstance()).getHeight() + 250);
+    await("a curve that counts", () -> as("alice", open).err().contains("Time off"));
+    approved(open + " --confirm", "--confirm --limit 2,000,000");
+    trade("buy 10", year + "-09", 27_000);
+    trade("buy 7.5", year + "-04", 22_000);
+    postCurve(first, 22_100, 24_000, 27_000);
+
+    // With no index value, April takes its last curve's price, and the nodes then free it.
+    await("April's end", () -> portfolio("alice").getMargin().getMonthsCount() == 1);
+    await("its event", () -> rows("positions").getFirst().getField("contracts").equals("0"));
+    assertThat(rows("positions").getFirst().getField("realised")).isEqualTo("750.00");
+
+    as("bob", "portfolio limit P 1").done();
+    postCurve(first, 23_000, 24_000, 48_000);
+    await("the call", () -> portfolio("alice").getMargin().hasCall());
+    assertThat(results("positions")).isEqualTo(Map.of("04", 750L, "09", 210_000L));
+    PortfolioMargin called = portfolio("alice").getMargin();
+    await(
+        "the end of the grace",
+        () ->
+            alice().getNode(NodeQuery.getDefaultInstance()).getHeight()
+                >= called.getCall().getMeetBy());
+    postCurve(first, 23_000, 24_000, 48_500);
+    await("the payout", () -> as("alice", "portfolio show P").done().contains("Paid to you"));
+
+    long paid = (called.getPaid() + called.getTheirStake()) / 100;
+    assertThat(paid).isBetween(200_000L, 200_750L);
+    assertThat(results("positions")).isEqualTo(Map.of("04", 750L, "09", paid - 750));
+    assertThat(portfolio("alice").getValue()).isEqualTo(100 * paid);
+    assertThat(as("alice", "events").done()).contains("the stakes fell short");
   }
 
   @Test
