@@ -50,7 +50,7 @@ member $50,000: that keeper marks its request with the number that now asks for 
 tells it from a node, which is what made the better option possible. `Release08Test` now speaks that release's bytes.
 
 A ledger of 0.7.0 or earlier still waits for absent members, since their keepers cannot follow at all. That takes 50 lines on top of the census, and no file. A node follows
-in full only after it has found a quorum of keepers on its own release, so the lists of keepers that nodes sent were never needed. The operator accepts the risk for all
+in full only after it has found a quorum of keepers on its own release, so the lists of keepers that nodes sent were never needed. I overlooked that a node with a standby follows before that, and it now marks that request. The operator accepts the risk for all
 absent members with one option, where it gave each name.
 
 ## The test

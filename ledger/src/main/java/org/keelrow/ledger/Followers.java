@@ -46,7 +46,7 @@ final class Followers {
   /**
    * One process.
    *
-   * @param whole whether it follows more than windows, as a node that has started does
+   * @param whole whether it follows more than windows, as a node that has opened its log
    */
   private record Seen(Hash peer, String host, String release, int edition, boolean whole)
       implements Writable {
@@ -105,7 +105,8 @@ final class Followers {
   /** A tool that follows every account is neither a node nor a keeper. */
   void add(Connection follower, Request.Follow request) {
     if (request.accounts() != null || chain.listedNodes.contains(follower.peer())) {
-      following.put(follower, Seen.on(follower, !request.isForWindows()));
+      following.put(
+          follower, Seen.on(follower, !request.isForWindows() && !request.isOfAStandby()));
     }
   }
 

@@ -52,7 +52,7 @@ final class StandbyView implements Follower, AutoCloseable {
    */
   synchronized void start(LedgerClient ledger, Set<Integer> followed) {
     accounts = followed;
-    following = ledger.follow(List.copyOf(followed), this);
+    following = ledger.followAsStandby(List.copyOf(followed), this);
     askForAll(following);
   }
 

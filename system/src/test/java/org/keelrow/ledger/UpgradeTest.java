@@ -27,13 +27,18 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.SeatChange;
 import org.keelrow.ledger.proof.Verification;
+import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
+import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.NamedIssuer;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
@@ -173,6 +178,40 @@ class UpgradeTest {
       net.settle();
       long height = net.client.height().get();
       Await.until("blocks after a restart", () -> net.client.height().get() > height);
+    }
+  }
+
+  /** Only a node that has opened its log has found its keepers on its own release. */
+  @Test
+  void aMemberCountsAsBackOnlyOnceItsNodeFollowsAsOneThatServes() throws Exception {
+    try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60));
+        var node = new Transport(Identity.generate(), null, 1);
+        var atNode = new LedgerClient(node, net.seats, net.network);
+        var operator = net.operatorOf(0)) {
+      start(net, 0, FULL);
+      net.settle();
+      Hash identity = In.decode(node.identity().fingerprint().bytes(), Hash::read);
+      var profile = new Profile("party-0", "", identity, null);
+      net.client.submit(net.tx(0, new Item.Publish(1, profile))).get();
+      var standby = new Recorder();
+      atNode.followWindows(List.of(0), new Recorder());
+      atNode.followAsStandby(List.of(0), standby);
+      Await.until(
+          "its listing",
+          () ->
+              standby.statuses(Status.Listing.class).stream()
+                  .anyMatch(one -> one.profile().equals(profile)));
+      standby.awaitCurrent();
+      Census census = operator.ledger().census().get();
+      assertThat(census.away().names()).containsExactly("party-0", "party-1");
+      assertThat(census.groups())
+          .map(group -> group.processes().names())
+          .containsExactly(List.of("replica 0"), List.of("party-0"));
+
+      var serving = new Recorder();
+      atNode.follow(List.of(0), serving);
+      serving.awaitCurrent();
+      assertThat(operator.ledger().census().get().away().names()).containsExactly("party-1");
     }
   }
 

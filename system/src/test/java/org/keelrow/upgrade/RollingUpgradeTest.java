@@ -255,9 +255,8 @@ class RollingUpgradeTest {
           "Finalising edition %d would leave behind 1 keeper of".formatted(NextRelease.EDITION);
       await("the census", () -> status(machines.next).contains(cost));
       log(status(machines.next));
-      if (FULL) {
-        assertThat(keelrow(machines.next, upgrade, true).output()).contains(cost, "--leave-behind");
-      }
+      assertThat(keelrow(machines.next, upgrade, true).output())
+          .contains("were not changed", cost, "--leave-behind");
       assertThat(nodesLogs())
           .doesNotContain(NextRelease.GOT_THE_MESSAGE, NextRelease.READ_THE_FIELD);
 

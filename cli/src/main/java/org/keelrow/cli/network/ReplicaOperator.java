@@ -20,7 +20,8 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Speaks for the replicas on this machine, with their own identities. */
 final class ReplicaOperator implements AutoCloseable {
-  private static final int CENSUS_WAIT_S = 20;
+  private static final int CENSUS_WAIT_S = 5;
+  private static final int SETTLING_WAIT_S = 60;
 
   final Operator replicas;
 
@@ -67,7 +68,7 @@ final class ReplicaOperator implements AutoCloseable {
                 + cost
                 + " Upgrade and start them, or give --leave-behind.");
       }
-      Refusal.NOT_READY.unless(second < 3 * CENSUS_WAIT_S, "a replica keeps restarting");
+      Refusal.NOT_READY.unless(second < SETTLING_WAIT_S, "a replica keeps restarting");
       Thread.sleep(Duration.ofSeconds(1));
     }
   }

@@ -117,6 +117,12 @@ public final class LedgerClient implements AutoCloseable {
         follower);
   }
 
+  /** As {@link #follow}, for a node that has not opened its log. */
+  public Following followAsStandby(Collection<Integer> accounts, Follower follower) {
+    return start(
+        Stream.concat(accounts.stream(), Stream.of(Request.Follow.STANDING_BY)).toList(), follower);
+  }
+
   /** Follows every status. */
   public Following followAll(Follower follower) {
     return start(null, follower);

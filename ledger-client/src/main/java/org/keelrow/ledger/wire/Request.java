@@ -108,12 +108,21 @@ public sealed interface Request extends Writable {
     /** Beside that, it stands for more accounts than a request holds. */
     public static final int EVERY_ACCOUNT = Integer.MAX_VALUE - 2;
 
+    /**
+     * Among the accounts, it says that a node has not opened its log, and so has proved no keeper.
+     */
+    public static final int STANDING_BY = Integer.MAX_VALUE - 3;
+
     public Follow(@Nullable List<Integer> accounts, @Nullable Long after, @Nullable Bookmark seen) {
       this(accounts, after, seen, null);
     }
 
     public boolean isForWindows() {
       return accounts != null && accounts.contains(ONLY_WINDOWS);
+    }
+
+    public boolean isOfAStandby() {
+      return accounts != null && accounts.contains(STANDING_BY);
     }
 
     private static Follow read(In in) {
