@@ -11,6 +11,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [firm-3](firm-3.md): A row was refused as too dear on a path that had become cheaper.
 - [firm-4](firm-4.md): To avoid a rise of 0.01 points, a row paid 16.5 more.
 - [probe-1](probe-1.md): An approved ask that a freeze undid had no `ASK_FAILED`.
+- [seeds-1](seeds-1.md): A term that came after the verdict put off an end's claim.
+- [seeds-2](seeds-2.md): An unanswered open was renewed above the price of its path.
 - [a-half-signed-top-up](a-half-signed-top-up.md): A half-signed top-up stayed locked past its promised height.
 - [an-unshown-acceptance](an-unshown-acceptance.md): An end that died as it accepted a step left the proposer a choice.
 - [herald-3](herald-3.md): A hub used up a sleeper's notice, and a settled lease earned for 16 more days.

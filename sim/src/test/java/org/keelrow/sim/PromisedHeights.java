@@ -36,6 +36,12 @@ final class PromisedHeights {
   /** When each payout that was queued in time expires. Only full blocks can make those late. */
   private final Map<Object, Long> queuedUntil = new HashMap<>();
 
+  /** The ends of leases' windows before the latest block, which the party cannot have read yet. */
+  private final Map<Hash, Long> windowEnds = new HashMap<>();
+
+  /** Promises that counted on a window which that block cut short. The next one must not. */
+  private final Set<Object> outdated = new HashSet<>();
+
   PromisedHeights(World world, Host host) {
     this.world = world;
     this.host = host;
@@ -48,6 +54,7 @@ final class PromisedHeights {
           if (block.height() >= height && !host.isRetired()) {
             onBlock(block);
           }
+          noteWindows(block);
         });
   }
 
@@ -71,13 +78,32 @@ final class PromisedHeights {
 
   void check(Object lock, long backBy, LongSupplier bound) {
     standing.add(lock);
-    if (promised.putIfAbsent(lock, backBy) == null) {
+    boolean again = outdated.remove(lock);
+    if (promised.putIfAbsent(lock, backBy) == null || again) {
       long latest = bound.getAsLong();
+      if (backBy > latest && !again) {
+        outdated.add(lock);
+        latest += blocksJustCutFrom(lock);
+      }
       Check.REPORTS_TRUE.that(
           backBy <= latest, "%s promises %s by %d, which is after %d", host, lock, backBy, latest);
     }
     long due = promised.getOrDefault(lock, backBy);
     Check.REPORTS_TRUE.that(world.height() <= due, "%s promised %s by %d", host, lock, due);
+  }
+
+  private long blocksJustCutFrom(Object lock) {
+    return lock instanceof Hash lease
+        ? Math.max(0, windowEnds.getOrDefault(lease, 0L) - endOf(lease, false))
+        : 0;
+  }
+
+  private void noteWindows(Block block) {
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Lease lease) {
+        windowEnds.put(lease.address(), lease.window() == null ? 0 : lease.window().end());
+      }
+    }
   }
 
   private long endOf(Hash lease, boolean mayBeLive) {
@@ -125,6 +151,7 @@ final class PromisedHeights {
     host.views().channels(0, this::checkHalfSigned);
     promised.keySet().retainAll(standing);
     queuedUntil.keySet().retainAll(standing);
+    outdated.retainAll(standing);
   }
 
   private boolean checkHalfSigned(ChannelView channel) {

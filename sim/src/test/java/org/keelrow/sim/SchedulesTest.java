@@ -207,6 +207,26 @@ class SchedulesTest {
     passes(7376129);
   }
 
+  /** A cheat hands an end an extension 17 blocks after the lease's verdict. */
+  @Test
+  void aTermThatComesAfterTheVerdictPutsOffNoClaim() {
+    passes(55004396);
+  }
+
+  /**
+   * One hub lowers its rate before the first lease, and another raises its own by nearly as much.
+   */
+  @Test
+  void anOpenThatIsStillUnansweredIsRenewedAtNoHigherPrice() {
+    passes(56018014);
+  }
+
+  /** A close cuts a lease's window short in the block in which a hub's promise is first read. */
+  @Test
+  void aPromisedHeightIsBoundedByTheBlocksThatItsPartyCouldHaveRead() {
+    passes(55007856);
+  }
+
   /** A seed takes another course under each edition. */
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null).withoutPortfolios()::run).doesNotThrowAnyException();

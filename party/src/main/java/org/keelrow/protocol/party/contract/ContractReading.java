@@ -88,8 +88,8 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
   }
 
   @Override
-  public long rateLimitPpm() {
-    return HubPrices.limit(c, contract);
+  public long renewalLimitPpm(long paidPpm) {
+    return HubPrices.renewalLimit(c, contract, paidPpm);
   }
 
   @Override

@@ -49,6 +49,14 @@ final class HubPrices {
         backing == null || backing.isHandedOff() ? 0 : backing.ratePpm());
   }
 
+  /** An open accepts the price of the path that it found, even while it is still unanswered. */
+  static long renewalLimit(ContractContext c, ContractState contract, long paidPpm) {
+    long limit = limit(c, contract);
+    return contract.isOpened()
+        ? limit
+        : Math.min(limit, paidPpm + c.policy().trading().rateRisePpm());
+  }
+
   /** The owner has asked for a path. An open that names no price takes that of a quote. */
   static void onAsked(ContractContext c, ContractState contract, Step move, Ask.Scope scope) {
     Long named = scope.ratePpm();

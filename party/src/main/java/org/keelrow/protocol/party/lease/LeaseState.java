@@ -277,9 +277,14 @@ final class LeaseState extends Defended implements Holding {
     save();
   }
 
-  /** Comes just before it holds a version that everyone has signed. */
+  /**
+   * Comes just before it holds a version that everyone has signed. After the verdict that is no
+   * progress, or a neighbour could put off its payout with each term that it had kept back.
+   */
   void endRound(long height) {
-    since = height;
+    if (verdict() == null) {
+      since = height;
+    }
     completing();
   }
 

@@ -47,7 +47,8 @@ final class RenewalPrices {
   static boolean clear(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     ContractFacts contract = c.contractOf(lease);
     long asked = priceOf(lease, c::publishedRate);
-    boolean allowed = asked <= rateOf(lease) || asked <= contract.rateLimitPpm();
+    long paid = rateOf(lease);
+    boolean allowed = asked <= paid || asked <= contract.renewalLimitPpm(paid);
     if (!contract.holds(lease.address)) {
       return allowed;
     }

@@ -45,8 +45,8 @@ public interface ContractFacts {
   /** When it last made progress other than by a mark. */
   long since();
 
-  /** The most that its hubs may be paid a year with no new consent. */
-  long rateLimitPpm();
+  /** The most that a lease which now costs so much may be renewed at with no new consent. */
+  long renewalLimitPpm(long paidPpm);
 
   /** Rule 6: the left end's share once it is done with the lease; null while it may need it. */
   @Nullable Long leftShare(Hash lease, LeaseTerms terms);
