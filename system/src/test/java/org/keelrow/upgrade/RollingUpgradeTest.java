@@ -172,10 +172,7 @@ class RollingUpgradeTest {
       theOldKeeperAloneAnswers(claimAgainstTheAbsent);
       thoseLeftBehindAreToldToUpgrade();
       assertThat(trading.outcomes.keySet())
-          .allMatch(
-              outcome ->
-                  outcome.matches(".* done( later)?")
-                      || (!FULL && outcome.endsWith(Trading.END_WAS_AWAY)));
+          .allMatch(outcome -> outcome.matches(".* done( later)?"));
       if (FULL) {
         assertThat(trading.slowest.values()).allMatch(took -> took.toSeconds() < 10);
       }
@@ -240,10 +237,8 @@ class RollingUpgradeTest {
     private void roll(String stage, Path release, List<Site> sites) {
       trading.stage = stage;
       for (Site site : sites) {
-        site.homes().forEach(home -> trading.backAt.put(home, Long.MAX_VALUE));
         stop(site);
         start(release, List.of(site));
-        site.homes().forEach(home -> trading.backAt.put(home, System.nanoTime()));
         goesOn();
         log("%s: %s".formatted(stage, site.homes().stream().map(Home::name).toList()));
       }

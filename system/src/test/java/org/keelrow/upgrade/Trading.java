@@ -8,19 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result;
-import org.keelrow.deploy.Home;
 import org.keelrow.drill.run.Threads;
 
 /** Desks that open, update and settle all through the upgrade, and what they were told. */
@@ -56,11 +53,6 @@ final class Trading implements AutoCloseable {
 
   /** The longest that a command took, by the stage in which it was sent. */
   final Map<String, Duration> slowest = new ConcurrentSkipListMap<>();
-
-  static final String END_WAS_AWAY = "ran out of time while one of its ends restarted";
-
-  /** When each node that was restarted came back, by {@link System#nanoTime}. */
-  final Map<Home, Long> backAt = new ConcurrentHashMap<>();
 
   volatile String stage = "0 old";
   private final List<CompletableFuture<Void>> workers = new CopyOnWriteArrayList<>();
@@ -175,11 +167,6 @@ final class Trading implements AutoCloseable {
         Desk.isDone(result)
             ? "done" + (sent.equals(stage) ? "" : " later")
             : result.getCode() + ": " + result.getDetail().replaceAll("\\b[0-9a-f]*\\d\\w*", "N");
-    if (kind.startsWith("open")
-        && result.getDetail().contains("the time ran out")
-        && Stream.of(desk, peer).anyMatch(end -> backAt.getOrDefault(end.node(), began) > began)) {
-      outcome = END_WAS_AWAY;
-    }
     outcomes.merge("%-12s %-20s %s".formatted(sent, what, outcome), 1, Integer::sum);
     return result;
   }
