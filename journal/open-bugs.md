@@ -57,8 +57,11 @@
 - [The simulator of real processes](simulated-processes.md) takes about a minute a seed. It has no model of CPU cost or full disks, and its workloads have no tokens or notices.
 - The simulator's `ReplyAudit` excuses any signature that gets `TOO_OLD`, and `payout_in_doubt` is tested only where it is true.
 - The mutation `fast-r3-active` survives, as it does on 0.8.0. About ten others may no longer match their sources.
-- No tester has tried a portfolio's paying move, a rolling upgrade or the custodians. The drill and the promise check have no portfolios.
-- No test through the API has a portfolio's hand-off, freeze, matured month or capped gain.
+- No tester has tried a portfolio's paying move, a rolling upgrade, the custodians or the second approver. The drill and the promise check have no portfolios.
+- The full form of `RollingUpgradeTest` fails: two opens ran out of time, a command took 19 s against a limit of 10, and its audit was not reached. The small
+  form failed once on such an open, at a load of 200.
+- The simulator's random schedules have no sweeps or proposals. A proposal's expiry and bounds, and a cost that rises after its approval, have no test.
+- No test through the API has a portfolio's hand-off or freeze.
 - The scripts of the swamp bugs and the scenarios of overload have not been run since admission began to bear a queue of 10 s.
 - The container's image has not been built, and its example has not run on Kubernetes.
 - The dashboard's queries were run in Prometheus, but it has not been loaded into Grafana.
