@@ -86,4 +86,4 @@ These are single runs on seven cores of a shared machine, with no cache of class
 | The full test, with ten nodes of traders and a window of 20 s | **It failed.** Two opens ran out of time, and the slowest command took 19 s. It stopped before its audit. |
 
 An open also ran out of time in the small test on an overloaded machine, in a stage whose slowest command took 63 s. All three came in stages that restarted a trader's node,
-which has no standby. That is the likely cause, and it was not traced. The small test now excuses just that failure, and only if one of the open's own ends restarted meanwhile.
+which has no standby. That is the likely cause, and it was not traced. The small test failed in the same way once, at a load of 200. For a while it excused that failure, which a second reader found weaker, so it is strict again.
