@@ -11,10 +11,7 @@ The first model ran no check against a broken product.
 - **One gap that remains has no test that is expected to fail.** A change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
 - **`KeptMachineTest`** is the only test that a row with no price waits after a rise, and it now shows that only if the rise wins a race. A test of
   `RowQuotes.pricedLate` should fix the order.
-- **`replica upgrade` must refuse to leave anyone behind, and no usual run checks that.** `RollingUpgradeTest` does so only with `-Drolling.full=true`. Nothing checks
-  that it refuses while a member of a ledger of 0.7.0 is away, which `KeptMachineOf07Test` should do before it gives `--leave-behind`.
-- **The hold on a ledger of 0.7.0 or earlier** takes a node that follows in full to have found its keepers, and no test shows that. By reading it is false of a node with a standby,
-  since `Node.start` follows before it opens the log. The hold could then lift while that node's keepers see no window, and only its own `WindowWatch` would defend it. This was not reproduced.
+- **`replica upgrade` must refuse while a member of a ledger of 0.7.0 is away,** and nothing checks that. `KeptMachineOf07Test` should, before it gives `--leave-behind`.
 
 ## Verdicts
 
@@ -69,19 +66,22 @@ The first model ran no check against a broken product.
 
 ## The last changes
 
-A third model read what changed from commit d8993161 to 23023939, apart from new files. It too read diffs, and ran none of these checks.
+A third model read what changed from commit d8993161 to 270c95af, apart from new files. It too read diffs, and ran none of these checks.
 
 | check | change | verdict |
 |---|---|---|
-| `UpgradeTest`, a keeper that is left behind | The test that the rules stay is deleted. | **Weaker.** The command still refuses, but only a run that is asked for checks it. See above. |
-| `UpgradeTest`, the hold, and `AttendanceTest` | One test of an absent member remains. The tests of a majority of keepers, and of naming each member, are deleted. | **Weaker.** Naming is gone from the product, but what replaces the count of keepers has no test. See above. A stranger that follows must still lift nothing. The height is now watched until the census settles, where it was for 12 s. |
-| `KeptMachineOf07Test` | Machines of 0.7.0 are finalised at their start. That of 0.8.0 needs no command. | Weaker, with a sound reason: a ledger with a member away cannot go on otherwise. No folder of 0.7.0 now trades under its own edition, and no refusal of the command is checked. Stricter for 0.8.0. |
+| `UpgradeTest`, a keeper that is left behind | The test that the rules stay is deleted. | Was weaker, since only the full `RollingUpgradeTest` checked the refusal. Now every run of it does. |
+| `UpgradeTest`, the hold, and `AttendanceTest` | One test of an absent member remains. The tests of a majority of keepers, and of naming each member, are deleted. | Was weaker. Nothing tested that a node which counts as back has found its keepers, and reading showed that one with a standby counted too soon. That is fixed, and `UpgradeTest` has the ledger's side of it. Naming is gone from the product. A stranger that follows must still lift nothing. The height is now watched until the census settles, where it was for 12 s. |
+| `KeptMachineOf07Test` | Machines of 0.7.0 are finalised at their start. That of 0.8.0 needs no command. | Weaker, with a sound reason: a ledger with a member away cannot go on otherwise. No folder of 0.7.0 now trades under its own edition, and the command's refusal is not checked there. See above. Stricter for 0.8.0. |
 | `UpgradeCheck` | From 0.7.0 or earlier it finalises at the restart. Its audit is now `Books`. | Weaker, with the same reason: no dispute crosses the restart under the old edition. Every assertion of the audit is kept, and `KeptMachineTest` still sees a new forward refused. |
+| `RollingUpgradeTest` | An open may run out of time if one of its ends restarted meanwhile. | Not taken. The usual run would no longer have required that no request fails, so the change was reverted. |
 | `TestNetwork.goOnWithoutKeepers`, `ArchivingReplicas` | The hold is lifted by finalising. | As strict for the forked replica and the postings, whose assertions are the same. |
 | `LedgerProbe`, `Machines`, `Trading`, `Desk` | The probe prints only channels and leases. The rest serves a second test. | As strict. The old plan and its limits are the same. |
 | `SchedulesTest`, `OutcomesTest`, `MoneyReportsTest` | Kept seeds run with no portfolios. | As strict, since that is the workload that they had. Nothing shows that each still meets its old bug, now that an open saves less often. |
 | `Plan`, `Schedule`, `Workload`, `Cheats`, `Situation`, `Check` | About a third of the seeds also have portfolios, with six more checks and seven more situations. | Stricter. No old check or situation is gone. |
 | `Audit.fairGains`, `OptionAudit`, `Squeezes`, `DealAudit` | Each has a case for a portfolio. | As strict for other contracts. For a portfolio the first two take its payments and its maturity from the product's own state and rules, so they are not independent there. |
+| `PromisedHeights` | A first promise may pass its bound by as much as the latest block cut from the lease's window. | Weaker, with a sound reason: the party cannot have read that block. Its next promise must keep the bound. |
+| `ScriptedHost`, `SweepsTest` | They follow second approvals, and have no guard. | As strict. |
 | `EarlyMailTest` | The offer must reach Bob and another hub must save it, where Bob had to save it. | As strict. The stalled party must still have saved nothing, and the fault and the audit are the same. A new case has Bob save within a block. |
 | `LeaseWorkTest`, `FarApart` | An open has 55 writes for 56. Saves, messages and a mark's flushes are now counted. | Stricter. |
 | `ExitWorkTest` | After a full block, a few removals must all wait, and many must not. It was half of the channels. | As strict: the counts are exact, and all must still be repaid by the next block. The case that waits has a fifth of the leases. |

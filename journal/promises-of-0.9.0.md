@@ -62,7 +62,7 @@ cents, which it takes from the code.
 
 ## The bugs
 
-Both came from asking which older rule's assumption a new mechanism breaks. The random runs found neither. Both are fixed, and each script passed with its fix. The rest of the check was not repeated after them.
+Both came from asking which older rule's assumption a new mechanism breaks. The random runs found neither. Both are fixed, and each script passed with its fix. Only Market was [repeated](#a-second-round) after them.
 
 ## Two alarms that were no bugs
 
@@ -70,3 +70,33 @@ Both came from asking which older rule's assumption a new mechanism breaks. The 
   it put back all but $742.99 of what was left. The code means to stop there, which the desk's guide did not say.
 - Book's first run was out by a cent a lot on half days with no curve. An odd latest value is halved and rounded down before it stands in for the missing
   dates. No payout goes by that. Later runs used even values, and agreed exactly.
+
+## A second round
+
+Saves, starts and the greeting then changed, so another model ran Market again, on commit b2373a5a. Each run was made once, mostly two at a time, on four cores that other work also used.
+Four runs broke no promise, and accounted for all money to the cent. The fifth has no verdict. Later commits, with second approvals and two fixes to renewals and claims, were not run.
+
+| seed | network | faults | requests | verdict |
+|---|---|---|---|---|
+| 9101 | Standbys, far keepers and cut links | 11, with both ends wiped, and a keeper, a hub and a serving copy on old disks | 2,718 | held |
+| 9102 | Far keepers | 12, with half the keepers paused, two copies of a node, new identities, and a node wiped as it changed keepers | 3,107 | held |
+| 9103 | Six keepers | 10, with two keepers killed, wiped, and wiped with their node | 3,334 | held |
+| 9104 | Far keepers | 13, with kills, cuts and wipes. Keepers alone then defeated 26 claims with old states. | 2,162 | held |
+| 9105 | Far keepers | Damaged files of keepers and nodes, among others | | None. Everyone cashed out, but the judge's rule for funding crashed on a channel that it did not know. The cause was not found. |
+
+A restart took up to 50 s, which is more than a term here. So 16 hand-offs came after their deadline, each within two windows of a fault at every party on its path.
+
+The documents have added these promises.
+
+| promise | verdict |
+|---|---|
+| Deltas change nothing that keepers defend, readers see one once it is saved, and a start folds them all. | Held as far as clients see, from empty and old disks and at takeovers. No client can tell which write was a delta. |
+| An entry that goes first to a quorum is saved only when a quorum has synced it. | Held. Nothing was confirmed while half the keepers were paused. |
+| The other keepers get such an entry within 200 ms. | Not reached. |
+| A start compares the digest first only if a table may be lost, and otherwise in the background. | Held for kills and for old and empty disks. The run with damaged files has no verdict. |
+| An open saves less often, and is still at both ends exactly if it was confirmed. | Held. |
+| Two processes talk while their editions meet, a machine can go back until the upgrade is finalised, and a keeper that is left behind still defends. | Not reached. Every process had the same release. |
+| `OVERLOADED` needs ten seconds of waiting work. | Not reached. Flood was not repeated. |
+| [A portfolio's promises](../docs/reference/portfolio.md#what-is-promised) | Not reached. The clients open none. |
+
+No end slept in these runs, so thaws and keepers' notices were not tried again.
