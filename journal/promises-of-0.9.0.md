@@ -74,7 +74,7 @@ Both came from asking which older rule's assumption a new mechanism breaks. The 
 ## A second round
 
 Saves, starts and the greeting then changed, so another model ran Market again, on commit b2373a5a. Each run was made once, mostly two at a time, on four cores that other work also used.
-Four runs broke no promise, and accounted for all money to the cent. The fifth has no verdict. Later commits, with second approvals and two fixes to renewals and claims, were not run.
+No promise was seen broken, and all money was accounted for to the cent. Later commits, with second approvals and two fixes to renewals and claims, were not run.
 
 | seed | network | faults | requests | verdict |
 |---|---|---|---|---|
@@ -82,9 +82,11 @@ Four runs broke no promise, and accounted for all money to the cent. The fifth h
 | 9102 | Far keepers | 12, with half the keepers paused, two copies of a node, new identities, and a node wiped as it changed keepers | 3,107 | held |
 | 9103 | Six keepers | 10, with two keepers killed, wiped, and wiped with their node | 3,334 | held |
 | 9104 | Far keepers | 13, with kills, cuts and wipes. Keepers alone then defeated 26 claims with old states. | 2,162 | held |
-| 9105 | Far keepers | Damaged files of keepers and nodes, among others | | None. Everyone cashed out, but the judge's rule for funding crashed on a channel that it did not know. The cause was not found. |
+| 9105 | Far keepers | 11, of which seven damaged the files of keepers or nodes | 4,950 | held, but for the rules on funding, which have no verdict |
 
-A restart took up to 50 s, which is more than a term here. So 16 hand-offs came after their deadline, each within two windows of a fault at every party on its path.
+In 9105 the judge crashed on a channel that its hub does not list, so the record was judged again without the rules on funding. A trader had opened, disputed and closed it while the hub's node was away, and got its deposit back. The hub had no money in it, and has no record of it.
+
+In the first four runs a restart took up to 50 s, which is more than a term here. So 16 hand-offs came after their deadline, each within two windows of a fault at every party on its path.
 
 The documents have added these promises.
 
@@ -93,7 +95,7 @@ The documents have added these promises.
 | Deltas change nothing that keepers defend, readers see one once it is saved, and a start folds them all. | Held as far as clients see, from empty and old disks and at takeovers. No client can tell which write was a delta. |
 | An entry that goes first to a quorum is saved only when a quorum has synced it. | Held. Nothing was confirmed while half the keepers were paused. |
 | The other keepers get such an entry within 200 ms. | Not reached. |
-| A start compares the digest first only if a table may be lost, and otherwise in the background. | Held for kills and for old and empty disks. The run with damaged files has no verdict. |
+| A start compares the digest first only if a table may be lost, and otherwise in the background. | Held for kills, for old and empty disks, and for damaged files, each of which was found. |
 | An open saves less often, and is still at both ends exactly if it was confirmed. | Held. |
 | Two processes talk while their editions meet, a machine can go back until the upgrade is finalised, and a keeper that is left behind still defends. | Not reached. Every process had the same release. |
 | `OVERLOADED` needs ten seconds of waiting work. | Not reached. Flood was not repeated. |
