@@ -31,6 +31,7 @@
 | An index's first curve is not weighed against the index, so a price in the wrong unit passes. | Seen |
 | A curve's file that gives a quarter by a tenor, or by start and end dates, reads as its first month. A column of dates that contradicts `--date` is ignored. | Seen with `--dry-run` |
 | A slow ledger clock that runs through a midnight which the ledger had already passed moves that day's end. | By reading |
+| A hub never lists a channel that a trader opened and closed while it was away. It had no money there. | Seen once, in [the outside check](promises-of-0.9.0.md) |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
@@ -61,6 +62,7 @@
 - The full form of `RollingUpgradeTest` fails: two opens ran out of time, a command took 19 s against a limit of 10, and its audit was not reached. The small
   form failed once on such an open, at a load of 200.
 - The simulator's random schedules have no sweeps or proposals. A proposal's expiry and bounds, and a cost that rises after its approval, have no test.
+- Nothing tests that `replica upgrade` refuses on a ledger of 0.7.0 with a member away, or trades on such a folder under its own edition.
 - No test through the API has a portfolio's hand-off or freeze.
 - The scripts of the swamp bugs and the scenarios of overload have not been run since admission began to bear a queue of 10 s.
 - The container's image has not been built, and its example has not run on Kubernetes.
