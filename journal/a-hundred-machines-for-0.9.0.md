@@ -63,7 +63,8 @@ machines that had lost power were still full when the exit began, and the last r
 speed. The exits took 18.8, 13.9 and 14.6 s, against 12.2, 15.4 and 14.8. The host held back the first of those runs the most. So ending the
 collapse neither cost nor gained anything that shows on a quiet machine.
 
-## The next question
+## The third run
 
 Does a one-core node without the optimising compiler end the exit's tail, and what does it cost hubs in the book and the exit? Only traders' nodes were compared,
-under updates alone. The same scenario on as many machines answers that.
+under updates alone. The same scenario on as many machines had [an answer](compilers-on-one-core.md) before its first fault: that build refused
+updates at peak, so I took the change back.

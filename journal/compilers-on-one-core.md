@@ -14,19 +14,29 @@ in brackets. Times are from the kill, and the idle share was read every 12 s.
 | As built | 13 (16) | about 105 (never) | 2.8 (3.7) | 0 of 5 |
 | C2 at the usual priority | 13 (19) | about 60 | 3.3 (4.6) | 0 of 6 |
 | C2 above the workers, which needs root | 17 (20) | about 45 | 3.3 (6.7) | 3 of 6 |
-| **C1 alone** | **11 (12)** | **about 25** | **1.6 (2.1)** | 0 of 6 |
+| C1 alone | 11 (12) | about 25 | 1.6 (2.1) | 0 of 6 |
 | Second round: fewer methods profiled at once (`Tier3DelayOn=1`) | 12 (13) | about 75 (never) | 2.1 (3.4) | 1 of 5 |
 | No profiles from the cache (`-AOTReplayTraining`) | 14 (14) | about 65 | 3.8 (5.8) | 2 of 6 |
 | Both of those | 15 (17) | about 110 (never) | 6.8 (14.4) | 4 of 6 |
-| **C1 alone, again** | **9 (11)** | **about 25** | **1.2 (1.7)** | 0 of 6 |
+| C1 alone, again | 9 (11) | about 25 | 1.2 (1.7) | 0 of 6 |
 
-**Choice.** A node on one core uses C1 alone. Once warm, those machines were about 22% idle, and those with optimised code about 32%. So this gives up a tenth
-of the core for good, to be whole again a minute sooner. Where the network costs less than these machines' tunnels did, the share lost will be larger. The
-machines that had just opened the book gained too, since updates were new code to them. A keeper stays as it was, because only optimised code uses the
-processor's AES and SHA instructions for its checks.
+**What I chose first.** I gave a node on one core C1 alone. Once warm, those machines were about 22% idle, and those with optimised code about 32%. I took
+that for a fair price. Then the full market ran on 115 new machines with that build, 99beaaed.
+
+| one run each, on different machines | with C2 | C1 alone |
+|---|---|---|
+| The book, s | 1,038 | 1,182 |
+| Its opens that never succeeded | 56,556 | 84,327 |
+| The median traders' machine at peak, busy | 65% | about 83% |
+| Updates at peak: p50; p99, ms | 41; 156 | 93; 1,665 |
+| Refused of those 601,082, with no fault | 0 | about 14,500 |
+
+That run's hosts also took more from a few machines, up to 58%. But the median rose too, and the slowest traders had no room left.
+
+**Choice.** Nodes keep both compilers, and [the patch](alternatives/quick-compiler-alone.patch) is the loser. It shortens a bad minute after a rare restart, and
+costs every machine a fifth of its core all day. So a restarted node on one full core is still slow for a minute or two. The best trial that keeps C2 was
+`Tier3DelayOn=1`, whose gain was within the spread. Compiling the cipher first, as keepers do, has not been tried on such machines.
 
 **Wrong guesses.** I expected a higher priority for C2 to be the cure. It has about 20 s of work, and whenever it does that, requests wait. I then expected
-less profiling to give C1's start and C2's end, but it only put the end off. [An earlier page](cold-processes.md) had dropped C1 alone for its warm cost, which
-it had not measured.
-
-**Not measured here.** Only traders' nodes were compared. A hub seals and decodes more for each packet, so it may lose more than a tenth.
+less profiling to give C1's start and C2's end, but it only put the end off. [An earlier page](cold-processes.md) had dropped C1 alone for its warm cost, and was
+right. My trial compared it with nodes whose C2 had not finished, which hid half of that cost.

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.keelrow.keeper.KeeperMain;
-import org.keelrow.node.NodeMain;
 
 /** Command lines that run a class of this program in another JVM. */
 public final class Jvm {
@@ -24,12 +23,6 @@ public final class Jvm {
           awaited("com.sun.crypto.provider.CounterMode::crypt"),
           awaited("sun.security.provider.SHA2::implCompress"),
           awaited("org.keelrow.keeper.seal.StateDigest*::*"));
-
-  /**
-   * On a single busy core the optimising compiler never catches up, and the code that profiles for
-   * it is slow enough to keep that core busy. See journal/compilers-on-one-core.md.
-   */
-  static final String QUICK_COMPILER_ALONE = "-XX:TieredStopAtLevel=1";
 
   private Jvm() {}
 
@@ -52,8 +45,6 @@ public final class Jvm {
         .ifPresent(own -> flags.addAll(own.cache().use()));
     if (mainClass.equals(KeeperMain.class.getName())) {
       flags.addAll(DIGEST_FIRST);
-    } else if (mainClass.equals(NodeMain.class.getName()) && resources.cores() == 1) {
-      flags.add(QUICK_COMPILER_ALONE);
     }
     flags.addAll(resources.jvmFlags());
     // A JVM finds a cache's jars in a folder that has moved only if it is given no others.

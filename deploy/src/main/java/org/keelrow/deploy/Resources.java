@@ -181,7 +181,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
         heapMb, Math.max(heapMb / 4, youngMb() + (hasLargeHeap() ? youngMb() : FIRST_OLD_MB)));
   }
 
-  int cores() {
+  private int cores() {
     return flags.reversed().stream()
         .filter(flag -> flag.matches(CORES + "[1-9]\\d{0,3}"))
         .map(flag -> Integer.parseInt(flag.substring(CORES.length())))

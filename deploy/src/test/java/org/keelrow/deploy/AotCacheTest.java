@@ -12,9 +12,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.keelrow.keeper.KeeperMain;
 import org.keelrow.net.TomlFiles;
-import org.keelrow.node.NodeMain;
 
 class AotCacheTest {
   private static final FileTime BUILT = FileTime.fromMillis(1_700_000_000_000L);
@@ -72,20 +70,6 @@ class AotCacheTest {
 
     assertThat(Jvm.command(home, Resources.LIGHT, Optional.of(new Installation(lib)), "Main"))
         .noneMatch(word -> word.contains("AOTCache"));
-  }
-
-  @Test
-  void onlyANodeOnOneCoreGoesWithoutTheOptimisingCompiler() throws IOException {
-    Resources one = Resources.of(2, 512).seeing(1);
-    Resources two = Resources.of(2, 512).seeing(2);
-    String node = NodeMain.class.getName();
-    Home home = home();
-
-    assertThat(Jvm.command(home, one, Optional.empty(), node)).contains(Jvm.QUICK_COMPILER_ALONE);
-    assertThat(Jvm.command(home, two, Optional.empty(), node))
-        .doesNotContain(Jvm.QUICK_COMPILER_ALONE);
-    assertThat(Jvm.command(home, one, Optional.empty(), KeeperMain.class.getName()))
-        .doesNotContain(Jvm.QUICK_COMPILER_ALONE);
   }
 
   @Test
