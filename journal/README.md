@@ -211,6 +211,7 @@ is a measurement, investigation or review, which decides no design.
 - [the-run-on-a-thousand](the-run-on-a-thousand.md): What two runs on 1,000 machines showed, and what would break at ten times the market. **Record.**
 - [figures-of-0.4.0](figures-of-0.4.0.md): The performance pages of that release. **Record.**
 - [figures-of-0.5.0](figures-of-0.5.0.md): The performance pages of that release. **Record.**
+- [figures-of-0.8.0](figures-of-0.8.0.md): The performance pages of 0.7.0 and 0.8.0, with the ledger alone and the API. **Record.**
 - [many-machines-runs](many-machines-runs.md): Earlier and repeated runs on many machines. **Record.**
 
 ## Testing and reviews

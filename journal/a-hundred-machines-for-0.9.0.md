@@ -38,7 +38,7 @@ and 690 of the second belonged to the machines' tunnels. I also suspected admiss
 ## The second run
 
 It was on 5de2d671, which also had the quick restarts, deltas and placement by load. The machines were new ones, and none was replaced. With two trials of
-compilers it cost 125 core-hours. The audit was clean, and [the manual](../docs/performance-cluster.md) has the figures.
+compilers it cost 125 core-hours. The audit was clean, and [another page](figures-of-0.8.0.md#the-full-market-on-115) has the figures.
 
 | | 0.7.0 | 5de2d671 | goal |
 |---|---|---|---|

@@ -39,4 +39,4 @@ records it, and it is made in the background. What is left is mostly picocli: it
 
 **A hub's statement** took 3.4 s. Each line went through a list of strings, a CSV writer, two regular expressions and a decode and encode in the
 command, all on one thread. Lines are now written straight into text, six chunks at a time with only the sums in order, and the command copies bytes.
-On another day and under other load it took 1.1 s; see [the timings](../docs/performance-api.md).
+On another day and under other load it took 1.1 s; see [the timings](figures-of-0.8.0.md#the-api-on-a-large-book).

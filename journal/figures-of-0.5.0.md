@@ -1,6 +1,6 @@
 # The figures of release 0.5.0
 
-These stood in the manual until 0.7.0. "This release" below is 0.5.0, and the machines and method are as in [the manual](../docs/performance.md).
+These stood in the manual until 0.7.0. "This release" below is 0.5.0, and the machines and method are as in [the later figures](figures-of-0.8.0.md).
 
 ## The full market
 

@@ -2,7 +2,7 @@
 
 **The problem.** Replicas kept an hour of blocks, and postings in a sixteenth of their heap. A node that was off for longer booked its money late
 ([ends-3](bugs/ends-3.md)), and nobody could check the ledger. The archive had to survive old, empty and damaged disks, not delay blocks, and cost a start
-and the heap nothing as it aged. [The manual](../docs/performance-ledger.md#the-archive) has the figures. Only the chosen design was built, so the others lost by
+and the heap nothing as it aged. [Another page](figures-of-0.8.0.md#the-archive) has the figures. Only the chosen design was built, so the others lost by
 reasoning and not by measurement.
 
 ## Where it is stored

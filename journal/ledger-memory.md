@@ -38,7 +38,7 @@ A follower's snapshot now copies two arrays under the lock, and is filtered, rea
 
 ## Results
 
-[The manual](../docs/performance-ledger.md#an-old-ledger) has the final figures. These are the steps, each from one run of `LedgerAgeBench` on 3 crowded cores, with one or
+[Another page](figures-of-0.8.0.md#an-old-ledger) has the final figures. These are the steps, each from one run of `LedgerAgeBench` on 3 crowded cores, with one or
 two exits of 400,000 leases.
 
 | change | before | after |

@@ -56,7 +56,7 @@ The last refused 137 marks of an innocent burst of 15,038, and 14% of a light lo
 | Only slow the stream | One slow peer would hold up the stream's other requests. |
 | A window from the time to a reply, with no credit | It takes distant keepers for a queue. Only opens have one, since their hubs are not yet chosen. |
 
-**Measured,** once each, on a machine with a load of 30 to 270. [The manual](../docs/performance.md) has the curve.
+**Measured,** once each, on a machine with a load of 30 to 270. [Another page](figures-of-0.8.0.md#past-a-nodes-capacity) has the curve.
 
 | trial | 0.8.0 | now |
 |---|---|---|

@@ -59,4 +59,4 @@ Most of these pairs lacked only a condition or a link, which they now have. In t
 | A standby takes over within seconds. | It waits for an election, and is slower in a large exit. | It may sign nothing before it has the ledger's view of its channels and leases. |
 | A quota follows a node to its new keeper. | It does with `keeper replace`, and not with `replan`. | We found no recorded reason. It was so in 0.7.0, and `keeper quota` sets one. |
 | A replica's heap does not grow with age. | Finished leases leave the heap, but it was 167 MB after 10 million, and 56 MB new. | Bounded buffers fill, such as 64 MB of recent blocks ([ledger-memory](ledger-memory.md)). We did not account for the rest. |
-| The network carries its full market within the goals. | [The figures](../docs/performance.md) miss three goals. | This release did no work on speed. |
+| The network carries its full market within the goals. | [The figures](figures-of-0.8.0.md) miss three goals. | This release did no work on speed. |

@@ -93,7 +93,7 @@ fce4d59b adds only fixes. **Nothing in it was meant to shorten the exit**, so it
 
 ## The full market
 
-`peak.toml` first ran on 5fc99365, when the work on speed was over. [Its figures](../docs/performance.md#the-full-market) are far worse than those above, and than
+`peak.toml` first ran on 5fc99365, when the work on speed was over. [Its figures](figures-of-0.8.0.md#the-full-market) are far worse than those above, and than
 [0.5.0's](figures-of-0.5.0.md): the exit took 28.7 s, of which 18.9 went before the last pot. Builds kept three cores busy, and the host took 3 to 5%. The exit also began
 when updates still had a p99 of 5.6 s from the overload before it. 0.6.0 was not run beside it, so I cannot say how much is the code. **All of our timing used a book of
 420,000, and that was a mistake**: whatever grows with the book was never profiled.

@@ -9,7 +9,7 @@ lose power.
 **Size.** A traders' core on such machines [is full at about 1,000 ends of updates a second](keeper-placement.md), and the peak has 40,000. At two thirds
 full that takes 62 machines. Hubs and keepers take about 30 more, so 100 is the fewest that hold the market.
 
-**Answer.** The takeover meets its goal and every audit was clean. **The other three goals are missed by far.** [The manual](../docs/performance-cluster.md)
+**Answer.** The takeover meets its goal and every audit was clean. **The other three goals are missed by far.** [Another page](figures-of-0.8.0.md#many-machines)
 has the full market's run, which was on dfe1b7ea. Two tries came before it, on 98ac1b91. All three took 178 core-hours.
 
 ## The first two tries

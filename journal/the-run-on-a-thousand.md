@@ -4,7 +4,7 @@
 twenty, and [on 115](takeover-and-exit-on-a-hundred.md), whose audit was clean, about a hundred. The goals are a clean audit, an exit's armed leases repaid in 20 s,
 and a p99 of 100 ms at peak.
 
-**Answer.** It stays right: the audit was clean through five faults. **Both goals for speed are missed.** [The manual](../docs/performance-cluster.md) has the table.
+**Answer.** It stays right: the audit was clean through five faults. **Both goals for speed are missed.** [Another page](figures-of-0.8.0.md#many-machines) has the table.
 
 ## The run on 0.7.0
 

@@ -8,8 +8,8 @@ import org.keelrow.api.v1.*;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
 
-// Times the same work through gRPC, JSON and the command line. docs/performance-api.md says how to
-// run it. Arguments: the keelrow command, the hub's machine folder and the desk's.
+// Times the same work through gRPC, JSON and the command line. journal/figures-of-0.8.0.md says how
+// to run it. Arguments: the keelrow command, the hub's machine folder and the desk's.
 
 static final int CALLS = 21;
 static final int PROCESSES = 5;

@@ -1,5 +1,5 @@
 // Times how long each view takes to fill, on a node's address as `keelrow demo --keep` prints it.
-// docs/performance-api.md says how to run it.
+// journal/figures-of-0.8.0.md says how to run it.
 
 import { execFileSync } from 'node:child_process';
 import { createRequire } from 'node:module';
