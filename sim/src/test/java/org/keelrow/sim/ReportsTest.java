@@ -23,6 +23,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.LedgerCharges;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -161,6 +162,39 @@ class ReportsTest {
         .filteredOn(event -> event.channel() == channel && event.interest() > 0)
         .map(Event::height)
         .containsExactly(events(ALICE, Event.Kind.PROXY_PAID).getFirst().height());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "4,true"})
+  void aHubListsAChannelThatWasOpenedAndClaimedWhileItWasAway(int halfWindows, boolean closed) {
+    int hub = Scene.SPARE_HUB;
+    Command close = new Command.CloseChannel(scene.channel(ALICE, hub).id(), "");
+    scene.done(scene.clients.ask(ALICE, close));
+    world.run(2 * WINDOW);
+    long after = scene.summary(hub).lastEvent();
+    world.host(hub).kill();
+    Command open = new Command.OpenChannel(hub, 500_00);
+    Reply reply = requireNonNull(scene.done(scene.clients.ask(ALICE, open)).outcome);
+    int opened = (int) ((Reply.Done) reply).number();
+    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(opened, "")));
+    world.run(halfWindows * WINDOW / 2);
+    world.host(hub).start();
+    world.run(1);
+
+    assertThat(world.host(hub).views().channel(opened))
+        .extracting(view -> view.status().closed())
+        .isEqualTo(closed);
+    world.run(2 * WINDOW);
+    scene.restart(hub);
+    world.run(2);
+    List<Event> told = new ArrayList<>();
+    world.host(hub).views().events(after, told::add);
+    assertThat(told)
+        .filteredOn(event -> event.channel() == opened)
+        .allMatch(event -> event.change() == 0)
+        .map(Event::kind)
+        .endsWith(Event.Kind.CHANNEL_DISPUTED, Event.Kind.CHANNEL_CLOSED)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -142,7 +142,7 @@ public final class ChannelMachine {
       Status.Channel status = unseen.pollFirstEntry().getValue();
       if (c.isChosen(status)
           || c.channels.get(status.id()) != null
-          || (status.isUsable() && unchosen.size() < MOST_UNCHOSEN)) {
+          || unchosen.size() < MOST_UNCHOSEN) {
         take(status);
       }
     }

@@ -42,7 +42,8 @@ final class Reopening {
 
   /** Decides how a channel is to be funded, when this party first sees it. */
   void onNew(ChannelContext c, ChannelState channel, Status.Channel status) {
-    ChannelState old = lost.get(channel.peer());
+    // One that its opener has already claimed leaves the old one's place to the next.
+    ChannelState old = status.isUsable() || c.isChosen(status) ? lost.get(channel.peer()) : null;
     boolean follows = old != null && old.id() < channel.id() && !old.funding.isFinished();
     long refill = old != null && follows ? refillOf(c, old, status) : 0;
     long brought = status.deposited().first();
