@@ -79,6 +79,26 @@ class LedgerOutcomesTest {
   }
 
   @Test
+  void anIndexsFirstCurveIsWeighedAgainstTheIndex() {
+    var value = new Command.PostFixings.Value("route", 20_000, 24_000_00, "tonne", false);
+    scene.done(scene.clients.ask(ALICE, new Command.PostFixings(List.of(value), false, 20_000)));
+
+    assertThat(postCurve(24_000_000_00L, false))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.detail()).contains("$24,000.00 on 2024-10-04", "confirm"));
+    assertThat(postCurve(24_00, false)).isInstanceOf(Reply.Failed.class);
+    assertThat(postCurve(24_00, true)).isInstanceOf(Reply.Done.class);
+    assertThat(postCurve(25_000_00, false)).as("a correction").isInstanceOf(Reply.Done.class);
+  }
+
+  private Reply postCurve(long cents, boolean confirmed) {
+    var price = new Command.PostCurve.Price("route", "tonne", YearMonth.of(2030, 1), cents);
+    var post = new Command.PostCurve(20_000, List.of(price), confirmed, 20_000);
+    return requireNonNull(scene.ended(scene.clients.ask(ALICE, post)).outcome);
+  }
+
+  @Test
   void aCurveIsSealedOnlyAfterAllItsPricesThoughItsNodeCrashesBetween() {
     List<Command.PostCurve.Price> prices =
         IntStream.range(0, 20)

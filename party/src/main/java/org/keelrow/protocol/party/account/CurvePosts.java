@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
@@ -106,7 +107,8 @@ final class CurvePosts {
 
   /**
    * A price is weighed against the curve of an earlier date, so that putting a slip right is no
-   * jump. One that is new is weighed against the month before it.
+   * jump. One that is new is weighed against the month before it, or failing that against the
+   * index.
    */
   private Set<String> doubts() {
     Set<String> doubts = new LinkedHashSet<>();
@@ -120,10 +122,22 @@ final class CurvePosts {
         doubts.add(jump(price, before.value(), "on " + LocalDate.ofEpochDay(before.date())));
       } else if (neighbour != null && !isPosted(price)) {
         doubts.add(jump(price, neighbour.value(), "for " + neighbour.month()));
+      } else if (!isPosted(price)) {
+        doubts.add(jumpFromTheIndex(price));
       }
     }
     doubts.remove("");
     return doubts;
+  }
+
+  private String jumpFromTheIndex(Price price) {
+    NavigableMap<Integer, Long> values = names.posted(new Series(price.index(), price.unit()));
+    Map.Entry<Integer, Long> near = values.floorEntry(post.date());
+    near = near == null ? values.firstEntry() : near;
+    return near == null
+        ? ""
+        : jump(
+            price, near.getValue(), "on " + LocalDate.ofEpochDay(near.getKey()) + " by the index");
   }
 
   /** The request may leave that month out, since the last curve has it. */

@@ -168,7 +168,8 @@ final class FixingPosts {
     }
   }
 
-  private NavigableMap<Integer, Long> posted(Series series) {
+  /** The latest value for each date. */
+  NavigableMap<Integer, Long> posted(Series series) {
     NavigableMap<Integer, Long> level = fixings.bareValues(publisher, series.index());
     for (int date : fixings.dates(publisher, series.index())) {
       var postings = fixings.postings(publisher, series.index(), series.unit(), date);
