@@ -13,13 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.Update.AgeBy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.contract.OlderContracts;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -161,6 +165,30 @@ class LateOutcomesTest {
     assertThat(List.of("old", "name")).noneMatch(world.host(ALICE).views()::knows);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkWithNoAgeThatWasLongPendingIsRememberedFromItsOutcome(boolean restart) {
+    world.host(Scene.BOB).kill();
+    run("first try", new Command.FirstTry(world.height()));
+    send("old", mark(PRICE + 1).aged(0, AgeBy.HOST));
+    world.run(5 * LEASE);
+    if (restart) {
+      scene.restart(ALICE);
+    }
+    world.host(Scene.BOB).start();
+    world.run(LEASE);
+    long applied = scene.view(ALICE, contract).version().number();
+    world.run(new Margins(world.plan.params()).markRetention() + 1);
+    for (int later = 0; later < 12; later++) {
+      assertThat(run("later " + later, mark(PRICE + 2))).isInstanceOf(Reply.Done.class);
+    }
+    assertThat(world.runUntil(RETENTION, () -> !world.host(ALICE).views().knows("first try")))
+        .isTrue();
+
+    Reply repeat = run("old", mark(PRICE + 1).aged(0, AgeBy.HOST));
+    assertThat(((Reply.Done) repeat).number()).isLessThanOrEqualTo(applied);
+  }
+
   @Test
   void aRequestThatWasOnlyPutOffIsForgotten() {
     send("first", new Command.Deposit(channel, 5));
@@ -173,6 +201,10 @@ class LateOutcomesTest {
   private void outliveTheRecord() {
     world.run(RETENTION + 3 * LEASE);
     assertThat(world.host(ALICE).views().knows("old")).isFalse();
+  }
+
+  private Command.Update mark(long price) {
+    return new Command.Update(contract, new ForwardOperation.Mark(price).toBlob());
   }
 
   private Command unwind(int lots) {

@@ -111,7 +111,7 @@ final class Commands {
                 throw refuse.why().code().because(refuse.why().detail());
               });
       case Command.FirstTry first ->
-          c.requests.atOnce(id, first, () -> Reply.Done.with(first.height()));
+          c.requests.keepFirstTry(id, first, c.height() + c.margins.window());
       case Command.FirstMeaning first ->
           c.requests.keepMeaning(id, first, Requests.idOf(c.account, first.requestId()));
       case Command.PutNotes put -> putNotes(put.notes());

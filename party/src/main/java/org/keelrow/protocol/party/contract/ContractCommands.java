@@ -110,6 +110,9 @@ final class ContractCommands {
           step,
           null,
           () -> {
+            if (update.ageBy() == Command.Update.AgeBy.HOST) {
+              contract.inFlight.noteFirstTry(id, c.height() - update.ageMs() / c.params.blockMs());
+            }
             contract.inFlight.queue.put(StepId.of(step), step);
             contract.markReady();
           });

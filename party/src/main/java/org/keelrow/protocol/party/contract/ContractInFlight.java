@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -87,6 +88,22 @@ final class ContractInFlight {
   private long markedOn;
 
   private long markedSince;
+
+  /** By id, when this end's queued marks were first tried, if they may have given no age. */
+  private @Nullable Map<Long, Long> firstTries;
+
+  /** Comes before the mark is queued. The height is 0 if a restart has lost it. */
+  void noteFirstTry(long id, long height) {
+    if (firstTries == null || queue.isEmpty()) {
+      firstTries = new HashMap<>();
+    }
+    firstTries.put(id, height);
+  }
+
+  /** Forgets a mark's first try, and says whether that was noted as before this height. */
+  boolean takeFirstTryBefore(long id, long height) {
+    return firstTries != null && firstTries.remove(id) instanceof Long first && first < height;
+  }
 
   /** Notes a new mark, and gives the blocks for which earlier ones have made no progress. */
   long onMark(long version, long height) {

@@ -236,7 +236,10 @@ public final class ContractRecord {
     contract.restore(unshown);
     contract.restoreFirstVisit(firstVisit);
     for (Proposal<ContractVersion, Step> signed : versions.pending()) {
-      signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));
+      for (Step step : signed.changes()) {
+        contract.inFlight.noteFirstTry(step.id(), 0);
+        contract.inFlight.queue.put(StepId.of(step), step);
+      }
     }
 
     contract.inFlight.counted = contract.shownPhase();

@@ -196,6 +196,12 @@ final class ContractRepeats {
       c.requests.track(step.id(), commandOf(contract, step));
     }
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
+    if (ownMark
+        && contract.inFlight.takeFirstTryBefore(step.id(), c.height() - c.margins.window())) {
+      // The record of its first try, which stands in for its own, would expire too soon.
+      track(c, contract, step);
+      c.requests.file(step.id(), mark, done.number());
+    }
     if (step.by() == contract.side
         && !ownMark
         && !open

@@ -101,6 +101,16 @@ public final class Requests {
         });
   }
 
+  /** Saves a mark's first try, for as long as if the mark were to end at the given height. */
+  public Reply keepFirstTry(long id, Command.FirstTry first, long endsBy) {
+    Reply.Done done = begin(id, first);
+    if (done == null) {
+      done = Reply.Done.with(first.height());
+      tie(id, first).succeed(done, endsBy);
+    }
+    return done;
+  }
+
   /** The id's record, which is made if need be. Refuses an id that is another command's. */
   public RequestState tie(long id, Command.Once command) {
     RequestState known = find(id, command);
