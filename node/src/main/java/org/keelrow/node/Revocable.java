@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.keelrow.protocol.command.Reply;
 
 /**
- * A callback for {@link Host#offer}, of a client that can be shut out. What still waits for
+ * A callback for {@link Host#offer}, of a client whose rights can be cut. What still waits for
  * admission is then refused, and never reaches its party.
  *
  * @param isRevoked must not block, and any thread may ask it

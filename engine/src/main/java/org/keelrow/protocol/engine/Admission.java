@@ -26,7 +26,8 @@ final class Admission {
       Reply.Failed.untaken("this node, the other end or a hub has more than it can do", RETRY_MS);
 
   private static final Reply REVOKED =
-      new Reply.Failed(Refusal.NOT_READY, "the token was revoked while this try waited");
+      new Reply.Failed(
+          Refusal.NOT_READY, "the token ended, or its limits were lowered, while this try waited");
 
   /** The engine. */
   interface Owner {

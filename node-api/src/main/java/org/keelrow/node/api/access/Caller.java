@@ -69,6 +69,15 @@ public final class Caller {
     return revoked;
   }
 
+  /** Whether it has ended, or has lower limits than it had as the given token. */
+  public boolean mayDoLessThan(AccessToken before) {
+    AccessToken now = token;
+    return revoked
+        || hasExpired()
+        || now.getDailyLimit() < before.getDailyLimit()
+        || (before.getAnyPrice() && !now.getAnyPrice());
+  }
+
   boolean isSuspended() {
     return token.getExpiresAt().equals(SUSPENDED);
   }

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.RequestIds;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ContractState;
@@ -305,7 +306,8 @@ public final class Commands {
 
   private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
-    BooleanSupplier isRevoked = accepted.caller()::isStopped;
+    AccessToken token = accepted.caller().token();
+    BooleanSupplier isRevoked = () -> accepted.caller().mayDoLessThan(token);
     UnaryOperator<Command> asked = command -> askers.of(accepted.caller(), request, command);
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host)

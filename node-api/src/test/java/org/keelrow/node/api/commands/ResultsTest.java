@@ -2,6 +2,7 @@ package org.keelrow.node.api.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.TextFormat;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Contract;
@@ -99,6 +102,30 @@ class ResultsTest extends ScriptedApiTestBase {
 
     var _ = operator.calls().revokeToken(TokenId.newBuilder().setId(token.getId()).build());
     assertThat(waiting.isRevoked().getAsBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "daily_limit: 999, true",
+    "any_price: false, true",
+    "lifetime_ms: 1, true",
+    "daily_limit: 1001, false",
+    "lifetime_ms: 0, false"
+  })
+  void aWaitingTryIsTurnedAwayOnceItsTokenMayDoLess(String change, boolean turnedAway)
+      throws Exception {
+    AccessToken.Builder wanted =
+        AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    AccessToken token =
+        operator.calls().createToken(wanted.setDailyLimit(1000).setAnyPrice(true).build());
+    host.script = _ -> null;
+    host.submitted.clear();
+    var _ = client(token.getSecret()).calls().execute(open().setWaitMs(20).build());
+    Revocable waiting = (Revocable) host.submitted.take().callback();
+
+    AccessToken.Builder next = TextFormat.parse(change, AccessToken.class).toBuilder();
+    var _ = operator.calls().updateToken(next.setId(token.getId()).build());
+    assertThat(waiting.isRevoked().getAsBoolean()).isEqualTo(turnedAway);
   }
 
   @Test
