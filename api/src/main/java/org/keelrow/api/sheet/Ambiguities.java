@@ -106,6 +106,11 @@ final class Ambiguities {
         _ -> TimeOfDay.dayOf(text, readDate(column, text, today), stated.zone()));
   }
 
+  List<LocalDate> possibleDates(String text) {
+    return Dates.plainlyIn(
+        text, stated.order().map(Set::of).orElse(EnumSet.allOf(Dates.Order.class)));
+  }
+
   private LocalDate readDate(String column, String text, LocalDate today) {
     Set<Dates.Order> possible =
         NAMED.matcher(text).lookingAt()
@@ -141,8 +146,9 @@ final class Ambiguities {
   }
 
   /**
-   * Whether a column's dates like 25-Dec-01 make sense only with their days first. They do if only
-   * that makes them all recent, or if their years first would put two of them over a year ahead.
+   * Whether a column's dates like 25-Dec-01 make sense only with their days first. They do if there
+   * are several and only that makes them all recent, or if their years first would put two of them
+   * over a year ahead.
    */
   private boolean hasDaysFirst(String column, LocalDate today) {
     List<String> cells =
@@ -156,7 +162,9 @@ final class Ambiguities {
     // Further east it is tomorrow already.
     Predicate<Long> recent = age -> age >= -1 && age <= RECENT_DAYS;
     Predicate<Long> farAhead = age -> age < -366;
-    return (byDay.stream().allMatch(recent) && !byYear.stream().allMatch(recent))
+    return (Set.copyOf(byDay).size() > 1
+            && byDay.stream().allMatch(recent)
+            && !byYear.stream().allMatch(recent))
         || (byDay.stream().noneMatch(farAhead) && byYear.stream().filter(farAhead).count() > 1);
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 public final class Dates {
   private static final Pattern SEPARATORS = Pattern.compile("[-/.,'’ ]+");
   private static final Pattern COMPACT = Pattern.compile("^((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)?$");
+  private static final Pattern AMOUNT = Pattern.compile("\\d+[,.'’ ]\\d{3}[,.'’ ]\\d+");
   private static final List<DateTimeFormatter> PLAIN_DATES =
       formats(
           "uuuu M d",
@@ -70,10 +71,19 @@ public final class Dates {
    * The different dates that it could be, of which there is at least one. Ignores a time of day.
    */
   static List<LocalDate> readings(String text, Set<Order> possible) {
-    Stream<DateTimeFormatter> formats =
-        Stream.concat(
-            PLAIN_DATES.stream(), possible.stream().flatMap(order -> order.formats.stream()));
-    return atLeastOne(text, formats, LocalDate::from, "a date such as 2027-03-04");
+    return atLeastOne(text, formatsOf(possible), LocalDate::from, "a date such as 2027-03-04");
+  }
+
+  /** The dates that a cell under any heading could be. An amount such as 1,002.10 is none. */
+  static List<LocalDate> plainlyIn(String text, Set<Order> possible) {
+    return AMOUNT.matcher(text).matches()
+        ? List.of()
+        : readings(text, formatsOf(possible), LocalDate::from);
+  }
+
+  private static Stream<DateTimeFormatter> formatsOf(Set<Order> possible) {
+    return Stream.concat(
+        PLAIN_DATES.stream(), possible.stream().flatMap(order -> order.formats.stream()));
   }
 
   public static YearMonth month(String text) {

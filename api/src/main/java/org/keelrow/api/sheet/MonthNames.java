@@ -29,6 +29,12 @@ final class MonthNames {
             });
   }
 
+  static boolean occurIn(String text) {
+    return WORD.matcher(text)
+        .results()
+        .anyMatch(word -> MONTHS.containsKey(word.group().toLowerCase(Locale.ROOT)));
+  }
+
   private static Map<String, Month> months() {
     // Excel's German for March is not Java's.
     Map<String, Month> months = new HashMap<>(Map.of("mrz", Month.MARCH));

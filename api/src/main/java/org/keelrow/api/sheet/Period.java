@@ -1,8 +1,8 @@
 package org.keelrow.api.sheet;
 
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -18,22 +18,49 @@ public record Period(YearMonth first, int months) {
           Pattern.compile("(?i)(?<year>\\d{4})" + GAP + "Q(?<quarter>[1-4])"));
   private static final Pattern CALENDAR = Pattern.compile("(?i)Cal" + GAP + YEAR);
 
-  /** Two parts, one of them a year. A whole date has three, and a number could be anything. */
-  private static final Pattern PLAIN =
-      Pattern.compile(
-          "(?i)(\\p{L}{3,10}\\.?|Q\\d|\\dQ)"
-              + GAP
-              + "(\\d\\d){1,2}|\\d{4}"
-              + GAP
-              + "(Q\\d|\\p{L}{3,10})|20\\d\\d[-/]\\d\\d?|\\d\\d?[-/]20\\d\\d");
+  /** Two parts, one of them a year. A number alone could be anything. */
+  private static final String PLAIN =
+      "(\\p{L}{3,10}\\.?|Q\\d|\\dQ)"
+          + GAP
+          + "(\\d\\d){1,2}|\\d{4}"
+          + GAP
+          + "(Q\\d|\\p{L}{3,10})|(?<!\\S)(20\\d\\d[-/]\\d\\d?|\\d\\d?[-/]20\\d\\d)(?!\\S)";
 
-  /** The period that a cell plainly is, whatever its heading. */
-  public static Optional<Period> plainlyIn(String cell) {
-    try {
-      return PLAIN.matcher(cell).matches() ? Optional.of(read(cell)) : Optional.empty();
-    } catch (SheetException somethingElse) {
-      return Optional.empty();
+  /** A whole date has three parts, of which any two could pass for a month. */
+  private static final String DAY =
+      "\\d\\d?(st|nd|rd|th|\\.)?(?<gap>[-/. ]?)\\p{L}{3,10}\\.?\\k<gap>(\\d\\d){1,2}"
+          + "|\\p{L}{3,10}\\.?(?<after>[-/. ])\\d\\d?(,|\\k<after>)\\h?((\\d\\d){1,2}|\\d\\d?:\\d\\d)"
+          + "|\\d{4}(?<both>[-/. ])\\p{L}{3,10}\\k<both>\\d\\d?";
+
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\d]+");
+  private static final String WORD_END = "(?![\\p{L}\\d])";
+  private static final Pattern AT_PERIOD = Pattern.compile("(?i)(" + PLAIN + ")" + WORD_END);
+  private static final Pattern AT_DAY = Pattern.compile("(?i)(" + DAY + ")" + WORD_END);
+  private static final Pattern HAS_A_YEAR = Pattern.compile("\\d\\d");
+
+  /** The periods that a cell plainly names, whatever its heading and its other words. */
+  public static List<Period> plainlyIn(String cell) {
+    List<Period> named = new ArrayList<>();
+    if (!HAS_A_YEAR.matcher(cell).find()) {
+      return named;
     }
+    Matcher word = WORD.matcher(cell);
+    Matcher day = AT_DAY.matcher(cell);
+    Matcher period = AT_PERIOD.matcher(cell).useTransparentBounds(true);
+    for (int next = 0; word.find(next); ) {
+      next = word.end();
+      if (day.region(word.start(), cell.length()).lookingAt() && MonthNames.occurIn(day.group())) {
+        next = day.end();
+      } else if (period.region(word.start(), cell.length()).lookingAt()) {
+        try {
+          named.add(read(period.group()));
+          next = period.end();
+        } catch (SheetException somethingElse) {
+          // Its second word may still begin a period.
+        }
+      }
+    }
+    return named;
   }
 
   public static Period read(String text) {
@@ -51,8 +78,12 @@ public record Period(YearMonth first, int months) {
     return new Period(month, 1);
   }
 
+  /** A cell may name a period by its first and last months. */
   public boolean isPlainlyNot(String cell) {
-    return plainlyIn(cell).filter(named -> !equals(named)).isPresent();
+    List<YearMonth> named =
+        plainlyIn(cell).stream().flatMap(period -> period.all().stream()).sorted().toList();
+    return !named.isEmpty()
+        && !(named.getFirst().equals(first) && named.getLast().equals(all().getLast()));
   }
 
   public List<YearMonth> all() {

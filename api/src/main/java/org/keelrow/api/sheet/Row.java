@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 public final class Row {
   private static final int LONGEST_QUOTE = 60;
 
+  /** A cell, with the name of its column. */
+  public record Cell(String column, String text) {}
+
   private final long line;
   private final List<String> cells;
   private final Header header;
@@ -147,6 +150,19 @@ public final class Row {
     }
   }
 
+  /** The cells that nothing reads or checks, in columns that the user has not accepted. */
+  public List<Cell> unknownCells() {
+    return kind.unknownPlaces().stream()
+        .filter(place -> !Wording.isBlank(cellAt(place)))
+        .map(place -> new Cell(header.nameAt(place), cellAt(place)))
+        .toList();
+  }
+
+  /** The dates that a cell under any heading could be. Most cells can be none. */
+  public List<LocalDate> possibleDates(String cell) {
+    return ambiguities.possibleDates(cell);
+  }
+
   private void doubt(int place, Supplier<String> actual) {
     if (!kind.isHarmless(place)) {
       throw problemAt(
@@ -181,7 +197,7 @@ public final class Row {
             .formatted(line, header.nameAt(place), quoted(cellAt(place)), complaint));
   }
 
-  static String quoted(String cell) {
+  public static String quoted(String cell) {
     return "'" + cell.substring(0, Math.min(cell.length(), LONGEST_QUOTE)) + "'";
   }
 

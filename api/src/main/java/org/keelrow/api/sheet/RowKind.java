@@ -91,6 +91,11 @@ final class RowKind {
     static Rule forbidding(Predicate<String> column, Predicate<String> against, String complaint) {
       return new Rule(column, against.negate(), against, complaint);
     }
+
+    /** One that only forbids lets any other word through. */
+    boolean knowsItsWords() {
+      return !usual.test("?");
+    }
   }
 
   /** In a column with such a name, such a cell may cancel its row, though it has no word for it. */
@@ -177,6 +182,7 @@ final class RowKind {
   private final Set<Long> acceptedLines;
   private final Set<Integer> harmless;
   private final List<Integer> freePlaces = new ArrayList<>();
+  private final List<Integer> unknownPlaces = new ArrayList<>();
 
   RowKind(Header header, Layout layout, Accepted accepted) {
     mayCancel = layout.kind() == Layout.Kind.TRADES;
@@ -206,6 +212,10 @@ final class RowKind {
       }
       if (!layout.reads(name) && !harmless.contains(place)) {
         freePlaces.add(place);
+        if (all.stream().noneMatch(rule -> rule.column.test(heading) && rule.knowsItsWords())
+            && !header.placesOf(Term.UNIT).contains(place)) {
+          unknownPlaces.add(place);
+        }
       }
     }
     statuses = header.placesOf(STATUS.or(EVENT));
@@ -231,6 +241,11 @@ final class RowKind {
   /** The columns that the file is not read by, and that are not known to be harmless. */
   List<Integer> freePlaces() {
     return freePlaces;
+  }
+
+  /** Those of them in which any word passes. */
+  List<Integer> unknownPlaces() {
+    return unknownPlaces;
   }
 
   boolean isHarmless(int place) {

@@ -277,7 +277,17 @@ class FailClosedTest {
     assertThat(dated("27-Jan-08", Dates.Order.DAY_FIRST).date("id", TODAY)).isEqualTo("2008-01-27");
     assertThat(dated("27-Jan-08", Dates.Order.YEAR_FIRST).date("id", TODAY))
         .isEqualTo("2027-01-08");
-    assertThat(rows("id,price\n08-Jan-27,5").getFirst().date("id", TODAY)).isEqualTo("2027-01-08");
+  }
+
+  @Test
+  void oneDaysDateIsNotTakenForARecentOneThatItMayNotBe() {
+    assertThatThrownBy(
+            () -> rows("id,price\n25-Dec-26,5\n25-Dec-26 10:00,5").getLast().date("id", TODAY))
+        .hasMessageContainingAll("2025-12-26", "2026-12-25", "--date-order");
+    assertThatThrownBy(() -> rows("id,price\n08-Jan-27,5").getFirst().date("id", TODAY))
+        .hasMessageContainingAll("2008-01-27", "2027-01-08", "--date-order");
+    assertThat(rows("id,price\n07-Jan-27,5\n08-Jan-27,5").getLast().date("id", TODAY))
+        .isEqualTo("2027-01-08");
   }
 
   @ParameterizedTest

@@ -76,7 +76,7 @@ class SheetTest {
   @ValueSource(
       strings = {
         "trade_date,value\n2027-03-24,1250.5\n",
-        "\uFEFFTrade Date, Value ,Note,\r\n24-Mar-27,\"$1,250.50\",\"a\r\nb\",\r\n,,,\r\n",
+        "\uFEFFTrade Date, Value ,Note,\r\n24-Mar-2027,\"$1,250.50\",\"a\r\nb\",\r\n,,,\r\n",
         "Values, as of March\nDesk: dry\n\ntrade_date;value\n24.03.2027;1250,50\n",
         "sep=;\r\ntrade_date;value\r\n24.03.2027;1.250,50\r\n",
         "\nvalue\ttrade_date\n1\u00A0250,50\t3/24/2027 0:00\n",

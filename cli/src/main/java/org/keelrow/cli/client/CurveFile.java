@@ -1,8 +1,13 @@
 package org.keelrow.cli.client;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.Month;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +38,19 @@ final class CurveFile {
       List.of("settlement_price", "settle_price", "settlement", "settle", "price", "value");
   private static final List<String> DATES = List.of("date", "trade_date", "business_date");
 
+  /** A month's last trading day is no earlier than this, even in December. */
+  private static final int LATE_IN_A_MONTH = 20;
+
   private final String index;
   private final String month;
   private final String price;
   private final Optional<Forward.Unit> usualUnit;
   private final Map<List<String>, CurvePrice> prices = new LinkedHashMap<>();
+
+  /** The other cells of rows for months that begin no quarter. None of them can mean a quarter. */
+  private final Set<Row.Cell> ofMonths = new HashSet<>();
+
+  private final SetMultimap<String, String> byColumn = HashMultimap.create();
   private Optional<LocalDate> date;
 
   private CurveFile(List<String> columns, Optional<Forward.Unit> unit, Optional<LocalDate> date) {
@@ -64,15 +77,16 @@ final class CurveFile {
     CurveFile curve = new CurveFile(columns, unit, date);
     List<String> optional = Stream.concat(Stream.of("unit"), DATES.stream()).toList();
     Layout layout = new Layout(Layout.Kind.INSTRUCTIONS, columns, optional, List.of(curve.price));
-    new SheetFile(file, layout, notation)
-        .read(
-            "Nothing was posted.",
-            row -> {
-              String named = row.optional(curve.index);
-              if (only.isEmpty() || only.stream().anyMatch(one -> IndexNames.match(one, named))) {
-                curve.add(row);
-              }
-            });
+    SheetFile sheet = new SheetFile(file, layout, notation);
+    sheet.rows().forEach(curve::survey);
+    sheet.read(
+        "Nothing was posted.",
+        row -> {
+          String named = row.optional(curve.index);
+          if (only.isEmpty() || only.stream().anyMatch(one -> IndexNames.match(one, named))) {
+            curve.add(row);
+          }
+        });
     for (String wanted : only) {
       if (curve.prices.values().stream().noneMatch(p -> IndexNames.match(p.getIndex(), wanted))) {
         throw Failure.refused("Nothing was posted. %s has no price of %s.".formatted(file, wanted));
@@ -92,6 +106,7 @@ final class CurveFile {
     DATES.stream().filter(name -> !row.optional(name).isEmpty()).forEach(name -> date(row, name));
     Period period = row.read(month, Period::read);
     row.mustNotName(() -> "the price for " + period, period::isPlainlyNot);
+    row.unknownCells().forEach(cell -> check(row, cell, period));
     Forward.Unit unit = FixingsFile.unitOf(row, usualUnit);
     CurvePrice quote =
         CurvePrice.newBuilder()
@@ -107,6 +122,65 @@ final class CurveFile {
           "line %d: a second, different price of %s for %s"
               .formatted(row.line(), quote.getIndex(), period));
     }
+  }
+
+  private void survey(Row row) {
+    row.unknownCells().forEach(cell -> byColumn.put(cell.column(), cell.text()));
+    try {
+      if (!beginsAQuarter(row.read(month, Period::read))) {
+        ofMonths.addAll(row.unknownCells());
+      }
+    } catch (SheetException namedLater) {
+      // A bad row shows nothing.
+    }
+  }
+
+  /** Some files give a quarter or a year as its first month, with its length or end beside it. */
+  private void check(Row row, Row.Cell cell, Period period) {
+    List<LocalDate> dates = row.possibleDates(cell.text());
+    if (!dates.isEmpty()) {
+      if (date.isPresent()
+          && dates.stream()
+              .noneMatch(day -> fits(day, period, byColumn.get(cell.column()).size() > 1))) {
+        throw doubt(
+            row,
+            cell,
+            "is not the curve's date, %s, nor the start or end of %s; correct the date or the period"
+                .formatted(date.orElseThrow(), period));
+      }
+    } else if (period.months() == 1
+        && beginsAQuarter(period)
+        && (MONTH.contains(cell.column()) || cell.text().chars().anyMatch(Character::isLetter))
+        && Period.plainlyIn(cell.text()).isEmpty()
+        && !ofMonths.contains(cell)) {
+      throw doubt(
+          row,
+          cell,
+          "may mean that the price is for more than %s; write a longer period as %s or %s"
+              .formatted(period, new Period(period.first(), 3), new Period(period.first(), 12)));
+    }
+  }
+
+  /** An earlier date that every row has is more likely that of an old file than a period's. */
+  private boolean fits(LocalDate day, Period period, boolean varies) {
+    boolean bounds =
+        day.equals(period.first().atDay(1))
+            || (YearMonth.from(day).equals(period.all().getLast())
+                && day.getDayOfMonth() >= LATE_IN_A_MONTH);
+    return day.equals(date.orElseThrow())
+        || (bounds && (varies || day.isAfter(date.orElseThrow())));
+  }
+
+  private static boolean beginsAQuarter(Period period) {
+    Month first = period.first().getMonth();
+    return first == first.firstMonthOfQuarter();
+  }
+
+  private static SheetException doubt(Row row, Row.Cell cell, String complaint) {
+    return new SheetException(
+        "line %d, %s: %s %s, or if that column is about something else give --accept-column '%s'"
+            .formatted(
+                row.line(), cell.column(), Row.quoted(cell.text()), complaint, cell.column()));
   }
 
   private void date(Row row, String column) {

@@ -93,9 +93,8 @@ final class FixingsFile {
     row.mustNotName(
         () -> "the index's value on " + date,
         text ->
-            Period.plainlyIn(text)
-                .filter(named -> !named.all().contains(YearMonth.from(date)))
-                .isPresent());
+            Period.plainlyIn(text).stream()
+                .anyMatch(named -> !named.all().contains(YearMonth.from(date))));
     IndexValue.Builder value =
         IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {

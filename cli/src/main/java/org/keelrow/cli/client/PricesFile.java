@@ -82,7 +82,9 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
     row.mustNotName(
         () -> "for " + period,
         text ->
-            Period.plainlyIn(text).filter(named -> !named.toString().equals(period)).isPresent());
+            period.isEmpty()
+                ? !Period.plainlyIn(text).isEmpty()
+                : Period.read(period).isPlainlyNot(text));
     row.mustFit(
         Term.INDEX,
         () -> "on " + terms.getIndex(),

@@ -46,7 +46,7 @@ record SheetFile(Path file, Layout layout, Notation notation) {
     }
   }
 
-  private List<Row> rows() {
+  List<Row> rows() {
     return parse(file, bytes -> Sheet.read(bytes, layout, notation));
   }
 

@@ -35,6 +35,14 @@ class PricesFileTest {
     "expiry_month,Mar 2035,Apr 2035",
     "Strip,Mar'35,Q1-35",
     "Month/Year,03/2035,04/2035",
+    "Description,C5 Mar-35,C5 Apr-35",
+    "Description,C5TC_MAR35,C5TC_APR35",
+    "Description,C5 2035-03 FFA,C5 Q1-35 FFA",
+    "Description,March 2035 Cape,Mar-35 to May-35",
+    "Note,done on 24-Apr-34,buy 30 Apr-35",
+    "Note,Tue Apr 24 10:00:00 2034,Apr 35 Cape",
+    "Note,24 April 2034 by phone,Cal 35 Cape",
+    "Note,BRK-2034-07,of 04/2035",
     "Maturity,2035-04-03,2035-04",
     "route,C5TC,P5TC",
     "Traded With,Shipowner,Miller",
@@ -59,6 +67,7 @@ class PricesFileTest {
     "Month,12,11",
     "expiry_month,Dec 2025,Apr 2035",
     "Month,December,Jan",
+    "Description,Boxes Q4-25,Boxes Jan-26",
     "Type,Time Charter,Forecast"
   })
   void aFixingMustBeTheDollarValueOfItsDate(String column, String fitting, String other)
