@@ -24,7 +24,7 @@ writes show keepers nothing new: the proposal, and the acceptor's sealed save. T
 
 | design | what it stores |
 |---|---|
-| **Deltas**, chosen | Those two writes go as [differences from the stored record](../docs/internals/architecture.md#deltas). The write that ends the round is the checkpoint. |
+| **Deltas**, chosen | Those two writes go as [differences from the stored record](../node/src/main/java/org/keelrow/node/store/package-info.java). The write that ends the round is the checkpoint. |
 | Small rows, [built on top of that](alternatives/small-rows.patch) | The record is its answer, and how the rest differs from a template that lies with the terms. The template is rewritten when that passes 100 bytes. |
 | A long journal, counted and **not built** | New answers go in shared pages too, where keepers index them. Records are written whole only at checkpoints. |
 

@@ -33,7 +33,7 @@ points at its tail in the log.
 
 ## The details in 0.7.0
 
-A keeper votes for a node only once its records match their [seal](../docs/internals/architecture.md#what-is-signed). If they differ, it goes on defending with them until it
+A keeper votes for a node only once its records match their [seal](../keeper-log/src/main/java/org/keelrow/keeper/seal/package-info.java). If they differ, it goes on defending with them until it
 has a proven copy. If the disk cannot keep up, saves slow down evenly. At the first failed write the keeper exits.
 A keeper that set its files aside because reads failed takes its records back once they can be read. A node and its keepers reach only that node's log, and a
 stranger can only ask for a place.

@@ -82,7 +82,7 @@ Merges write 32 MB a second, and up to 16 times that as they fall behind. A merg
 | Entries not known to be saved | A quarter of the heap, between 72 and 192 MB. |
 | Refills | A twelfth of the heap. |
 
-[Bounds](../docs/reference/bounds.md#at-a-keeper) has the limits for each node.
+[The package's comment](../keeper/src/main/java/org/keelrow/keeper/package-info.java) has the limits for each node.
 
 With a heap of 512 MB, a keeper that had copied two nodes while they wrote, and watched 400,000 hand-offs, held 233 MB after a
 full collection. That is one run of `SmallHeapTest` with `-Dkeeper.quarters=4`, whose ledger is a stand-in.

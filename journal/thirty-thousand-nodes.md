@@ -69,7 +69,7 @@ A client gets a snapshot and then every block, and fails over between replicas b
 blocks that waited in a buffer or came from a cut-off replica never look fresh. A view also ages while its machine is suspended.
 A receipt means that a submission is in the replicated queue, and not
 that it is in a block. A client holds at most 64 MiB, or a sixteenth of its heap, of each of three kinds of submission.
-[Bounds](../docs/reference/bounds.md#at-a-replica) has a replica's limits.
+[The package's comment](../ledger/src/main/java/org/keelrow/ledger/package-info.java) has a replica's limits.
 
 On a large network, a node or keeper holds one connection, to a replica that does not lead, and dials a second when it submits. A node keeps the
 directory in `data/directory`, and is sent only the pages of it that have changed. For 30,000 nodes, run five replicas, each with two cores, 1 GB of heap

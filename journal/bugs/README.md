@@ -311,7 +311,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [catching-up](catching-up.md): A burst of writes or one liar kept a keeper from ever catching up.
 - [half-a-copy](half-a-copy.md): A crash while a node filled its empty disk could bring a deleted record back.
 - [endless-rebalancing](endless-rebalancing.md): A rebalancing that a neighbour never signed kept every other withdrawal out.
-- [overpaid-interest](overpaid-interest.md): A cheat's overpayment can stay owed in a closed channel. It is open.
+- [overpaid-interest](overpaid-interest.md): A cheat's overpayment stayed owed in a closed channel.
 - [unsaved-signatures](unsaved-signatures.md): A keeper could read a signature that was not saved, and undo a payment with it (design-1).
 - [step-costs](step-costs.md): A step cost more than was counted or shown for it (trader-1, proof-3, front-1, roll-2).
 - [withdrawn-due-ask](withdrawn-due-ask.md): A node made its own ask again in the block in which its owner had withdrawn it.

@@ -16,7 +16,7 @@ full exits.
 
 These lost by reasoning, and were not built.
 
-**The fix** is at each replica's door, before the log, so no rule and no old block changes. [Bounds](../../docs/reference/bounds.md#at-a-replica) has the numbers.
+**The fix** is at each replica's door, before the log, so no rule and no old block changes. [The package's comment](../../ledger/src/main/java/org/keelrow/ledger/package-info.java) has the numbers.
 
 - `SenderQuotas` gives an account room by the fees that it has paid. Hand-offs have a reserve of a whole queue that no other lane can use up.
 - My first design counted only the sender's own fees. But a neighbour that handed off first could then use up a hub's room, and make it miss other

@@ -30,7 +30,7 @@ run. Neither has a part in it. The clean runs were overloaded, with resizes taki
 | A node records whether each version counted. | That is one more write for each close, only for the audit, which would have to take the node's word. |
 | The audit goes by its own record of faults and blocks. | Chosen. |
 
-**Fix.** `UnshownVersions` has one rule for first terms, renewals and closes, and [the manual](../../docs/internals/audit.md#what-it-lets-pass) gives its limits. It is stricter than the old one for first terms, since
+**Fix.** `UnshownVersions` has one rule for first terms, renewals and closes, and [the audit's comment](../../lab/src/main/java/org/keelrow/drill/audit/package-info.java) gives its limits. It is stricter than the old one for first terms, since
 the outage must be unbroken, no cheat may have made the claim, and the hub must have been up.
 
 **It is looser for closes and renewals, which had no excuse before.** It would miss keepers that fail to show a version if the end went down within three windows of the draft, stayed down, and its

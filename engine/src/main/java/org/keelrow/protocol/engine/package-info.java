@@ -1,6 +1,28 @@
 /**
  * Runs parties: routes what arrives, chooses who works next, and holds every effect until its
  * writes are saved. It has no threads, I/O or clock, so a node and the simulator run the same code.
+ *
+ * <h2>The order of work</h2>
+ *
+ * <p>Answers to claims come first, and are made from the saved records before any party sees the
+ * block. Commands and mail are due when they arrive. The <i>backlog</i> is the work that blocks
+ * bring or make due, and updates that are marked {@code bulk}. It gets all spare time, and a part
+ * of the time under any load. Turns are short, so one busy party cannot hold up the others.
+ *
+ * <p><i>Early</i> mail does not wait for a save, unless saves have stalled. It is an open's ask and
+ * grant and its hubs' offers, which are unsigned, and signatures that an earlier write stands for.
+ *
+ * <h2>Credit and admission</h2>
+ *
+ * <p>A node begins a <i>round</i>, such as an open or a renewal, once each party on its path has
+ * granted room for it, which is called <i>credit</i>. Credit is never saved, and no money depends
+ * on it. A client's open, update, settlement or re-route begins anyway after 20 s in which none for
+ * that peer's node has been done.
+ *
+ * <p>A node refuses the excess once a party's queue for one peer has grown in five separate seconds
+ * and holds ten seconds of work. The queue then holds two seconds of work until nothing has been
+ * refused for 3 s. A command's wait counts against its ask's lifetime, and one that still waits
+ * when its token is revoked never acts.
  */
 @NullMarked
 package org.keelrow.protocol.engine;
