@@ -1,0 +1,156 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Asker;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Proposal;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
+
+/** How long requests wait for a second token, how many may, and how long the day's count lasts. */
+class ProposalsTest {
+  private static final int DAY = (int) (Duration.ofDays(1).toMillis() / Plan.BLOCK_MS);
+  private static final long ALONE = 100_00;
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final List<Reply> replies = new ArrayList<>();
+
+  @BeforeEach
+  void guard() {
+    Policy usual = Policy.DEFAULT;
+    var guard = new Policy.Guard(ALONE, List.of("ann", "ben"));
+    var policy =
+        new Policy(
+            usual.trading(),
+            usual.lending(),
+            usual.rebalancing(),
+            usual.trustLimits(),
+            null,
+            guard);
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(policy)));
+    world.run(Scene.WINDOW);
+    world.host(ALICE).onReply = (_, reply) -> replies.add(reply);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatIsNotTakenInADayFailsForGood(boolean approved) {
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    Proposal proposal = waiting().getFirst();
+    if (approved) {
+      assertThat(decide(proposal, true)).isInstanceOf(Reply.Done.class);
+    }
+    world.run(DAY);
+    scene.restart(ALICE);
+    world.run(Scene.WINDOW);
+
+    assertRefused(decide(proposal, true), Refusal.NOT_FOUND);
+    assertRefused(pay("clerk", "wire", ALONE + 1), Refusal.EXPIRED);
+    assertRefused(pay("ann", "wire", ALONE + 1), Refusal.EXPIRED);
+    assertThat(waiting()).isEmpty();
+    assertThat(transfers()).isZero();
+  }
+
+  @Test
+  void repeatsDoNotProlongOneAndItCanBeTakenNearTheEndOfItsDay() {
+    pay("clerk", "wire", ALONE + 1);
+    Proposal proposal = waiting().getFirst();
+    world.run(DAY - 10);
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    assertThat(waiting()).containsExactly(proposal);
+
+    decide(proposal, true);
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Done.class);
+    world.run(DAY);
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Done.class);
+    assertThat(transfers()).isEqualTo(1);
+  }
+
+  @Test
+  void theDaysAmountIsFreeAgainOnlyAfterADay() {
+    assertThat(pay("clerk", "first", ALONE)).isInstanceOf(Reply.Done.class);
+    world.run(DAY - 10);
+    assertThat(pay("ann", "early", 1)).isInstanceOf(Reply.Pending.class);
+    world.run(11);
+    assertThat(pay("ann", "next day", ALONE)).isInstanceOf(Reply.Done.class);
+    assertThat(pay("ann", "early", 1)).isInstanceOf(Reply.Pending.class);
+  }
+
+  @Test
+  void aTokenHasRoomForSixteenAndThePartyForFortyEight() {
+    for (String token : List.of("a", "b", "c")) {
+      for (int n = 0; n < 16; n++) {
+        assertThat(pay(token, token + n, ALONE + 1)).isInstanceOf(Reply.Pending.class);
+      }
+      assertRefused(pay(token, token + 16, ALONE + 1), Refusal.OVERLOADED);
+    }
+    assertRefused(pay("d", "last", ALONE + 1), Refusal.OVERLOADED);
+    assertThat(pay("a", "a0", ALONE + 1)).as("a repeat").isInstanceOf(Reply.Pending.class);
+    assertThat(waiting()).hasSize(48);
+
+    decide(waiting().getFirst(), false);
+    assertThat(pay("d", "last", ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    assertThat(transfers()).isZero();
+  }
+
+  @Test
+  void oneThatIsTooLongToShowIsRefused() {
+    var transfer = new Command.Transfer(BOB, ALONE + 1);
+    assertRefused(run("clerk", "long", transfer, Proposal.MOST_BYTES + 1), Refusal.INVALID);
+    assertThat(run("clerk", "fits", transfer, Proposal.MOST_BYTES))
+        .isInstanceOf(Reply.Pending.class);
+    scene.restart(ALICE);
+    world.run(Scene.WINDOW);
+    assertThat(decide(waiting().getFirst(), true)).isInstanceOf(Reply.Done.class);
+  }
+
+  private Reply pay(String token, String id, long cents) {
+    return run(token, id, new Command.Transfer(BOB, cents), 1);
+  }
+
+  private Reply decide(Proposal proposal, boolean approve) {
+    var decision = new Command.Countersign(proposal.code(), approve, false);
+    return run("ben", "decision " + replies.size(), decision, 1);
+  }
+
+  private Reply run(String token, String id, Command command, int shownBytes) {
+    var asker = new Asker(token, () -> new Blob(new byte[shownBytes]), _ -> 0, false);
+    int before = replies.size();
+    world.host(ALICE).command(before + 1, id, new Command.Asked(command, asker));
+    assertThat(world.runUntil(Scene.WINDOW, () -> replies.size() > before)).isTrue();
+    return replies.getLast();
+  }
+
+  private List<Proposal> waiting() {
+    List<Proposal> all = new ArrayList<>();
+    world
+        .host(ALICE)
+        .views()
+        .notes(Blob.EMPTY, (_, note) -> all.add(In.decode(note.bytes(), Proposal::read)));
+    return all;
+  }
+
+  private long transfers() {
+    return world.chain.balance(ALICE).transfers();
+  }
+
+  private static void assertRefused(Reply reply, Refusal code) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(code));
+  }
+}
