@@ -107,9 +107,7 @@ final class Shard {
                         switch (way) {
                           case IN_ORDER -> engine.onCommand(account, ticket, requestId, command);
                           case REQUEST -> engine.onRequest(account, ticket, requestId, command);
-                          case BULK ->
-                              engine.onBulkUpdate(
-                                  account, ticket, requestId, (Command.Update) command);
+                          case BULK -> engine.onBulkUpdate(account, ticket, requestId, command);
                         }
                       }));
       seat.ready();

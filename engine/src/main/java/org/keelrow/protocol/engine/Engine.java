@@ -215,7 +215,7 @@ public final class Engine {
   }
 
   /** The same for an update that gives way to other commands, which may overtake it. */
-  public void onBulkUpdate(int account, long ticket, String requestId, Command.Update update) {
+  public void onBulkUpdate(int account, long ticket, String requestId, Command update) {
     Hosted hosted = parties.get(account);
     hosted.bulk.add(() -> admit(hosted, Flow.Kind.BULK, ticket, requestId, update));
     queueIfWork(hosted);

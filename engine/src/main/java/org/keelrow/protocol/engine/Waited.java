@@ -29,13 +29,20 @@ record Waited(Params params, long from, long to) {
               var limit) ->
           new Command.Open(
               peer, rules, terms, reference, route, whatIsLeft(scope), confirmed, limit);
-      case Command.Update(var contract, var operation, long ageMs, var ageBy, var scope) ->
+      case Command.Update(
+              var contract,
+              var operation,
+              long ageMs,
+              var ageBy,
+              var scope,
+              var onlyAMark) ->
           new Command.Update(
               contract,
               operation,
               ageMs + (to - from - 1) * params.blockMs(),
               ageBy,
-              whatIsLeft(scope));
+              whatIsLeft(scope),
+              onlyAMark);
       case Command.Settle(var contract, var gain, var scope) ->
           new Command.Settle(contract, gain, whatIsLeft(scope));
       // A change of path alone gives nobody an option, so only a lifetime that was chosen is cut.

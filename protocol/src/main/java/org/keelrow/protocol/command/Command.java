@@ -113,8 +113,10 @@ public sealed interface Command {
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
    * @param ageBy where that age is from, likewise
+   * @param onlyAMark whether it was let in as a mark, which needs no limit or approval; likewise
    */
-  record Update(Hash contract, Blob operation, long ageMs, AgeBy ageBy, Ask.Scope scope)
+  record Update(
+      Hash contract, Blob operation, long ageMs, AgeBy ageBy, Ask.Scope scope, boolean onlyAMark)
       implements OnContract {
     /** Where a try's age is from. */
     public enum AgeBy {
@@ -133,7 +135,7 @@ public sealed interface Command {
     }
 
     public Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) {
-      this(contract, operation, ageMs, AgeBy.ID, scope);
+      this(contract, operation, ageMs, AgeBy.ID, scope, false);
     }
 
     public Update aged(long ms) {
@@ -141,7 +143,7 @@ public sealed interface Command {
     }
 
     public Update aged(long ms, AgeBy by) {
-      return new Update(contract, operation, ms, by, scope);
+      return new Update(contract, operation, ms, by, scope, onlyAMark);
     }
 
     @Override
@@ -480,8 +482,13 @@ public sealed interface Command {
   /** A token's command, which the policy may hold for a second token's approval. */
   record Asked(Command command, Asker asker) implements Command {}
 
-  /** Approves or rejects a {@link Proposal}, by its code. Done when saved. */
-  record Countersign(String proposal, boolean approve) implements Once {
+  /**
+   * Approves or rejects a {@link Proposal}, by its code. Done when saved.
+   *
+   * @param askerHasEnded whether the token that asked is revoked or has expired, which is no part
+   *     of what is asked
+   */
+  record Countersign(String proposal, boolean approve, boolean askerHasEnded) implements Once {
     @Override
     public void write(Out out) {
       out.u8(80).text(proposal).flag(approve);

@@ -164,6 +164,19 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(shown.hasAtRisk()).isFalse();
     assertThat(decide(ben, shown, true).getOutcome()).isEqualTo(Outcome.DONE);
     approveAndFinish(request("alice", "set_limit { contract: 'N1' limit: 6000000 }"), "6000000");
+
+    long ask = contract("bob", "N1").getAsks(0).getId();
+    done("bob", "decide { contract: 'N1' ask: %d approve: true limit: 5000000 }", ask);
+    OneJvmNetwork.await("the open", () -> contract("alice", "N1").getState().getVersion() == 1);
+
+    // A portfolio reads the bytes of this mark as an order to go on at the latest curve.
+    Request mark = request("alice", "update { contract: 'N1' operation { mark: 0 } }");
+    assertThat(as(clerk).calls().execute(mark).getCode()).isEqualTo(ErrorCode.INVALID);
+    assertThat(contract("alice", "N1").getAsksList()).isEmpty();
+
+    Request early = request("alice", "decide { contract: 'N1' ask: 7 approve: true limit: 1 }");
+    assertThat(as(clerk).calls().execute(early).getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(proposals()).isEmpty();
   }
 
   @Test
@@ -187,7 +200,7 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
             () -> calls("alice").importBlotter(upload.build()))) {
       assertThatThrownBy(call::run).hasMessageContaining("NEEDS_APPROVAL");
       assertThat(calls("alice").listBlotter(BlotterQuery.getDefaultInstance()).getRowsList())
-          .isEmpty();
+          .noneMatch(row -> row.getTradeId().equals("R1"));
       WaitingProposal asked =
           proposals().stream().filter(one -> one.getRequestId().isEmpty()).findAny().orElseThrow();
       assertThat(decide(ann, asked, true).getOutcome()).isEqualTo(Outcome.DONE);
@@ -197,11 +210,71 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void aBulkUpdateWaitsLikeAnyOther() throws Exception {
+    String id = open("B");
+    guard(0);
+    String unwind =
+        "bulk: true update { contract: '%s' operation { unwind { lots: 1 price: 1 } } }";
+    approveAndFinish(request("alice", unwind.formatted(id)), "lots: 1");
+  }
+
+  @Test
+  void aSettlementThatComesToCostMoreThanWasShownWaitsAgain() throws Exception {
+    String terms = FORWARD.formatted("RISING").replace("far", "near");
+    String id = done("alice", "open { peer: 'bob' confirm: true %s }", terms).getId();
+    guard(0);
+    Request settle = request("alice", "settle { contract: '%s' gain: -500 }".formatted(id));
+    WaitingProposal shown = held(clerk, settle);
+    assertThat(shown.getAtRisk()).isEqualTo(500);
+    String post =
+        "post_fixings { confirm: true values { index: 'RISING' date: '%s' value: 1510000 unit: DAY } }";
+    long posted = done("near", post, LocalDate.now(ZoneOffset.UTC)).getNumber();
+    OneJvmNetwork.await("the value", () -> summary("alice").getHeight() > posted);
+
+    assertThat(decide(ben, shown, true).getOutcome()).isEqualTo(Outcome.DONE);
+    WaitingProposal dearer = held(clerk, settle);
+    assertThat(dearer.getAtRisk()).isEqualTo(500 + 30 * 100_00);
+    assertThat(dearer.getApprovedBy()).isEmpty();
+    assertThat(decide(ben, shown, true).getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(contract("bob", id).getAsksList()).isEmpty();
+    assertThat(contract("bob", id).getState().getSettled()).isFalse();
+    approveAndFinish(settle);
+  }
+
+  @Test
+  void anImportsApprovalCoversNoOtherLifetimeOrStatus() throws Exception {
+    guard(0);
+    assertThatThrownBy(() -> enter("", "cancelled", 60_000)).hasMessageContaining("NEEDS_APPROVAL");
+    WaitingProposal shown = proposals().getFirst();
+    assertThat(shown.getText())
+        .contains("60000", "enter a sale: trade_id: \"A\"", "cancel a sale: trade_id: \"B\"");
+    assertThat(decide(ben, shown, true).getOutcome()).isEqualTo(Outcome.DONE);
+
+    assertThatThrownBy(() -> enter("cancelled", "", 60_000)).hasMessageContaining("NEEDS_APPROVAL");
+    assertThatThrownBy(() -> enter("", "cancelled", 60_001)).hasMessageContaining("NEEDS_APPROVAL");
+    enter("", "cancelled", 60_000);
+  }
+
+  private void enter(String statusOfA, String statusOfB, long lifetimeMs) {
+    String rows =
+        """
+        trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,status
+        A,bob,sell,X,2027-03,1,day,15000,1000,1000,%s
+        B,bob,sell,X,2027-03,1,day,9000,1000,1000,%s
+        """
+            .formatted(statusOfA, statusOfB);
+    var upload = BlotterUpload.newBuilder().setPublisher("far").setLifetimeMs(lifetimeMs);
+    upload.addConfirmTrades("A").addConfirmTrades("B");
+    as(clerk).calls().importBlotter(upload.setCsv(ByteString.copyFromUtf8(rows)).build());
+  }
+
+  @Test
   void aRevokedTokensRequestIsNotStartedAndTheNodesFilesEndALockOut() throws Exception {
     guard(0);
     WaitingProposal stolen = held(clerk, request("alice", PAY.formatted(1_00)));
     revoke(clerk);
     assertThat(decide(ben, stolen, true).getDetail()).contains("revoked");
+    assertThat(proposals().getFirst().getApprovedBy()).as("after a failed approval").isEmpty();
 
     revoke(ann);
     revoke(ben);

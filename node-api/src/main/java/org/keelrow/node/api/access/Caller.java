@@ -82,7 +82,7 @@ public final class Caller {
     return token.getExpiresAt().equals(SUSPENDED);
   }
 
-  boolean hasExpired() {
+  public boolean hasExpired() {
     return System.currentTimeMillis() >= expiresAtMs;
   }
 

@@ -87,7 +87,7 @@ public final class Blotters implements AutoCloseable {
               of(account)
                   .upload(
                       upload,
-                      change -> admit(caller, account, change),
+                      change -> admit(caller, account, upload, change),
                       (rows, risk) -> save(caller, account, rows, risk)));
     } finally {
       imports.release();
@@ -102,7 +102,7 @@ public final class Blotters implements AutoCloseable {
   }
 
   /** A row opens with no more approval, so the whole file must fit a trading token's limit. */
-  private void admit(Caller caller, int account, TradeImport change) {
+  private void admit(Caller caller, int account, BlotterUpload upload, TradeImport change) {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
     if (TradingLimits.applyTo(caller)) {
@@ -121,7 +121,7 @@ public final class Blotters implements AutoCloseable {
             caller,
             account,
             "import_blotter",
-            () -> change.changes().stream().map(this::inWords).collect(joining()),
+            () -> inWords(upload, change),
             change.riskAtRate(change.changes(), host.network().params()));
     if (change.changes().isEmpty()) {
       audit.done(caller, importEntry(account, List.of(), "changed"));
@@ -131,9 +131,22 @@ public final class Blotters implements AutoCloseable {
   }
 
   /** Without what may differ when the same file is imported again. */
-  private String inWords(TradeNote row) {
-    var terms = row.show(names).toBuilder().clearState().clearDetail().clearContract();
-    return TextFormat.printer().emittingSingleLine(true).printToString(terms).strip() + "\n";
+  private String inWords(BlotterUpload upload, TradeImport change) {
+    long ms = upload.getLifetimeMs();
+    StringBuilder words =
+        new StringBuilder("new, amended and renewed rows wait to be matched for ")
+            .append(ms == 0 ? "a day" : "lifetime_ms: " + ms)
+            .append('\n');
+    for (TradeNote row : change.changes()) {
+      var terms = row.show(names).toBuilder().clearState().clearDetail().clearContract();
+      words.append(
+          "%s a %s: %s\n"
+              .formatted(
+                  row.state() == State.CANCELLED ? "cancel" : change.starts(row) ? "enter" : "keep",
+                  row.trade().buying() ? "purchase" : "sale",
+                  TextFormat.printer().emittingSingleLine(true).printToString(terms).strip()));
+    }
+    return words.toString();
   }
 
   private AuditEntry.Builder importEntry(int account, List<TradeNote> rows, String what) {

@@ -89,7 +89,8 @@ final class CommandMapping {
                   () -> contracts.apply(contract(request.getUpdate().getContract()))),
               request.getAgeMs(),
               MarkAges.sourceOf(request),
-              scope(request));
+              scope(request),
+              request.getUpdate().getOperation().hasMark());
       case SETTLE -> settle(request.getSettle(), scope(request));
       case REROUTE ->
           new Command.Reroute(
@@ -238,7 +239,7 @@ final class CommandMapping {
   private static Command countersign(CountersignProposal decision) {
     Inputs.require(
         decision.getProposal().matches("[0-9a-f]{24}"), "proposal must be all 24 digits of an id");
-    return new Command.Countersign(decision.getProposal(), decision.getApprove());
+    return new Command.Countersign(decision.getProposal(), decision.getApprove(), false);
   }
 
   private static Command sponsor(SponsorParty sponsor) {

@@ -11,11 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.RequestIds;
@@ -286,7 +283,8 @@ public final class Commands {
     ApprovalWait.start(
         answer -> {
           if (accepted.request().hasCountersign()) {
-            countersigning.submit(accepted, share, reply -> submit(accepted, reply), answer);
+            countersigning.submit(
+                accepted, share, (decision, reply) -> offer(accepted, decision, reply), answer);
           } else {
             submit(accepted, answer);
           }
@@ -306,9 +304,6 @@ public final class Commands {
 
   private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
-    AccessToken token = accepted.caller().token();
-    BooleanSupplier isRevoked = () -> accepted.caller().mayDoLessThan(token);
-    UnaryOperator<Command> asked = command -> askers.of(accepted.caller(), request, command);
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host)
           .submit(
@@ -316,35 +311,24 @@ public final class Commands {
               request.getRequestId(),
               mark,
               request.getBulk(),
-              asked,
-              new Revocable(isRevoked, callback));
+              command -> askers.of(accepted.caller(), request, command),
+              whileAllowed(accepted.caller(), callback));
       return;
     }
-    boolean limited = TradingLimits.applyTo(accepted.caller()) && !Audit.isCounted(request);
-    BiConsumer<Command, Consumer<Reply>> party =
-        (command, reply) ->
-            host.offer(
-                accepted.account(),
-                request.getRequestId(),
-                asked.apply(
-                    limited && command instanceof Command.Once once
-                        ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
-                        : command),
-                request.getBulk(),
-                new Revocable(isRevoked, reply));
     if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
       var _ =
           host.ledger()
               .rehearse(accepted.account(), item)
               .whenComplete(
                   (_, refused) ->
-                      party.accept(
+                      offer(
+                          accepted,
                           new Command.ToIssuer(item, refused == null ? null : objection(refused)),
                           callback));
       return;
     }
     if (!request.hasSetPolicy() && !request.hasPublish()) {
-      party.accept(accepted.command(), callback);
+      offer(accepted, accepted.command(), callback);
       return;
     }
     Change change = new Change(accepted.account(), request.getCommandCase());
@@ -368,6 +352,29 @@ public final class Commands {
             finish.accept(reply);
           }
         });
+  }
+
+  private void offer(Accepted accepted, Command command, Consumer<Reply> callback) {
+    Request request = accepted.request();
+    Caller caller = accepted.caller();
+    Revocable reply = whileAllowed(caller, callback); // Before the token's limits are read.
+    boolean limited = TradingLimits.applyTo(caller) && !Audit.isCounted(request);
+    host.offer(
+        accepted.account(),
+        request.getRequestId(),
+        askers.of(
+            caller,
+            request,
+            limited && command instanceof Command.Once once
+                ? new Command.Limited(once, TradingLimits.of(host, caller))
+                : command),
+        request.getBulk(),
+        reply);
+  }
+
+  private static Revocable whileAllowed(Caller caller, Consumer<Reply> callback) {
+    AccessToken token = caller.token();
+    return new Revocable(() -> caller.mayDoLessThan(token), callback);
   }
 
   private static Reply.Failed objection(Throwable failure) {

@@ -5,8 +5,10 @@ import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.Contract;
@@ -26,6 +28,7 @@ import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.node.api.common.QueryThreads;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
@@ -107,7 +110,7 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
   void submit(
       Commands.Accepted decision,
       Share share,
-      Consumer<Consumer<Reply>> party,
+      BiConsumer<Command, Consumer<Reply>> party,
       Consumer<Reply> callback) {
     inTheBackground(
         callback,
@@ -120,6 +123,10 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
                   .findAny()
                   .orElse(null);
           party.accept(
+              new Command.Countersign(
+                  code,
+                  decision.request().getCountersign().getApprove(),
+                  proposal != null && hasEnded(tokens.anyWithId(proposal.token()))),
               reply -> {
                 if (proposal != null && reply instanceof Reply.Done) {
                   inTheBackground(
@@ -158,10 +165,8 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
                             : "",
                         asked.getAction(),
                         String.join(" ", asked.getDetail().lines().map(String::strip).toList()))));
-    if (!approves || !asked.hasRequest()) {
+    if (!approves || !asked.hasRequest() || asker == null || hasEnded(asker)) {
       callback.accept(done);
-    } else if (asker == null) {
-      callback.accept(new Reply.Failed(Refusal.FORBIDDEN, "the token that asked has been revoked"));
     } else {
       Request request = asked.getRequest().toBuilder().setParty(party).build();
       commands.submit(
@@ -178,6 +183,11 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
     }
   }
 
+  private static boolean hasEnded(@Nullable Caller asker) {
+    return asker == null || asker.isStopped() || asker.hasExpired();
+  }
+
+  /** The decision may have been saved, so no failure here is final. */
   private static void inTheBackground(Consumer<Reply> callback, Runnable work) {
     var _ =
         QueryThreads.start(
@@ -185,14 +195,7 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
               try {
                 work.run();
               } catch (RuntimeException failure) {
-                ApiError error = ApiError.of(failure);
-                Refusal code =
-                    switch (error.code()) {
-                      case UNAUTHENTICATED -> Refusal.FORBIDDEN;
-                      default -> Refusal.NOT_READY;
-                    };
-                String whose = code == Refusal.FORBIDDEN ? "for whoever asked, " : "";
-                callback.accept(new Reply.Failed(code, whose + error.detail()));
+                callback.accept(new Reply.Failed(Refusal.NOT_READY, ApiError.of(failure).detail()));
               }
               return true;
             });

@@ -93,6 +93,8 @@ final class ContractCommands {
             || !contract.recent.mayLackAgedMarks(c.height() - c.margins.markRetention()),
         "marks on this contract have given age_ms, so one without it cannot be told from a repeat;"
             + " read the contract, and mark it with age_ms under a new id");
+    // Other rules may read a forward's mark as a payment, or as any other step.
+    Refusal.INVALID.unless(mark || !update.onlyAMark(), "this contract's rules have no such mark");
     requireOpen(c, contract, step);
     if (request == null && update.ageBy() == Command.Update.AgeBy.CLIENT) {
       contract.recent.noteAgedMark(c.height());
@@ -212,6 +214,9 @@ final class ContractCommands {
     boolean setsALimit = decide.approve() && decide.limit() != 0;
     if (setsALimit) {
       Portfolios.checkLimit(c, contract, decide.limit(), deals.limit());
+      if (ask == null) {
+        decision.run(); // It refuses an ask that has yet to come, which no approver could be shown.
+      }
       c.proposals.admit(Proposal.UNWEIGHED);
     }
     if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {

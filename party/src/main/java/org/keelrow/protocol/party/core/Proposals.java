@@ -202,6 +202,8 @@ public final class Proposals {
       Refusal.FORBIDDEN.unless(
           now.asker.hasTheFiles() || (isNamed && !isOwn),
           isOwn ? "the token that asked cannot approve" : "the policy does not name this token");
+      Refusal.FORBIDDEN.unless(
+          !decision.askerHasEnded(), "the token that asked has been revoked, or has expired");
       save(proposal.isApproved() ? proposal : proposal.approvedBy(token));
     } else {
       Refusal.FORBIDDEN.unless(
