@@ -60,27 +60,37 @@ public record PortfolioDoubts(PortfolioTerms terms, Fixings fixings) {
             : "");
   }
 
-  /** A settlement is near the market if prices within a fifth of the curve would give it. */
+  /**
+   * A settlement is near the market if prices within a fifth of the published ones would give it.
+   * One at the portfolio's own value is out of date once a newer curve is sealed.
+   */
   public String ofSettlement(PortfolioState state, long firstsGain) {
     PortfolioPrices prices = new PortfolioPrices(terms, fixings);
     long height = fixings.height();
-    long curve = prices.curveBy(height);
-    long value = prices.worth(state, curve, height).value();
+    long value = prices.publishedValue(state);
     long room =
         state.lots().bySlot().entrySet().stream()
             .filter(held -> !prices.hasMatured(held.getKey(), height))
             .mapToLong(
                 held -> {
-                  long price = prices.price(held.getKey(), curve, height).orElse(0);
+                  long price = prices.published(held.getKey());
                   return Math.abs(held.getValue())
                       * (Band.around(price, Market.FAR_PPM).high() - price);
                 })
             .sum();
-    return firstsGain >= state.within(value - room) && firstsGain <= state.within(value + room)
-        ? ""
-        : "it is far from the market: at the curve the %s end gains %s"
+    String gains =
+        "the %s end gains %s"
             .formatted(
                 value < 0 ? "second" : "first", Amounts.dollars(Math.abs(state.within(value))));
+    if (firstsGain < state.within(value - room) || firstsGain > state.within(value + room)) {
+      return "it is far from the market: at the curve " + gains;
+    }
+    long curve = prices.curveBy(height);
+    return prices.curves().firstFrom(curve + 1) <= height
+            && firstsGain != state.within(value)
+            && firstsGain == state.within(prices.worth(state, curve, height).value())
+        ? "it leaves out the newest curve, which does not count yet, and at which " + gains
+        : "";
   }
 
   /** A month with no price is refused, so it raises no doubt. */

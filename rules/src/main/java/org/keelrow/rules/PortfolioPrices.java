@@ -138,6 +138,29 @@ public final class PortfolioPrices {
         Math.clamp(value, -In.MAX_CENTS, In.MAX_CENTS), Math.min(margin, In.MAX_CENTS));
   }
 
+  /**
+   * A lot's price as a desk's book has it, which follows a curve at once and not only when that
+   * counts. Deals are weighed by it, and no margin or payout is.
+   */
+  long published(Lots.Slot slot) {
+    long height = fixings.height();
+    OptionalLong expected =
+        hasMatured(slot, height)
+            ? OptionalLong.empty()
+            : MonthValue.expected(terms.month(slot.index(), slot.month()), fixings).price();
+    return Math.clamp(
+        expected.orElseGet(() -> price(slot, curveBy(height), height).orElse(0)), 0, HIGHEST);
+  }
+
+  /** A state's value for the first end at those prices. */
+  long publishedValue(PortfolioState state) {
+    long value = state.cash();
+    for (Map.Entry<Lots.Slot, Long> held : state.lots().bySlot().entrySet()) {
+      value += held.getValue() * published(held.getKey());
+    }
+    return Math.clamp(value, -In.MAX_CENTS, In.MAX_CENTS);
+  }
+
   /** What a margin step brings each end's stake plus its value to. */
   long target(long margin) {
     return Math.max(terms.leastStake(), times(margin, terms.cushionPpm()));

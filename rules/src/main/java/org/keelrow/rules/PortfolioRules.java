@@ -127,9 +127,7 @@ public final class PortfolioRules implements MarginRules {
 
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
-    var prices = new PortfolioPrices(terms.apply(params), fixings);
-    long height = fixings.height();
-    return prices.worth(states.apply(state), prices.curveBy(height), height).value();
+    return new PortfolioPrices(terms.apply(params), fixings).publishedValue(states.apply(state));
   }
 
   @Override

@@ -121,6 +121,25 @@ class PortfolioRulesTest {
   }
 
   @Test
+  void aDealIsWeighedAtTheNewestCurveBeforeThatCounts() {
+    carryOut(trade(0, 10, PRICE));
+    var doubts = new PortfolioDoubts(TERMS, book);
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), 0)).isEmpty();
+
+    curve(30, PRICE * 95 / 100);
+    assertThat(margin().value()).isZero();
+    assertThat(RULES.publishedValue(PARAMS, state, book)).isEqualTo(-10_000_00);
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -10_000_00)).isEmpty();
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), 0))
+        .contains("leaves out the newest curve", "the second end gains $10,000.00");
+
+    curve(31, PRICE * 75 / 100);
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -50_000_00)).isEmpty();
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), 1))
+        .contains("far from the market", "the second end gains $50,000.00");
+  }
+
+  @Test
   void aStateThatIsThirtyDaysOldIsCalled() {
     carryOut(trade(0, 10, PRICE));
     book.reach(10 + 30 * DAY);
