@@ -16,8 +16,8 @@
  *
  * <p>{@code 03/04/2030} is read in the order that two other dates of its column show, and {@code
  * 03.04.2030} with its day first, provided that no date there disagrees. {@code 24-Mar-30} has its
- * day first if only that puts all such dates of its column in the last 31 days, or if two of them
- * would otherwise be over a year ahead.
+ * day first if its column has several such dates and only that puts them all in the last 31 days,
+ * or if two of them would otherwise be over a year ahead.
  *
  * <p>A time with a zone makes a date an instant, and {@code 2030-05-31T23:00Z} is 1 June in London.
  * Such a row is bad until {@code --time-zone} says where its days are counted. A midnight always
@@ -47,6 +47,11 @@
  *       for one month or for all. A fixing's period must hold its date.
  *   <li>{@code index} or {@code counterparty}, in a file of prices: that of the contract.
  * </ul>
+ *
+ * <p>Under any other heading, a month, a quarter or a year must be the row's own, also among other
+ * words. In a curve's file, a date in another column must be the curve's date, the period's first
+ * day, or from the 20th of its last month on. A row there for a quarter's first month is bad if it
+ * has a word in an unknown column that no row for another month has.
  *
  * <p>A row under a second header that differs from the first is bad too. A word such as {@code
  * cancelled} still cancels its trade, unless that header has {@code trade_id} in another place. A

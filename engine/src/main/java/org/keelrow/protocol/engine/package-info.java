@@ -21,8 +21,7 @@
  *
  * <p>A node refuses the excess once a party's queue for one peer has grown in five separate seconds
  * and holds ten seconds of work. The queue then holds two seconds of work until nothing has been
- * refused for 3 s. A command's wait counts against its ask's lifetime, and one that still waits
- * when its token is revoked never acts.
+ * refused for 3 s. A command's wait counts against its ask's lifetime.
  */
 @NullMarked
 package org.keelrow.protocol.engine;
