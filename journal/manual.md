@@ -36,3 +36,31 @@ those were read. The guides' numbers were compared with the constants and the cl
 We expected wrong numbers, and found none. What had gone stale was conditions and places. `plan` gives replicas their own hosts sooner than the page
 said, a fast hand-off had two more exceptions, the audit was said to be unable to read a long drill, and the kept folders had moved to another module.
 In the API's reference 479 cells were empty, often because one comment covered the next fields too. A test now fails for an empty one.
+
+## Halving it, for 0.9.0
+
+The hand-written part had grown to 90,000 words. Every fix had added its exception to a guide, and the changelog had become a list of bugs. A model cut it page by page.
+
+| part | before | after | goal |
+|---|---|---|---|
+| Guides | 28,300 | 17,600 | 16,000 |
+| Hand-written reference | 30,100 | 13,100 | 12,000 |
+| Internals | 11,700 | 4,400 | 4,000 |
+| Figures | 3,100 | 900 | 1,000 |
+| Changelog | 16,800 | 2,600 | 2,500 |
+
+The goals were set before curves, portfolios, custody and the Python client. **About 12,000 of the 51,000 words were moved, and not cut.** They are now in package comments, and
+3,100 more are in [a page of old figures](figures-of-0.8.0.md).
+
+| option for a rule that users do not meet | verdict |
+|---|---|
+| Delete it, since the code has it | Not taken for bounds, old record layouts and what the audit lets pass. Each is spread over many classes, and a reviewer needs the list. |
+| Move it to this journal, as for 0.7.0 | Not taken. An entry is not kept up to date, and one such section still described replicas that cannot be dialled, which 0.9.0 removed. |
+| Move it to its package's comment | Chosen. Whoever changes that code sees it. The release archive has no sources, so the limits that users meet stayed in the manual. |
+
+The scenario file's keys were first cut to a summary too. They went back, since `keelrow drill` ships and nothing else describes its file.
+
+**How it was checked.** The same script as above listed the sentences that no page or package comment still had, and those were read. About thirty went back, most of them limits and
+steps of a procedure. Every command, option and name in the pages was looked up in the source. The tutorial and the examples of blotters and programs were run. The
+tutorial could not be pasted, since its approvals of a portfolio waited for a yes, and the example of a curve had a date that the tutorial's network refuses. The operator's procedures were
+shortened by reading, and not run again.
