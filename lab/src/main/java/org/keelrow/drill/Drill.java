@@ -33,6 +33,7 @@ public final class Drill {
   private final Drivers crew;
   private final Run run;
   private final Publisher publisher;
+  private final Opening opening;
   private final List<Hooks> hooks;
   private final Consumer<ObjectNode> save;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
@@ -50,6 +51,7 @@ public final class Drill {
     this.crew = crew;
     this.run = new Run(market, crew.share(), network.access(), threads, log);
     this.publisher = new Publisher(run);
+    this.opening = new Opening(run);
     Audit audit = new Audit(run, network.children());
     this.hooks = List.of(network.faults(run), new Acts(run, audit), audit, network.costs(run));
   }
@@ -130,7 +132,6 @@ public final class Drill {
     report.put("processes", network.processes()).put("drivers", crew.share().drivers());
     run.start();
     run.driver().submit(() -> run.driver().add(publisher));
-    Opening opening = new Opening(run);
     opening.open();
     opening.report(report.putObject("book"));
     if (network instanceof LocalNetwork local) {
@@ -148,7 +149,7 @@ public final class Drill {
     save.accept(report);
     hooks.forEach(Hooks::afterPhases);
     if (scenario.cashOut()) {
-      new CashOut(run).perform();
+      new CashOut(run, opening.portfolios()).perform();
       run.flushRecord();
       hooks.forEach(Hooks::afterCashOut);
     }
@@ -157,7 +158,7 @@ public final class Drill {
   }
 
   private void runPhases() {
-    List<Traffic> phases = Traffic.of(run);
+    List<Traffic> phases = Traffic.of(run, opening.portfolios());
     Usage usage = new Usage(run, network.children());
     usage.take();
     run.threads().start("usage", usage::sampleForever);
@@ -180,12 +181,18 @@ public final class Drill {
       entry.setAll(usage.take());
       entry.put(
           "live_contracts",
-          run.driver().call(() -> run.contracts().live().size() + crew.lentAndLive(run)));
+          run.driver()
+              .call(
+                  () ->
+                      run.contracts().live().size()
+                          + crew.lentAndLive(run)
+                          + opening.portfolios().count()));
       run.log(Summaries.phase(entry.setAll(run.driver().call(traffic::report))));
     }
 
     hooks.forEach(Hooks::atLastPhaseEnd);
     acts.forEach(Threads::join);
+    opening.portfolios().stopCurves();
     publisher.stop();
     run.awaitNone("waiting for replies", run.driver()::unanswered);
     crew.gather(run, phases);

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** The main figures of a report, as lines for a terminal. */
 final class Summaries {
   private static final List<String> KINDS =
-      List.of("update", "open", "close", "handoff", "reroute", "resize", "mark");
+      List.of("update", "open", "close", "handoff", "reroute", "resize", "trade", "mark");
   private static final List<String> SECTIONS =
       List.of(
           "book",
@@ -51,6 +51,9 @@ final class Summaries {
                     meter.path("failures"))
                 .stripTrailing());
       }
+    }
+    if (phase.at("/margin_steps/due").asLong() > 0) {
+      text.append("%n  margin   %s".formatted(phase.get("margin_steps")));
     }
     if (phase.has("busy")) {
       text.append("%n  busy     %s".formatted(phase.get("busy")));

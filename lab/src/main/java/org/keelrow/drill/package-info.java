@@ -14,14 +14,16 @@
  * <h2>The report</h2>
  *
  * <ul>
- *   <li>{@code book}: {@code contracts} opened, the {@code seconds} that took, {@code disk_mb} of
- *       all processes then, and opens {@code retried} after missing their arm-by.
+ *   <li>{@code book}: {@code contracts} opened, the {@code portfolios} among them, the {@code
+ *       seconds} that took, {@code disk_mb} of all processes then, and opens {@code retried} after
+ *       missing their arm-by.
  *   <li>{@code phases[]}: {@code name}, {@code seconds}, {@code live_contracts} at its end, and the
  *       fields below.
  *   <li>{@code .update}, {@code .open}, {@code .close}, {@code .handoff}, {@code .reroute}, {@code
- *       .resize}, {@code .mark}: {@code offered}, {@code confirmed}, {@code failed}, {@code late},
- *       {@code per_s}, {@code p50_ms}, {@code p99_ms}, {@code p999_ms}, {@code max_ms}; {@code
- *       failures} by error code; and {@code skipped}, if there was no contract to draw.
+ *       .resize}, {@code .trade}, {@code .mark}: {@code offered}, {@code confirmed}, {@code
+ *       failed}, {@code late}, {@code per_s}, {@code p50_ms}, {@code p99_ms}, {@code p999_ms},
+ *       {@code max_ms}; {@code failures} by error code; and {@code skipped}, if there was no
+ *       contract to draw.
  *   <li>{@code .untouched_update}: the same, for updates whose two ends no fault has hit or slowed.
  *   <li>{@code .system_cpu_s}, {@code .system_rss_mb}: every replica, keeper and node, as Linux
  *       counts them. Memory is the highest of one sample a second.

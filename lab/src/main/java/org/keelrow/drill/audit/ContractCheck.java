@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ForwardPosition;
+import org.keelrow.api.v1.Portfolio;
+import org.keelrow.api.v1.Split;
 import org.keelrow.drill.market.Position;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
@@ -126,7 +128,8 @@ final class ContractCheck {
               party,
               state.getVersion(),
               promise.version));
-    } else if (!promise.possibleMarks(undone).contains(position.getMark())) {
+    } else if (!promise.deal.portfolio()
+        && !promise.possibleMarks(undone).contains(position.getMark())) {
       found.accept(
           Finding.of(
               Finding.Kind.CONFIRMED_LOST,
@@ -146,13 +149,33 @@ final class ContractCheck {
               "party %d does not have the settlement",
               party));
     }
-    if (!promise.possiblePositions(undone).contains(Position.shownAs(promise.deal, position))) {
+    if (promise.deal.portfolio()) {
+      checkTrades(party, promise, state.getPortfolio());
+    } else if (!promise
+        .possiblePositions(undone)
+        .contains(Position.shownAs(promise.deal, position))) {
       found.accept(
           Finding.of(
               Finding.Kind.WRONG,
               promise.id,
               "party %d has a position that nobody asked for",
               party));
+    }
+  }
+
+  /** Payments only move money out of the cash, so the two add up to what the trades cost. */
+  private void checkTrades(int party, Promise promise, Portfolio.State state) {
+    PortfolioModel.Book traded = PortfolioModel.Book.after(List.copyOf(promise.trades));
+    PortfolioModel.Book held = PortfolioModel.Book.shownAs(state);
+    if (!held.equals(traded)) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.CONFIRMED_LOST,
+              promise.id,
+              "party %d has %s, and its confirmed trades give %s",
+              party,
+              held,
+              traded));
     }
   }
 
@@ -170,7 +193,11 @@ final class ContractCheck {
 
   /** A lease may be too large until the move that follows an unwind, but never too small. */
   private void checkBacked(int party, Promise promise, Contract contract) {
-    Amounts needed = Position.shownAs(promise.deal, contract.getState().getForward()).stakes();
+    Split signed = contract.getState().getPortfolio().getStakes();
+    Amounts needed =
+        promise.deal.portfolio()
+            ? new Amounts(signed.getFirst(), signed.getSecond())
+            : Position.shownAs(promise.deal, contract.getState().getForward()).stakes();
     if (contract.getStakes().getFirst() < needed.first()
         || contract.getStakes().getSecond() < needed.second()) {
       found.accept(

@@ -43,6 +43,9 @@ record Evidence(
     if (promise.settledAt != null) {
       return List.of(promise.settledAt);
     }
+    if (promise.closedOutAt instanceof Long gain) {
+      return List.of(gain);
+    }
     List<Long> prices = List.of();
     if (isMature(promise)) {
       Indexes indexes = market.indexes();

@@ -48,7 +48,7 @@ record FurtherUpdates(Run run, Evidence evidence, Findings findings) {
                                     || !evidence.ledger().floors(promise.id).isEmpty()
                                     || handedOff.contains(promise.id)
                                     || promise.deal.number() % stride == 0)
-                        .filter(this::shouldBeLive)
+                        .filter(promise -> !promise.deal.portfolio() && shouldBeLive(promise))
                         .toList());
     run.log("audit: a further update to " + chosen.size() + " contracts");
     SplittableRandom random = run.scenario().random("further updates");

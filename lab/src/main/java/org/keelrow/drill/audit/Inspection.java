@@ -37,6 +37,7 @@ final class Inspection {
   private final Exports exports;
   private final OldRecords old;
   private final LeaseBook book;
+  private final PortfolioAudit portfolios;
   private final Occasion occasion;
   private final Repayments repayments = new Repayments();
   private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
@@ -62,6 +63,7 @@ final class Inspection {
     this.occasion = occasion;
     this.exports = exports;
     this.old = old;
+    this.portfolios = new PortfolioAudit(run, evidence, exports, old, occasion);
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
   }
 
@@ -80,6 +82,7 @@ final class Inspection {
     Roster roster = run.market().roster();
     List<Integer> traders = IntStream.range(roster.hubs(), roster.parties()).boxed().toList();
     awaitDisputes();
+    portfolios.perform(findings);
     run.log("audit: reading leases");
     readAt = evidence.ledger().height();
     inParallel(traders, book::read);
@@ -181,6 +184,7 @@ final class Inspection {
             "thawed",
             evidence.requests().promises().stream().filter(this::wentOnAfterAThaw).count())
         .put("interest_cents", interest);
+    portfolios.report(report);
     Set<Object> stuck = findings.subjects(Finding.Kind.STUCK_INSTALL);
     long refunded = lockedButNeverArmed.stream().filter(lease -> !stuck.contains(lease)).count();
     long completed = evidence.requests().openedAcrossFaults();

@@ -28,7 +28,8 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     checkVerdict(lease, backing);
     Status.Lease status = evidence.ledger().lease(lease.address());
     Ending ending = book.ending(lease);
-    if (ending == null) {
+    // PortfolioCheck follows the payments of the leases that a portfolio has left.
+    if (ending == null || (promise != null && promise.deal.portfolio() && !backing)) {
       return;
     }
     List<Long> gains = promise != null && backing ? evidence.possibleGains(promise) : List.of(0L);
@@ -69,7 +70,7 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     LeaseTerms terms = lease.terms();
     if (lease.firstEnd() != deal.first()
         || terms.parties().getLast() != deal.second()
-        || promise.allStakes().noneMatch(terms.stakes()::equals)) {
+        || (!deal.portfolio() && promise.allStakes().noneMatch(terms.stakes()::equals))) {
       wrong(lease, "its ends or stakes are not those of its contract");
     }
     long latest =

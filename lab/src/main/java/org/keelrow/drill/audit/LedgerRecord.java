@@ -20,6 +20,7 @@ import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.rules.Curves;
 
 /** The ledger as its blocks show it. Any thread may ask; the lock holds it at one height. */
 public final class LedgerRecord implements Observer {
@@ -202,6 +203,17 @@ public final class LedgerRecord implements Observer {
                     .max(Comparator.comparingLong(Status.Fixing::revision))
                     .stream())
         .map(Status.Fixing::value)
+        .toList();
+  }
+
+  /** The blocks in which a publisher has sealed a curve, in order. */
+  List<Long> seals(int publisher) {
+    return fixings
+        .getOrDefault(new Day(publisher, Curves.SEAL, Curves.SEAL_DATE), List.of())
+        .stream()
+        .map(Status.Fixing::height)
+        .distinct()
+        .sorted()
         .toList();
   }
 

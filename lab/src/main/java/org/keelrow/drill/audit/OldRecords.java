@@ -79,8 +79,15 @@ final class OldRecords {
     long earliestEnd =
         promise.settledAt != null
             ? promise.settleAskedAt
-            : promise.gainsInDoubt().findAny().isPresent() ? promise.askedAt : promise.cutOff;
+            : promise.closedOutAt != null || promise.gainsInDoubt().findAny().isPresent()
+                ? promise.askedAt
+                : promise.cutOff;
     return hasExpired(earliestEnd) ? contracts.get(new End(promise.id, party)) : null;
+  }
+
+  /** The same whether or not its deletion is due. */
+  @Nullable Contract endedContract(Hash id, int party) {
+    return contracts.get(new End(id, party));
   }
 
   private void keep(int party, Contract contract) {

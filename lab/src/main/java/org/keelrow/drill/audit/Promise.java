@@ -3,6 +3,7 @@ package org.keelrow.drill.audit;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,6 +26,12 @@ final class Promise {
   final long askedAt;
 
   final long openedAt;
+
+  /** A portfolio's trades that have had an outcome, in order. */
+  final List<PortfolioModel.Trade> trades;
+
+  /** What a portfolio's first end gains by its close-out, once the audit has found that due. */
+  volatile @Nullable Long closedOutAt;
 
   /** The highest version that was confirmed to either end. */
   long version;
@@ -72,6 +79,7 @@ final class Promise {
     this.cutOff = cutOff;
     this.askedAt = askedAt;
     this.openedAt = openedAt;
+    this.trades = deal.portfolio() ? Collections.synchronizedList(new ArrayList<>()) : List.of();
     this.marks = new long[] {deal.price()};
     this.positions = List.of(Position.opened(deal));
   }
@@ -148,7 +156,12 @@ final class Promise {
   }
 
   static boolean isResize(Request request) {
-    return request.hasUpdate() && !request.getUpdate().getOperation().hasMark();
+    Operation operation = request.getUpdate().getOperation();
+    return operation.hasUnwind() || operation.hasCollateral();
+  }
+
+  static boolean isTrade(Request request) {
+    return request.getUpdate().getOperation().hasPortfolio();
   }
 
   /** Notes an update or settlement that may or may not have happened. */

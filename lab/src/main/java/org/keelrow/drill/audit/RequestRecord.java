@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.Terms;
 import org.keelrow.drill.market.Deal;
 import org.keelrow.drill.run.Call;
 import org.keelrow.drill.run.Observer;
@@ -71,6 +72,10 @@ final class RequestRecord implements Observer {
       opened(deal, sent, result, nanos);
     } else if (promise != null
         && (request.hasUpdate() || request.hasSettle() || request.hasReroute())) {
+      if (Promise.isTrade(request)) {
+        promise.trades.add(
+            PortfolioModel.Trade.of(request, Requests.isDone(result), ledger.height()));
+      }
       if (Requests.isDone(result)) {
         promise.name(result.getState().getLease());
         confirmed(promise, sent, result.getNumber(), nanos);
@@ -140,7 +145,9 @@ final class RequestRecord implements Observer {
   }
 
   private void opened(Deal deal, Sent sent, Result result, long nanos) {
-    long cutOff = sent.call().request().getOpen().getTerms().getForward().getCutOff();
+    Terms terms = sent.call().request().getOpen().getTerms();
+    long cutOff =
+        deal.portfolio() ? terms.getPortfolio().getFirstCutOff() : terms.getForward().getCutOff();
     Promise promise =
         new Promise(deal, Hash.parse(result.getId()), cutOff, sent.height(), ledger.height());
     promise.confirm(result.getNumber(), sent.call(), nanos);
@@ -176,7 +183,7 @@ final class RequestRecord implements Observer {
               sent.version()));
     } else if (Promise.isResize(request)) {
       promise.resize(request.getUpdate().getOperation(), true);
-    } else if (request.hasUpdate()) {
+    } else if (request.getUpdate().getOperation().hasMark()) {
       promise.confirmMark(number, request.getUpdate().getOperation().getMark());
     }
     promise.confirm(number, sent.call(), nanos);

@@ -2,10 +2,10 @@
  * Works out what each party is owed from the record of a drill, and holds that against the nodes
  * and the ledger. It uses the protocol's data types, and none of the arithmetic that it checks.
  *
- * <p>The audit has its own code for interest, the forward's formula and what a proxy pays. It takes
- * stakes and prices from its record of requests, and rates, fixings, hand-offs and fees from the
- * blocks. Nodes renew and close leases by themselves, so it has to ask each first end when that
- * happened. It checks that those heights are within a window of what the record allows.
+ * <p>The audit has its own code for interest, the sums of forwards and portfolios, and what a proxy
+ * pays. It takes stakes and prices from its record of requests, and rates, fixings, hand-offs and
+ * fees from the blocks. Nodes renew and close leases by themselves, so it has to ask each first end
+ * when that happened. It checks that those heights are within a window of what the record allows.
  *
  * <p>Nodes delete contracts and leases 45 lease lengths after they end. A drill that lasts over
  * half that long copies them as it goes, and the audit checks a copy in place of each record whose
@@ -18,8 +18,11 @@
  *       higher version.
  *   <li>Contracts: both ends hold the last confirmed version or a later one. A matured contract has
  *       settled by the fixings. None is open that was not confirmed.
- *   <li>Liveness: each contract that nobody ended is live. The audit updates each that was handed
- *       off or had a request fail, and about 10,000 others.
+ *   <li>Portfolios: both ends hold the lots and cash of the confirmed trades. Each payment and each
+ *       lease's stakes are what some of those trades give at a curve that counted, and the leases
+ *       have paid what the state says. A close-out or a settlement pays the value at its curve.
+ *   <li>Liveness: each contract that nobody ended is live. The audit updates each forward that was
+ *       handed off or had a request fail, and about 10,000 others.
  *   <li>Leases: stakes, rates, each hub's interest and the final split are right to the cent. The
  *       interest may stop early only where a block shows an end's window ending with no pot, or a
  *       late pot.
@@ -61,6 +64,8 @@
  *   <li>If a cheat's own stale version stood, its account is not checked. Its node may also write
  *       off a proxy that the channel can no longer pay, or that belongs to an open which never
  *       armed.
+ *   <li>A margin step that was never made is counted, and is no violation, since an end or its hubs
+ *       may have been down. Until pots are judged, a portfolio's last payment may wait in one.
  *   <li>The audit covers only what a drill sends, which is no deposit, withdrawal or change of
  *       rate. It does follow what hubs withdraw alone.
  * </ul>
@@ -77,6 +82,11 @@
  *       channels, those of the cash-out included.
  *   <li>{@code totals.frozen}, {@code thawed}: contracts that are frozen although no end cheated,
  *       and those that froze and then took an update.
+ *   <li>{@code totals.closed_out}: portfolios whose call was not met in time.
+ *   <li>{@code phases[].margin_steps}: for the phase's {@code curve_move}, the portfolios in which
+ *       a step was {@code due} by the audit's own sums, and those in which it was {@code done} at
+ *       that curve. {@code max_ms} runs from the block in which the curve counts to the end of the
+ *       block in which the last step did.
  *   <li>{@code totals.lone_withdrawals}, {@code withdrawn_cents}: how often hubs withdrew alone,
  *       and how much. {@code exit.repaid_s} still runs until the proxies are removed.
  *   <li>{@code totals.channels_reopened}: channels opened since the genesis that the other side has

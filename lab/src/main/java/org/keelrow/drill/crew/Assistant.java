@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.drill.crew.Line.Kind;
+import org.keelrow.drill.load.Portfolios;
 import org.keelrow.drill.load.Traffic;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.run.Contract;
@@ -43,7 +44,7 @@ public record Assistant(Market market, Testbed network, Consumer<String> log) {
     for (; frame.kind() == Kind.CONTRACTS; frame = line.next()) {
       borrow(run, frame.in());
     }
-    List<Traffic> phases = run.driver().call(() -> Traffic.of(run));
+    List<Traffic> phases = run.driver().call(() -> Traffic.of(run, new Portfolios(run)));
     line.send(Line.frame(Kind.READY));
     line.next(Kind.START);
     runPhases(run, phases, line);

@@ -27,8 +27,10 @@ import org.keelrow.protocol.chain.Genesis;
 public final class CashOut {
   private final Run run;
   private final Complaints complaints;
+  private final Portfolios portfolios;
 
-  public CashOut(Run run) {
+  public CashOut(Run run, Portfolios portfolios) {
+    this.portfolios = portfolios;
     this.run = run;
     this.complaints = new Complaints(run);
   }
@@ -48,6 +50,7 @@ public final class CashOut {
     stopReopening();
     SplittableRandom prices = run.scenario().random("cash out");
     run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
+    portfolios.settleAll();
     awaitCollected();
     Set<Integer> closing = new HashSet<>();
     for (var channels = channelsBeyond(closing);

@@ -14,6 +14,7 @@ import org.keelrow.api.v1.RouteChoice;
 import org.keelrow.drill.market.Deal;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.DrillException;
+import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.NodeApi;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
@@ -37,6 +38,7 @@ public final class Opening {
   private final Run run;
   private final Complaints complaints;
   private final List<Contract> opened = new ArrayList<>();
+  private final Portfolios portfolios;
   private int retried;
   private long startHeight;
   private long firstHeight;
@@ -46,6 +48,11 @@ public final class Opening {
   public Opening(Run run) {
     this.run = run;
     this.complaints = new Complaints(run);
+    this.portfolios = new Portfolios(run);
+  }
+
+  public Portfolios portfolios() {
+    return portfolios;
   }
 
   public void open() {
@@ -55,12 +62,18 @@ public final class Opening {
 
     List<Deal> ordinary = deals.getOrDefault(false, List.of());
     List<Deal> sharing = deals.getOrDefault(true, List.of());
-    openAll(ordinary);
+    portfolios.startCurves();
+    openAll(ordinary.stream().filter(deal -> !deal.portfolio()).toList());
+    if (run.scenario().book().portfolios() > 0) {
+      portfolios.awaitTheFirstCurve();
+      openAll(ordinary.stream().filter(Deal::portfolio).toList());
+    }
     Scenario.SharedDeadline shared = run.scenario().book().sharedDeadline();
     if (shared != null) {
       chooseDeadline(shared, sharing.size() / Math.max(CAUTIOUS_RATE, ordinary.size() / seconds));
       openAll(sharing);
     }
+    portfolios.takePositions();
     if (run.scenario().book().startAtRenewal()) {
       firstHeight = startHeight + run.scenario().book().renewAfterBlocks();
     }
@@ -71,7 +84,7 @@ public final class Opening {
                   // In the order of the plan, so that the seed decides which contracts are busiest.
                   opened.sort(Comparator.comparingInt(contract -> contract.deal().number()));
                   opened.forEach(run.contracts()::add);
-                  return opened.size();
+                  return opened.size() + portfolios.count();
                 });
     run.log("opened %d contracts in %.1f s".formatted(count, seconds));
   }
@@ -92,7 +105,8 @@ public final class Opening {
   }
 
   public void report(ObjectNode book) {
-    book.put("contracts", opened.size())
+    book.put("contracts", opened.size() + portfolios.count())
+        .put("portfolios", portfolios.count())
         .put("seconds", Math.round(seconds * 10) / 10.0)
         .put("retried", retried);
   }
@@ -134,24 +148,27 @@ public final class Opening {
     }
     long from = run.scenario().book().lifeFromStart() ? startHeight : run.chain().height();
     long cutOff = (deal.sharesDeadline() ? sharedDeadline : from) + deal.life();
-    run.driver()
-        .send(
-            deal.first(),
-            Requests.open(run.market(), deal, cutOff, route),
-            deal,
-            (result, _) -> {
-              complaints.note("an open of the book", result);
-              if (Requests.isDone(result)) {
-                opened.add(new Contract(deal, Hash.parse(result.getId()), cutOff));
-                decline(deal, deal.sharesDeadline() ? 0 : deal.hubs().size(), result, done);
-              } else if (TOO_BUSY.contains(result.getCode()) && attempt < ATTEMPTS) {
-                // On a fast clock, processes that have only just started can miss an arm-by.
-                retried++;
-                open(deal, attempt + 1, done);
-              } else {
-                done.run();
-              }
-            });
+    Driver.Callback next =
+        (result, _) -> {
+          complaints.note("an open of the book", result);
+          if (Requests.isDone(result)) {
+            if (!deal.portfolio()) {
+              opened.add(new Contract(deal, Hash.parse(result.getId()), cutOff));
+            }
+            decline(deal, deal.sharesDeadline() ? 0 : deal.hubs().size(), result, done);
+          } else if (TOO_BUSY.contains(result.getCode()) && attempt < ATTEMPTS) {
+            // On a fast clock, processes that have only just started can miss an arm-by.
+            retried++;
+            open(deal, attempt + 1, done);
+          } else {
+            done.run();
+          }
+        };
+    if (deal.portfolio()) {
+      portfolios.open(deal, route, next);
+    } else {
+      run.driver().send(deal.first(), Requests.open(run.market(), deal, cutOff, route), deal, next);
+    }
   }
 
   /** Has each hub from this place on the path decline to renew. */

@@ -35,6 +35,7 @@ final class Operations {
   private final Run run;
   private final Scenario.Phase phase;
   private final Contracts contracts;
+  private final Portfolios portfolios;
   private final SplittableRandom random;
   private final Zipf busiestFirst;
   private final Complaints complaints;
@@ -45,10 +46,12 @@ final class Operations {
   private final Meter handOffs = new Meter();
   private final Meter reroutes = new Meter();
   private final Meter resizes = new Meter();
+  private final Meter trades = new Meter();
   private final Meter marks = new Meter();
   private boolean unwindsNext;
 
-  Operations(Run run, Scenario.Phase phase) {
+  Operations(Run run, Scenario.Phase phase, Portfolios portfolios) {
+    this.portfolios = portfolios;
     this.run = run;
     this.phase = phase;
     this.contracts = run.contracts();
@@ -245,6 +248,26 @@ final class Operations {
         });
   }
 
+  void trade(long due) {
+    trades.offer();
+    List<Portfolios.Held> all = portfolios.all();
+    for (int draws = 0; draws < DRAWS && !all.isEmpty(); draws++) {
+      Portfolios.Held held = all.get(busiestFirst.draw(random, all.size()));
+      if (!held.busy) {
+        portfolios.trade(
+            held, random, due, (result, at) -> count("a trade", trades, result, at - due));
+        return;
+      }
+    }
+    trades.skip();
+  }
+
+  void moveCurve() {
+    if (phase.curveMove() > 0 && run.share().leads()) {
+      portfolios.moveCurve();
+    }
+  }
+
   private boolean isUsable(Deal deal, List<Integer> hubs) {
     int left = deal.first();
     for (int hub : hubs) {
@@ -318,6 +341,7 @@ final class Operations {
     handOffs.report(entry.putObject("handoff"), phase.seconds());
     reroutes.report(entry.putObject("reroute"), phase.seconds());
     resizes.report(entry.putObject("resize"), phase.seconds());
+    trades.report(entry.putObject("trade"), phase.seconds());
     marks.report(entry.putObject("mark"), phase.seconds());
     return entry;
   }

@@ -28,11 +28,16 @@ public final class Traffic implements Driver.Source {
   private final List<Flow> flows;
   private boolean started;
 
-  private Traffic(Run run, Scenario.Phase phase, double startsAtS, Iterator<Deal> planned) {
+  private Traffic(
+      Run run,
+      Scenario.Phase phase,
+      double startsAtS,
+      Iterator<Deal> planned,
+      Portfolios portfolios) {
     this.run = run;
     this.phase = phase;
     this.startsAtS = startsAtS;
-    this.operations = new Operations(run, phase);
+    this.operations = new Operations(run, phase, portfolios);
     Flow updates =
         new Flow(
             arrivals("updates", phase.updates() * run.desks().part(new Zipf(phase.updateSkew()))),
@@ -48,16 +53,17 @@ public final class Traffic implements Driver.Source {
                 new Flow(arrivals("closes", phase.closes()), operations::close),
                 new Flow(arrivals("hand-offs", phase.handOffs()), operations::handOff),
                 new Flow(arrivals("re-routes", phase.reroutes()), operations::reroute),
-                new Flow(arrivals("resizes", phase.resizes()), operations::resize));
+                new Flow(arrivals("resizes", phase.resizes()), operations::resize),
+                new Flow(arrivals("trades", phase.trades()), operations::trade));
   }
 
   /** One for each phase. Added to the driver in this order, each waits for its turn. */
-  public static List<Traffic> of(Run run) {
+  public static List<Traffic> of(Run run, Portfolios portfolios) {
     Iterator<Deal> planned = run.market().deals().listIterator(run.market().book().size());
     List<Traffic> all = new ArrayList<>();
     double startsAtS = 0;
     for (Scenario.Phase phase : run.scenario().phases()) {
-      all.add(new Traffic(run, phase, startsAtS, planned));
+      all.add(new Traffic(run, phase, startsAtS, planned, portfolios));
       startsAtS += phase.seconds();
     }
     return all;
@@ -79,6 +85,7 @@ public final class Traffic implements Driver.Source {
     }
     if (!started) {
       started = true;
+      operations.moveCurve();
       operations.markAll(start);
     }
     for (Flow flow : flows) {

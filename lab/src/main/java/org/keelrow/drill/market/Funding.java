@@ -28,7 +28,7 @@ public final class Funding {
   private final long[] contracts;
   private final long[] channels;
 
-  Funding(Scenario scenario, Roster roster, PathPicker paths, List<Deal> deals) {
+  Funding(Scenario scenario, Roster roster, PathPicker paths, List<Deal> deals, CurvePlan curves) {
     this.roster = roster;
     this.largest = 2 * scenario.book().collateral().most();
     this.costOfDispute = scenario.ledger().bond() + 10 * scenario.ledger().fee();
@@ -40,7 +40,7 @@ public final class Funding {
         cross(bank, trader, 0);
       }
     }
-    deals.forEach(this::add);
+    deals.forEach(deal -> add(deal, deal.portfolio() ? curves.mostNeeded(deal) : deal.total()));
   }
 
   /** In the order of their ids. The first party of each is the one with the lower account. */
@@ -67,20 +67,20 @@ public final class Funding {
     return crossing.containsKey(pair(one, other));
   }
 
-  private void add(Deal deal) {
+  private void add(Deal deal, long total) {
     int left = deal.first();
     for (int hub : deal.hubs()) {
-      carry(left, deal);
-      cross(left, hub, deal.total());
+      carry(left, total);
+      cross(left, hub, total);
       left = hub;
     }
-    carry(left, deal);
-    cross(left, deal.second(), deal.total());
-    carry(deal.second(), deal);
+    carry(left, total);
+    cross(left, deal.second(), total);
+    carry(deal.second(), total);
   }
 
-  private void carry(int party, Deal deal) {
-    carried[party] += deal.total();
+  private void carry(int party, long total) {
+    carried[party] += total;
     contracts[party]++;
   }
 

@@ -41,6 +41,10 @@ public final class Indexes {
     return "MADE-UP-" + index;
   }
 
+  long level(int index) {
+    return levels[index];
+  }
+
   /** A price near the index's level, in cents a lot. */
   public long price(int index, SplittableRandom random) {
     long swing = levels[index] / SWING;

@@ -24,6 +24,7 @@ public final class Market {
   private final Scenario scenario;
   private final Roster roster;
   private final Indexes indexes;
+  private final CurvePlan curves;
   private final PathPicker paths;
   private final List<Deal> deals = new ArrayList<>();
   private final Funding funding;
@@ -32,10 +33,11 @@ public final class Market {
     this.scenario = scenario;
     this.roster = Roster.of(scenario);
     this.indexes = new Indexes(scenario);
+    this.curves = new CurvePlan(scenario, indexes);
     this.paths = new PathPicker(scenario, roster);
     planBook();
     scenario.phases().forEach(this::planOpens);
-    this.funding = new Funding(scenario, roster, paths, deals);
+    this.funding = new Funding(scenario, roster, paths, deals, curves);
   }
 
   public Scenario scenario() {
@@ -48,6 +50,10 @@ public final class Market {
 
   public Indexes indexes() {
     return indexes;
+  }
+
+  public CurvePlan curves() {
+    return curves;
   }
 
   public Funding funding() {
@@ -145,6 +151,13 @@ public final class Market {
     int index = random.nextInt(indexes.count());
     long firstStake = stake(random);
     long secondStake = stake(random);
+    int lots = indexes.lotsFor(index, Math.min(firstStake, secondStake));
+    boolean portfolio = deals.size() < scenario.book().portfolios();
+    if (portfolio) {
+      lots = curves.lotsFor(index, firstStake);
+      firstStake = curves.stakeFor(index, lots);
+      secondStake = firstStake;
+    }
     deals.add(
         new Deal(
             deals.size(),
@@ -155,10 +168,11 @@ public final class Market {
             secondStake,
             random.nextBoolean() ? Side.FIRST : Side.SECOND,
             index,
-            indexes.lotsFor(index, Math.min(firstStake, secondStake)),
+            lots,
             indexes.price(index, random),
             random.nextLong(life.least(), life.most() + 1),
-            sharesDeadline));
+            sharesDeadline,
+            portfolio));
   }
 
   private long stake(SplittableRandom random) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.rules.Curves;
 
 /** The drill's own follower of the ledger. Any thread may ask it. */
 public final class Chain implements Follower {
@@ -17,14 +18,22 @@ public final class Chain implements Follower {
   private final Map<Integer, Integer> openers = new ConcurrentHashMap<>();
   private final Set<Integer> claimedChannels = ConcurrentHashMap.newKeySet();
   private volatile long height = -1;
+  private final int publisher;
+  private volatile long lastSeal;
 
-  Chain(Recorder recorder) {
+  Chain(Recorder recorder, int publisher) {
+    this.publisher = publisher;
     this.recorder = recorder;
   }
 
   /** The latest block's, or -1 before the first. */
   public long height() {
     return height;
+  }
+
+  /** The block in which the publisher last sealed a curve, or 0. */
+  public long lastSeal() {
+    return lastSeal;
   }
 
   /** Whether the channel between two parties has had a claim. */
@@ -50,6 +59,11 @@ public final class Chain implements Follower {
     long now = System.nanoTime();
     recorder.record(List.of(observer -> observer.onBlock(block, now)));
     for (Status status : block.statuses()) {
+      if (status instanceof Status.Fixing fixing
+          && fixing.publisher() == publisher
+          && fixing.index().equals(Curves.SEAL)) {
+        lastSeal = Math.max(lastSeal, fixing.height());
+      }
       if (status instanceof Status.Channel channel) {
         openers.putIfAbsent(channel.id(), channel.first());
       }

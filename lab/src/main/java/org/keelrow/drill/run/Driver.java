@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +39,11 @@ public final class Driver {
   /** Hears a call's outcome, on the driver's thread. */
   public interface Callback {
     void onResult(Result result, long nanos);
+  }
+
+  /** Has the other end approve a call that is pending, and then lets that call be repeated. */
+  public interface Approver {
+    void approve(Call call, Result pending, Runnable then);
   }
 
   /** Work that is done a little at each tick. */
@@ -106,6 +112,20 @@ public final class Driver {
   /** The same for traffic, which fails unsent if its node stays away for {@link #PATIENCE}. */
   public void offer(int party, Request.Builder command, Deal deal, long due, Callback callback) {
     enqueue(new Ticket(newCall(party, command, deal, due), callback, true));
+  }
+
+  /** Sends a request that needs an approval. With a time at which it was due, it is traffic. */
+  public void ask(
+      int party,
+      Request.Builder command,
+      Deal deal,
+      OptionalLong due,
+      Approver approver,
+      Callback callback) {
+    Call call = newCall(party, command, deal, due.orElseGet(System::nanoTime));
+    Ticket ticket = new Ticket(call, callback, due.isPresent());
+    ticket.approver = approver;
+    enqueue(ticket);
   }
 
   private Call newCall(int party, Request.Builder command, @Nullable Deal deal, long due) {

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.api.v1.Request;
@@ -33,6 +34,9 @@ final class Pipe {
   private static final long PROBE_GAP = Duration.ofMillis(100).toNanos();
   private static final long FIRST_PAUSE = Duration.ofMillis(20).toNanos();
   private static final int MOST_DOUBLINGS = 6;
+
+  /** An approval may come before its ask, so one that seems to have had no effect is repeated. */
+  private static final int WAITS_AN_APPROVAL = 5;
 
   private final Driver driver;
   private final NodeApi node;
@@ -183,6 +187,12 @@ final class Pipe {
     }
     if (!ticket.isEndedBy(result)) {
       ticket.inDoubt = true;
+      if (ticket.approver != null
+          && result.getCode() == ErrorCode.NO_ERROR
+          && ticket.waits++ % WAITS_AN_APPROVAL == 0) {
+        ticket.approver.approve(ticket.call, result, () -> waiting.add(ticket));
+        return;
+      }
       long pause = FIRST_PAUSE << Math.min(ticket.repeats++, MOST_DOUBLINGS);
       ticket.repeatAt = now + pause + TimeUnit.MILLISECONDS.toNanos(result.getRetryAfterMs());
       pausing.add(ticket);

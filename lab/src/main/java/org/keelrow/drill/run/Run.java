@@ -49,7 +49,7 @@ public final class Run {
     this.recorder = new Recorder(threads);
     this.driver = new Driver(access.hosts(), share, recorder);
     this.desks = new Desks(access.hosts(), market.book(), share);
-    this.chain = new Chain(recorder);
+    this.chain = new Chain(recorder, market.roster().publisher());
     this.contracts = new Contracts(market.scenario().random("ranks " + share.index()));
   }
 

@@ -2,6 +2,7 @@ package org.keelrow.drill.run;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
@@ -15,10 +16,16 @@ final class Ticket {
   /** Whether it is worth nothing once it is late, so that it need never be sent. */
   final boolean perishable;
 
+  /** For a request that the other end's owner must approve. */
+  Driver.@Nullable Approver approver;
+
   boolean sent;
 
   /** Whether an earlier try may have been taken. */
   boolean inDoubt;
+
+  /** How often it was told that it waits for an approval. */
+  int waits;
 
   int repeats;
   long repeatAt;

@@ -61,9 +61,14 @@ public record Scenario(
    */
   public record Size(Target target, @Nullable Integer cores, @Nullable Integer heapMb) {}
 
-  /** The contracts that are opened before time 0. */
+  /**
+   * The contracts that are opened before time 0.
+   *
+   * @param portfolios how many of them are portfolios, and not forwards
+   */
   public record Book(
       int contracts,
+      int portfolios,
       Range collateral,
       Range lifeBlocks,
       boolean lifeFromStart,
@@ -95,6 +100,8 @@ public record Scenario(
       double handOffs,
       double reroutes,
       double resizes,
+      double trades,
+      double curveMove,
       int markIndexes,
       boolean baseline) {}
 

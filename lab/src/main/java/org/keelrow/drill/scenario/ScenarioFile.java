@@ -26,7 +26,9 @@ public final class ScenarioFile {
   private static final double MOST_SECONDS = 30 * 24 * 3600;
   private static final double LEAST_SECONDS = 0.001;
   private static final double MOST_SKEW = 5;
+  private static final double MOST_MOVE = 0.5;
   private static final long MOST_COLLATERAL = 10_000_000_000L;
+  private static final int MOST_RISE = 20;
   private static final int MOST_SITES = 8;
   private static final int FEWEST_SCALED_HUBS = 6;
 
@@ -161,7 +163,7 @@ public final class ScenarioFile {
         file.section("book")
             .allowing(
                 "contracts collateral life_blocks life_from_start renew_after_blocks indexes"
-                    + " start_at_renewal through_hub shared_deadline");
+                    + " start_at_renewal through_hub shared_deadline portfolios");
     int contracts = book.count("contracts", 0, MOST_CONTRACTS, 10_000);
     book.require(
         !book.flag("start_at_renewal")
@@ -170,6 +172,7 @@ public final class ScenarioFile {
         "needs renew_after_blocks, and no shared_deadline");
     return new Book(
         scaled(book, "contracts", contracts, MOST_CONTRACTS),
+        scaled(book, "portfolios", book.count("portfolios", 0, contracts, 0), MOST_CONTRACTS),
         range(book, "collateral", MOST_COLLATERAL, 100_000, 50_000_000),
         range(book, "life_blocks", 1_000_000_000, 1_296_000, 5_184_000),
         book.flag("life_from_start"),
@@ -215,10 +218,12 @@ public final class ScenarioFile {
     List<Phase> phases = new ArrayList<>();
     Set<String> names = new HashSet<>();
     double planned = book.contracts();
+    double rise = 1;
     for (Section entry : file.sections("phase")) {
       entry.allowing(
           "name seconds updates_per_s update_skew opens_per_s opens_through_hub closes_per_s"
-              + " handoffs_per_s reroutes_per_s resizes_per_s mark_indexes baseline opens_choose_path");
+              + " handoffs_per_s reroutes_per_s resizes_per_s mark_indexes baseline opens_choose_path"
+              + " trades_per_s curve_move");
       Phase phase =
           new Phase(
               entry.has("name") ? entry.text("name") : "peak",
@@ -232,6 +237,8 @@ public final class ScenarioFile {
               rate(entry, "handoffs_per_s"),
               rate(entry, "reroutes_per_s"),
               rate(entry, "resizes_per_s"),
+              rate(entry, "trades_per_s"),
+              entry.number("curve_move", 0, MOST_MOVE, 0),
               entry.count("mark_indexes", 0, book.indexes(), 0),
               entry.flag("baseline"));
       entry.require(
@@ -248,6 +255,11 @@ public final class ScenarioFile {
           planned <= MOST_CONTRACTS,
           "opens_per_s",
           "makes more than " + MOST_CONTRACTS + " contracts in all");
+      rise *= 1 + phase.curveMove();
+      entry.require(
+          rise <= MOST_RISE,
+          "curve_move",
+          "could raise a price over " + MOST_RISE + " times in all");
       phases.add(phase);
     }
     return phases;

@@ -28,7 +28,8 @@ class ArithmeticTest {
 
   @Test
   void aLossStopsAtTheStake() {
-    Deal selling = new Deal(0, 1, 2, List.of(0), 300, 500, Side.SECOND, 0, 10, 1000, 1, false);
+    Deal selling =
+        new Deal(0, 1, 2, List.of(0), 300, 500, Side.SECOND, 0, 10, 1000, 1, false, false);
     assertThat(Position.opened(selling).gainAt(990)).isEqualTo(100);
     assertThat(Position.opened(selling).gainAt(1100)).isEqualTo(-300);
     assertThat(Position.opened(selling).gainAt(1)).isEqualTo(500);

@@ -47,6 +47,8 @@ class ScenarioFileTest {
           [book];collateral = [9, 1]                               | line 2: collateral must be [least
           [book];through_hub = { hub = 20, contracts = 1 }         | line 2: hub must be from 0 to 19
           [book];shared_deadline = { contracts = 1, at = 9 }       | line 2: at is not a key here
+          [book];contracts = 5;portfolios = 6                      | line 3: portfolios must be from 0 to 5
+          [[phase]];curve_move = 0.6                               | line 2: curve_move must be from
           [[phase]];updates_per_s = nan                            | line 2: updates_per_s must be from
           [[phase]];name = "a";[[phase]];name = "a"                | line 4: name is that of an earlier
           [[phase]];baseline = true;[[phase]];name = "b";baseline = true | line 5: baseline is set in
