@@ -65,6 +65,12 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [roller-4](roller-4.md): An import's approval covered other statuses, and any lifetime.
 - [roller-5](roller-5.md): An approval that was answered `FAILED` stood, and paid.
 
+## Bugs of portfolios, found before their release
+
+- [payer-1](payer-1.md): A portfolio's asks were weighed at yesterday's curve for four hours each day.
+- [payer-2](payer-2.md): A token raised the hubs' price on stakes that then grew, far past its limit.
+- [payer-3](payer-3.md): A trading token's re-route of a portfolio failed with "number out of range".
+
 ## Bugs of 0.7.0
 
 - [a-code-for-one-epoch](a-code-for-one-epoch.md): A start that could not save kept beginning epochs, and so spoiled the code of `recover`.

@@ -7,6 +7,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.MarginRules;
 
 /**
  * A step that a party is about to ask for, approve or sign, with the state on which it does so.
@@ -39,6 +40,15 @@ public record Deal(
 
   public boolean opens() {
     return version.lease().isZero();
+  }
+
+  /**
+   * Whether all that it can cost is the interest on the collateral as it is now. That is not so for
+   * a higher price in a portfolio, whose stakes grow with no person.
+   */
+  public boolean costsOnlyKnownInterest() {
+    return (step == null || (step.isPathOnly() && !opens()))
+        && !(rules instanceof MarginRules && loan.nextPpm > loan.ratePpm);
   }
 
   /** Only for a deal that has a step. Throws as the rules do, if they refuse that. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -26,8 +28,8 @@ import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.api.v1.StatementQuery;
 
 /**
- * Portfolios that leave their hubs. Alice buys 10 lots at $20,000 in each, so both ends stake
- * $60,000, and Bob is short from $21,667.
+ * Portfolios through the API. Alice buys 10 lots at $20,000 in each, so both ends stake $60,000,
+ * and Bob is short from $21,667.
  */
 @Timeout(400)
 class PortfolioOnNetworkTest extends ApiOnNetworkTestBase {
@@ -96,6 +98,26 @@ class PortfolioOnNetworkTest extends ApiOnNetworkTestBase {
     assertThatAllAgreeOn(10 * 5_000_00);
     assertThat(amounts("alice", PartyEvent.Kind.MARGIN_PAID)).containsExactly(10 * 1_200_00L);
     assertThat(amounts("alice", PartyEvent.Kind.CLOSED_OUT)).containsExactly(10 * 3_800_00L);
+  }
+
+  @Test
+  void aTradingTokenMovesAPortfolioButCannotRaiseItsHubsPrice() throws Exception {
+    openWithTenLots("TOKEN");
+    var wanted =
+        AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING).build();
+    var token = new KeelrowClient(address("alice"), calls("alice").createToken(wanted).getSecret());
+    long accepted = contract("alice").getAcceptedRatePpm();
+    String accept = "accept_rate { contract: '%s' rate_ppm: %d }";
+
+    for (String dearer : List.of(accept, "reroute { contract: '%s' accept_rate_ppm: %d }")) {
+      Request request = request("alice", dearer.formatted(id, accepted + 1));
+      assertThat(token.calls().execute(request).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+    Request move =
+        request("alice", "reroute { contract: '%s' route { via: ['near', 'far'] } }".formatted(id));
+    Result moved = token.execute(move, Duration.ofMinutes(1));
+    assertThat(moved.getOutcome()).as(moved.toString()).isEqualTo(Outcome.DONE);
+    assertThat(contract("alice").getAcceptedRatePpm()).isEqualTo(accepted);
   }
 
   private void assertThatAllAgreeOn(long alicesGain) throws Exception {

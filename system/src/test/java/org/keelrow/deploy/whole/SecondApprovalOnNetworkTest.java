@@ -169,6 +169,9 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
     done("bob", "decide { contract: 'N1' ask: %d approve: true limit: 5000000 }", ask);
     OneJvmNetwork.await("the open", () -> contract("alice", "N1").getState().getVersion() == 1);
 
+    // Its stakes can grow with no person, so a dearer path has no measure.
+    approveAndFinish(request("alice", "accept_rate { contract: 'N1' rate_ppm: 160001 }"), "160001");
+
     // A portfolio reads the bytes of this mark as an order to go on at the latest curve.
     Request mark = request("alice", "update { contract: 'N1' operation { mark: 0 } }");
     assertThat(as(clerk).calls().execute(mark).getCode()).isEqualTo(ErrorCode.INVALID);

@@ -95,8 +95,9 @@ public record Askers(Host host) {
   /** Only forwards and running balances have a measure. A portfolio's trade can lose its limit. */
   private long weigh(Deal deal) {
     String rules = deal.terms().rules();
-    boolean movesNothing = deal.step() == null || (deal.step().isPathOnly() && !deal.opens());
-    return movesNothing || StripRules.isStripOrForward(rules) || rules.equals(BalanceRules.NAME)
+    return deal.costsOnlyKnownInterest()
+            || StripRules.isStripOrForward(rules)
+            || rules.equals(BalanceRules.NAME)
         ? StepCost.of(deal, host.network().params()).total()
         : Proposal.UNWEIGHED;
   }

@@ -1,5 +1,7 @@
 package org.keelrow.node.api.access;
 
+import static java.util.Objects.requireNonNull;
+
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.node.Host;
@@ -70,14 +72,13 @@ public record TradingLimits(Params params, boolean anyPrice) {
   }
 
   private long weigh(Deal deal) {
-    Step step = deal.step();
-    Refusal.FORBIDDEN.unless(
-        step == null
-            || (step.isPathOnly() && !deal.opens())
-            || StripRules.isStripOrForward(deal.terms().rules()),
-        "a trading token deals only in forwards; this needs the role ADMIN");
-    Refusal.FORBIDDEN.unless(
-        step == null || anyPrice || isWithinTheBand(deal, step), "the price " + TOO_BAD);
+    if (!deal.costsOnlyKnownInterest()) {
+      Refusal.FORBIDDEN.unless(
+          StripRules.isStripOrForward(deal.terms().rules()),
+          "a trading token deals only in forwards; this needs the role ADMIN");
+      Refusal.FORBIDDEN.unless(
+          anyPrice || isWithinTheBand(deal, requireNonNull(deal.step())), "the price " + TOO_BAD);
+    }
     return StepCost.of(deal, params).total();
   }
 
