@@ -164,6 +164,11 @@ public final class Credits {
       return liveness.isSilent(hub);
     }
 
+    @Override
+    public boolean wasSilentAfter(int party, long height) {
+      return liveness.wasSilentAfter(party, height);
+    }
+
     void ended(long ticket) {
       Credits.this.ended(this, ticket);
     }

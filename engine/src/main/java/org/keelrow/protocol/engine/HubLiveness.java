@@ -11,8 +11,9 @@ import org.keelrow.protocol.message.CreditMessage;
 
 /**
  * A node's failure detector for hubs. It pings, at each block, those that its parties have lately
- * chosen or been quoted. A hub that it suspects is passed over where there is another path, and is
- * never barred. Nothing here is saved, and any thread may use it.
+ * chosen or been quoted, and the other end of an open that is slow. A hub that it suspects is
+ * passed over where there is another path, and is never barred. Nothing here is saved, and any
+ * thread may use it.
  */
 final class HubLiveness {
   /** A silent hub is watched for this long, so that few opens have to find that out again. */
@@ -23,6 +24,7 @@ final class HubLiveness {
     Credits.Owner asker;
     long wantedAt;
     long unansweredNanos;
+    long lastSilentAt;
 
     boolean pingIsOut;
     final List<Consumer<Boolean>> waiting = new ArrayList<>();
@@ -75,6 +77,11 @@ final class HubLiveness {
     return hub != null && isSilent(hub);
   }
 
+  synchronized boolean wasSilentAfter(int account, long height) {
+    Hub hub = watched.get(account);
+    return hub != null && hub.lastSilentAt > height;
+  }
+
   synchronized void probe(Credits.Owner owner, int account, Consumer<Boolean> answers) {
     Hub hub = wanted(owner, account);
     hub.waiting.add(answers);
@@ -111,6 +118,9 @@ final class HubLiveness {
           hub.tell(false);
           wakeMovesThrough(hub.account);
         }
+      }
+      if (isSilent(hub)) {
+        hub.lastSilentAt = height;
       }
       ping(hub);
     }

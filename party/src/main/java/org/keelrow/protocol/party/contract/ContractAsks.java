@@ -118,7 +118,7 @@ final class ContractAsks {
     }
   }
 
-  /** The other end does not know an open that it has granted. */
+  /** The other end may be away, or no longer know an open that it has granted. */
   static void askAgain(ContractContext c, ContractState contract, Ask open) {
     contract.asks.put(open.at(Ask.Stage.SENT));
     contract.waits.progressed(c.height());

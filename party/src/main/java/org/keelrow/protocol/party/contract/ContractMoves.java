@@ -99,7 +99,9 @@ final class ContractMoves {
         if (candidate != null) {
           watchQueued(c, contract, move.step(), candidate);
         }
-      } else if (candidate != null && wasForgotten(contract, candidate)) {
+      } else if (candidate != null
+          && contract.routing.attempts() < MOST_ATTEMPTS
+          && InterruptedOpens.wasInterrupted(c, contract, candidate)) {
         contract.routing.dropCandidate();
         contract.inFlight.leasesBehind = true;
         ContractAsks.askAgain(c, contract, move);
@@ -114,6 +116,7 @@ final class ContractMoves {
         contract.inFlight.queue.put(StepId.of(move.step()), move.step().onto(candidate.address()));
         contract.wakeBy(candidate.terms().armBy() + c.margins.optionWait() - c.margins.window());
       } else {
+        InterruptedOpens.watch(c, contract, candidate);
         goRoundSilentHub(c, contract, move, candidate);
       }
     } catch (Refused refused) {
@@ -376,15 +379,6 @@ final class ContractMoves {
         .filter(hubs -> c.publishedRate(hubs) <= Math.min(limit, price - 1))
         .filter(hubs -> !hasSilent(c, hubs) && MovePaths.isOpen(c, contract, hubs, stakes))
         .toList();
-  }
-
-  /** Whether the second end, by its own account, has lost its grant of this open. */
-  private static boolean wasForgotten(ContractState contract, LeaseFacts lease) {
-    return !contract.isOpened()
-        && lease.isSpent()
-        && contract.routing.attempts() < MOST_ATTEMPTS
-        && new LeaseFacts.Decline(lease.terms().hubs() + 1, Refusal.NOT_FOUND)
-            .equals(lease.decline());
   }
 
   private static boolean hasSilent(ContractContext c, List<Integer> hubs) {

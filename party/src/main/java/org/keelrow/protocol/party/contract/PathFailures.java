@@ -147,7 +147,7 @@ final class PathFailures {
         || new LeaseFacts.Decline(0, Refusal.NO_CAPACITY).equals(failed.decline());
   }
 
-  private static boolean isSilence(LeaseFacts failed) {
+  static boolean isSilence(LeaseFacts failed) {
     LeaseFacts.Decline decline = failed.decline();
     return decline == null || decline.code() == Refusal.EXPIRED;
   }

@@ -64,4 +64,9 @@ public interface Credit {
   default boolean isSilent(int hub) {
     return false;
   }
+
+  /** Whether a party that is watched has been silent at any block after this one. */
+  default boolean wasSilentAfter(int party, long height) {
+    return false;
+  }
 }
