@@ -55,6 +55,9 @@ final class Chain {
   /** Those who see each submission that arrives. */
   final List<Consumer<Submission>> readers = new ArrayList<>();
 
+  /** Each sees every submission that is sent and never arrives. */
+  final List<Consumer<Submission>> readersOfTheLost = new ArrayList<>();
+
   /** The same, but they get a short hand-off as it was signed. */
   final List<Consumer<Submission>> copiers = new ArrayList<>();
 
@@ -154,6 +157,7 @@ final class Chain {
     if ((mayBeLost && dice.percent(lossPercent))
         || (submission instanceof Tx tx && heldUp.test(tx.sender()))) {
       world.trace.log(who, "loses submission", submission);
+      readersOfTheLost.forEach(reader -> reader.accept(submission));
     } else {
       world.clock.after(dice.between(1, 200), () -> submitNow(who, submission));
     }

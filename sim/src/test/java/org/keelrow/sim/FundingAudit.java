@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
@@ -43,12 +44,14 @@ final class FundingAudit {
                 .forEach(
                     channel ->
                         firstDeposits.putIfAbsent(channel.id(), channel.deposited().first())));
-    world.chain.readers.add(
-        submission -> {
-          if (submission instanceof Tx tx && tx.sender() == hub.account) {
-            tx.items().forEach(this::onItem);
-          }
-        });
+    world.chain.readers.add(this::onSubmitted);
+    world.chain.readersOfTheLost.add(this::onSubmitted);
+  }
+
+  private void onSubmitted(Submission submission) {
+    if (submission instanceof Tx tx && tx.sender() == hub.account) {
+      tx.items().forEach(this::onItem);
+    }
   }
 
   private boolean onSent(Wires.Letter letter) {
