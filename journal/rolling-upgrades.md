@@ -73,6 +73,20 @@ absent members with one option, where it gave each name.
 
 It shows that a format has changed, and not that the change waits for the edition. Only a reader checks that.
 
+## An open and a restart
+
+An open that was arming when a party on its path restarted [ran out of time](bugs/upgrade-1.md), and its path was never tried again.
+
+| option | verdict |
+|---|---|
+| Repeat the offer more often, or as a connection returns | Not built. It helps only a party that is back within half a window. |
+| With no other path, try again any path on which a lease ran out of time | Built first, in ten lines. Every stall then cost four leases and not one. In `TornOpensTest` a hub paid 94 cents in fees, against a bound of 74, and an overloaded hub would get more offers. |
+| Try again if the second end says that the offer came late | Not built. A hub could forge that, and keep an open on its own path. It also misses an end that is away for a whole window. |
+| **Try again if pings show that a party was away, or the first end has restarted** | Chosen. An open that arms within an eighth of a window sends no further ping. |
+
+I first kept the mark of a silence with the contract, in memory. A contract that waits is dropped from memory, so the mark was gone when it was needed. The failure
+detector now keeps each party's last silence.
+
 ## Figures
 
 These are single runs on seven cores of a shared machine, with no cache of classes.
