@@ -6,6 +6,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Margin;
@@ -13,6 +14,9 @@ import org.keelrow.protocol.rules.MarginRules;
 
 /** Tells a portfolio's owner of its payments, and of each stage of a call that is not met. */
 final class MarginEvents {
+  /** A close-out is told last, even if a late version dates it before a call that was told. */
+  private static final long LAST = LeaseVersion.MAX_HEIGHT;
+
   private MarginEvents() {}
 
   static void advance(ContractContext c, ContractState contract) {
@@ -70,7 +74,7 @@ final class MarginEvents {
       tell(
           c,
           contract,
-          margin.maturity(),
+          LAST,
           Event.Kind.CLOSED_OUT,
           contract.side.pick(gain, -gain),
           cut);
