@@ -15,10 +15,13 @@ import org.keelrow.protocol.chain.Edition;
 class SchedulesTest {
   private static final int SEEDS = 1000;
 
+  /** The rarest situation comes up about once in 800 seeds, and any change draws them afresh. */
+  private static final int MOST_SEEDS = 5000;
+
   @Test
   void everyPromiseHoldsInEverySituation() {
     Set<Situation> missed = EnumSet.allOf(Situation.class);
-    for (long seed = 0; seed < SEEDS; seed++) {
+    for (long seed = 0; seed < (missed.isEmpty() ? SEEDS : MOST_SEEDS); seed++) {
       Schedule schedule = new Schedule(Plan.of(seed), null);
       assertThatCode(schedule::run).as("sim/run --trace %d", seed).doesNotThrowAnyException();
       missed.removeIf(situation -> situation.cameUpIn(schedule));
@@ -225,6 +228,12 @@ class SchedulesTest {
   @Test
   void aPromisedHeightIsBoundedByTheBlocksThatItsPartyCouldHaveRead() {
     passes(55007856);
+  }
+
+  /** A trade that stands late closes the portfolio out before the last call that was told. */
+  @Test
+  void aCloseOutIsToldThoughALaterCallWas() {
+    assertThatCode(Schedule.of(3913, null)::run).doesNotThrowAnyException();
   }
 
   /** A seed takes another course under each edition. */

@@ -71,13 +71,7 @@ final class MarginEvents {
               ? ""
               : "the stakes fell short of its value by "
                   + Amounts.dollars(Math.abs(margin.value() - gain));
-      tell(
-          c,
-          contract,
-          LAST,
-          Event.Kind.CLOSED_OUT,
-          contract.side.pick(gain, -gain),
-          cut);
+      tell(c, contract, LAST, Event.Kind.CLOSED_OUT, contract.side.pick(gain, -gain), cut);
     }
   }
 
