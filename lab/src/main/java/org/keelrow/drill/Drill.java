@@ -163,6 +163,7 @@ public final class Drill {
     usage.take();
     run.threads().start("usage", usage::sampleForever);
     run.startClock();
+    report.put("time_zero_ms", System.currentTimeMillis());
     crew.start(run);
     run.driver().submit(() -> phases.forEach(run.driver()::add));
     hooks.forEach(Hooks::atTimeZero);

@@ -136,6 +136,7 @@ final class ExitClock implements Observer {
     Map<Integer, Moment> lastRepayments = new HashMap<>();
     Map<Integer, Moment> lastRefunds = new HashMap<>();
     long survivors = from;
+    ExitSpread spread = new ExitSpread();
     for (LeasePapers lease : book.all()) {
       if (!crossesADisputedChannel(lease) || book.start(lease) > from) {
         continue;
@@ -158,6 +159,9 @@ final class ExitClock implements Observer {
         funded.add(ending == null ? Repayments.NEVER : ending.at());
         survivors = Math.max(survivors, repaid);
         repaidIn.add(repaid);
+        if (ending != null) {
+          noteTimes(spread, lease, ending, repayments.of(lease, exit.left()));
+        }
       } else {
         unarmed++;
       }
@@ -180,6 +184,7 @@ final class ExitClock implements Observer {
                     .put("at_s", seconds(at - started))
                     .put("funded", funded.count(height))
                     .put("repaid", repaidIn.count(height)));
+    spread.report(entry);
     Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(fundedAt);
     if (lastPot == null) {
       return;
@@ -229,6 +234,20 @@ final class ExitClock implements Observer {
               .orElseThrow();
       entry.put("verdicts_s", seconds(last));
     }
+  }
+
+  private void noteTimes(
+      ExitSpread spread, LeasePapers lease, Ending handOff, Map<Integer, Moment> repaid) {
+    repaid.forEach(
+        (payee, moment) -> {
+          int payer = lease.terms().parties().get(Repayments.payerPosition(lease, handOff, payee));
+          eventTimes
+              .since(run.nanosAt(exit.atS()), Map.of(payee, moment))
+              .ifPresent(
+                  nanos ->
+                      spread.add(
+                          run.nodeOf(payer).name(), run.nodeOf(payee).name(), seconds(nanos)));
+        });
   }
 
   private boolean crossesADisputedChannel(LeasePapers lease) {

@@ -23,9 +23,7 @@ final class Repayments {
     for (LeasePapers lease : book.armedThrough(hub)) {
       Ending ending = book.ending(lease);
       if (ending != null && ending.isHandOff()) {
-        // It is repaid on its hop that is further from the pot.
-        int position = lease.terms().parties().indexOf(hub);
-        int hop = ending.potHop() < position ? position : position - 1;
+        int hop = Math.min(lease.terms().parties().indexOf(hub), payerPosition(lease, ending, hub));
         Statement.Line line =
             statement.lines.get(
                 new Statement.Place(lease.address(), lease.terms().channels().get(hop)));
@@ -43,6 +41,12 @@ final class Repayments {
           }
         });
     byHub.put(hub, repaid);
+  }
+
+  /** A hub is repaid by its neighbour that is further from the pot. */
+  static int payerPosition(LeasePapers lease, Ending handOff, int hub) {
+    int position = lease.terms().parties().indexOf(hub);
+    return handOff.potHop() < position ? position + 1 : position - 1;
   }
 
   /** The hubs whose statements did not yet show the end of a lease that never armed. */
