@@ -21,7 +21,7 @@ _Answer = TypeVar("_Answer")
 
 _PAUSE_S = 0.2
 _GRACE_S = 5
-_MOST_DOUBLINGS = 2
+_MOST_DOUBLED_MS = 4000
 
 
 class Client:
@@ -139,5 +139,6 @@ def _attempt(calls: KeelrowStub, request: Request, repeat: bool) -> Result:
 
 def _pause_after(pending: Result, earlier_refusals: int) -> float:
     """After a refusal it is the node's own time, spread so that clients fall out of step."""
-    least_ms = pending.retry_after_ms << min(earlier_refusals, _MOST_DOUBLINGS)
+    told = pending.retry_after_ms
+    least_ms = max(told, min(told << min(earlier_refusals, 2), _MOST_DOUBLED_MS))
     return least_ms / 1000 * random.uniform(1, 1.5) if least_ms > 0 else _PAUSE_S

@@ -13,7 +13,7 @@ public final class Errors {
   public static final String UNDECIDED = "; it may have taken effect";
 
   private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final int MOST_DOUBLINGS = 2;
+  private static final long MOST_DOUBLED_MS = 4000;
 
   private Errors() {}
 
@@ -58,11 +58,12 @@ public final class Errors {
 
   /**
    * How long to wait before repeating a pending request. After a refusal that is the node's own
-   * time, doubled for up to two earlier refusals in a row, and spread so that clients fall out of
+   * time, doubled for each earlier refusal in a row up to four seconds, and spread so that clients fall out of
    * step.
    */
   public static Duration pauseAfter(Result pending, int earlierRefusals) {
-    long least = (long) pending.getRetryAfterMs() << Math.min(earlierRefusals, MOST_DOUBLINGS);
+    long told = pending.getRetryAfterMs();
+    long least = Math.max(told, Math.min(told << Math.min(earlierRefusals, 2), MOST_DOUBLED_MS));
     return least <= 0
         ? PAUSE
         : Duration.ofMillis(least + ThreadLocalRandom.current().nextLong(least / 2 + 1));

@@ -55,6 +55,11 @@ final class Hosted extends RunQueue.Member {
   }
 
   @Override
+  boolean isRepaying() {
+    return party.isRepaying();
+  }
+
+  @Override
   boolean isHandingOff() {
     return party.isHandingOff();
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * requests bring, is due no sooner than twice as long after its last run as that took. So it has a
  * third of the time against endless input, and all of the time that is to spare. Within the backlog
  * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases.
+ * If a third of the time has not cleared its repayments in some seconds, it gets four fifths.
  */
 final class RunQueue<M extends RunQueue.Member> {
   /** A turn is kept short, because what is saved meanwhile waits for its end. */
@@ -26,10 +27,14 @@ final class RunQueue<M extends RunQueue.Member> {
   /** A run that was held up for longer, as by a pause, does not keep the backlog out for longer. */
   private static final long LONGEST_RUN_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** A node that keeps up with an exit ends each block's repayments well within this. */
+  static final long LATE_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** A party, as far as the order of work goes. */
   abstract static class Member {
     private boolean inputQueued;
     private boolean backlogQueued;
+    private boolean queuedToRepay;
 
     /** When it began to gather the hand-offs that it holds, if it holds any. */
     private long gatheringSince = Long.MAX_VALUE;
@@ -43,6 +48,9 @@ final class RunQueue<M extends RunQueue.Member> {
 
     /** Whether it has many hand-offs to send, without which the next blocks would go empty. */
     abstract boolean isHandingOff();
+
+    /** Whether its backlog holds work for which a hub waits to be repaid. */
+    abstract boolean isRepaying();
   }
 
   /** Has a party do some of one kind of work, and offers it again if it is to go on. */
@@ -61,6 +69,11 @@ final class RunQueue<M extends RunQueue.Member> {
   private long entries;
   private long backlogDue;
 
+  // When a spell of repaying began, and its latest run. A rest of over SLACK_NANOS ends one.
+  private long repayingSince;
+  private long repaidAt = Long.MIN_VALUE / 2;
+  private int repayersQueued;
+
   RunQueue(Work<M> work, LongSupplier clock, BooleanSupplier mustBacklogWait) {
     this.mustBacklogWait = mustBacklogWait;
     this.work = work;
@@ -78,19 +91,25 @@ final class RunQueue<M extends RunQueue.Member> {
       backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
       backlog.add(new Entry<>(backlogDeadline(member, now), entries++, party));
     }
+    if (member.backlogQueued && !member.queuedToRepay && member.isRepaying()) {
+      member.queuedToRepay = true;
+      if (repayersQueued++ == 0 && now() - repaidAt > SLACK_NANOS) {
+        repayingSince = now();
+      }
+    }
   }
 
   /**
    * A party sends its hand-offs together, so it keeps its place until they have left. If senders
    * took turns, all of them would finish last, and the blocks before that would go empty.
    */
-  private static long backlogDeadline(Member member, long now) {
+  private long backlogDeadline(Member member, long now) {
     if (member.isHandingOff()) {
       member.gatheringSince = Math.min(member.gatheringSince, now);
       return member.gatheringSince - SLACK_NANOS;
     }
     member.gatheringSince = Long.MAX_VALUE;
-    return member.hasLedgerWork() ? now : now + SLACK_NANOS;
+    return member.hasLedgerWork() ? now : now + (repayersQueued > 0 ? LATE_NANOS : SLACK_NANOS);
   }
 
   /** The same after mail or a command, which brings no backlog. */
@@ -143,14 +162,22 @@ final class RunQueue<M extends RunQueue.Member> {
 
   private long runBacklog(long began) {
     M party = backlog.remove().member;
-    ((Member) party).backlogQueued = false;
+    Member member = party;
+    member.backlogQueued = false;
+    boolean repays = member.queuedToRepay;
+    boolean late = repayersQueued > 0 && began - repayingSince > LATE_NANOS;
     long due = Math.min(backlogDue, began);
     work.run(party, true);
     long now = now();
+    if (repays) {
+      repaidAt = now;
+      member.queuedToRepay = member.backlogQueued && member.isRepaying();
+      repayersQueued -= member.queuedToRepay ? 0 : 1;
+    }
+    long took = Math.min(now - began, LONGEST_RUN_NANOS);
     // It competes with the oldest input, so that is what it may not fall far behind.
     long oldest = input.isEmpty() ? began : Math.min(began, input.element().deadline);
-    backlogDue =
-        Math.max(due, oldest - LONGEST_RUN_NANOS) + 3 * Math.min(now - began, LONGEST_RUN_NANOS);
+    backlogDue = Math.max(due, oldest - LONGEST_RUN_NANOS) + (late ? took * 5 / 4 : took * 3);
     return now;
   }
 

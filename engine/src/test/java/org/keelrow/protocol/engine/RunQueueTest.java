@@ -16,6 +16,7 @@ class RunQueueTest {
     int backlog;
     boolean onLedger;
     boolean handingOff;
+    boolean repaying;
 
     @Override
     boolean hasInput() {
@@ -30,6 +31,11 @@ class RunQueueTest {
     @Override
     boolean hasLedgerWork() {
       return onLedger;
+    }
+
+    @Override
+    boolean isRepaying() {
+      return repaying && backlog > 0;
     }
 
     @Override
@@ -76,6 +82,55 @@ class RunQueueTest {
       queue.turn(false);
     }
     assertThat(1_000_000 - hub.backlog).isBetween(9_900, 10_100);
+  }
+
+  @Test
+  void repaymentsThatAreLateLeaveEndlessInputAFifth() {
+    Fake payer = repaying(1_000_000);
+    Fake trader = withInput(1_000_000);
+    runFor(RunQueue.LATE_NANOS);
+    assertThat(1_000_000 - payer.backlog).isBetween(13_100, 13_500);
+
+    int repayments = payer.backlog;
+    int inputs = trader.inputs;
+    runFor(1000 * MS);
+    assertThat(repayments - payer.backlog).isBetween(7_900, 8_100);
+    assertThat(inputs - trader.inputs).isBetween(1_900, 2_100);
+  }
+
+  @Test
+  void repaymentsThatKeepUpWithTheirBlocksNeverGetMoreThanAThird() {
+    Fake trader = withInput(1_000_000);
+    for (int block = 0; block < 10; block++) {
+      repaying(5000);
+      int inputs = trader.inputs;
+      runFor(1000 * MS);
+      assertThat(inputs - trader.inputs).isGreaterThan(6_000);
+      runFor(1000 * MS);
+    }
+  }
+
+  @Test
+  void choresGiveWayToRepaymentsForSecondsButNotForEver() {
+    repaying(1_000_000);
+    Fake sweeper = withBacklog(1, false);
+    while (sweeper.backlog > 0) {
+      queue.turn(true);
+    }
+    assertThat(now).isBetween(RunQueue.LATE_NANOS, RunQueue.LATE_NANOS + RunQueue.TURN_NANOS);
+  }
+
+  private Fake repaying(int runs) {
+    Fake payer = withBacklog(runs, true);
+    payer.repaying = true;
+    queue.offer(payer);
+    return payer;
+  }
+
+  private void runFor(long nanos) {
+    for (long end = now + nanos; now < end; ) {
+      queue.turn(false);
+    }
   }
 
   @Test

@@ -4,8 +4,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledFuture;
@@ -48,11 +51,13 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private final Queue<Waiting> replied = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainDue = new AtomicBoolean();
 
-  private final Set<Waiting> waiting = new HashSet<>();
+  /** By the length of their waits, so that each set is in the order in which they elapse. */
+  private final Map<Long, SequencedSet<Waiting>> waiting = new HashMap<>();
+
   private final Queue<Result> unsent = new ArrayDeque<>();
   private int lastSent;
   private long resultsHeld;
-  private long nextExpiryNanos = System.nanoTime();
+  private int outstanding;
   private boolean reading;
   private boolean lastBatchSeen;
   private boolean ended;
@@ -122,10 +127,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
         unsent.add(commands.refusal(request, refused));
         continue;
       }
-      waiting.add(next);
-      if (next.expiryNanos - nextExpiryNanos < 0) {
-        nextExpiryNanos = next.expiryNanos;
-      }
+      waiting.computeIfAbsent(next.accepted.waitMs(), _ -> new LinkedHashSet<>()).add(next);
+      outstanding++;
       commands.submit(next.accepted, call.share(), next);
     }
     send();
@@ -145,8 +148,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private void drain() {
     drainDue.set(false);
     for (Waiting next = replied.poll(); next != null; next = replied.poll()) {
-      if (waiting.remove(next)) {
-        unsent.add(commands.result(next.accepted, next.reply));
+      if (waiting.get(next.accepted.waitMs()) instanceof Set<Waiting> alike && alike.remove(next)) {
+        finish(next, next.reply);
       }
     }
     send();
@@ -161,20 +164,18 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     }
     drain();
     long now = System.nanoTime();
-    if (now - nextExpiryNanos < 0) {
-      return;
-    }
-    nextExpiryNanos = now + TimeUnit.HOURS.toNanos(1);
-    for (var all = waiting.iterator(); all.hasNext(); ) {
-      Waiting next = all.next();
-      if (now - next.expiryNanos >= 0) {
-        all.remove();
-        unsent.add(commands.result(next.accepted, Commands.waitElapsed()));
-      } else if (next.expiryNanos - nextExpiryNanos < 0) {
-        nextExpiryNanos = next.expiryNanos;
+    for (SequencedSet<Waiting> alike : waiting.values()) {
+      while (!alike.isEmpty() && now - alike.getFirst().expiryNanos >= 0) {
+        finish(alike.removeFirst(), Commands.waitElapsed());
       }
     }
+    waiting.values().removeIf(Set::isEmpty);
     send();
+  }
+
+  private void finish(Waiting command, Reply reply) {
+    outstanding--;
+    unsent.add(commands.result(command.accepted, reply));
   }
 
   /** One message at a time, so that results gather while the last one is on its way. */
@@ -188,7 +189,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       results.onNext(batch.build());
     }
     holdResults();
-    if (!ended && lastBatchSeen && waiting.isEmpty() && unsent.isEmpty()) {
+    if (!ended && lastBatchSeen && outstanding == 0 && unsent.isEmpty()) {
       end();
       results.onCompleted();
     }
@@ -206,7 +207,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private void readMore() {
     if (!ended
         && !reading
-        && waiting.size() + unsent.size() < MAX_OUTSTANDING
+        && outstanding + unsent.size() < MAX_OUTSTANDING
         && unsent.size() < CommandStream.MAX_BATCH
         && !call.share().commands.isHalfUsed()) {
       reading = true;

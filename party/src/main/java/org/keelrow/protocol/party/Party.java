@@ -320,6 +320,12 @@ public final class Party {
         || (!machines.fundingIsIdle && fundingHasBacklog());
   }
 
+  /** Whether it has pots to take in, or channel versions that only remove their proxies. */
+  public boolean isRepaying() {
+    return !machines.fundingIsIdle
+        && (machines.leases.statusesWaiting() > 0 || machines.channels.hasRepaymentsWaiting());
+  }
+
   private boolean fundingHasBacklog() {
     return blockIsNew
         || mayHaveStatuses
@@ -463,10 +469,13 @@ public final class Party {
     if (mostDue > 0 && machines.leases.hasPotsToClaim()) {
       machines.leases.claimPots();
     }
-    if (mostDue > 0 && alerts.isDue()) {
+    if (mostDue == 0 || isRepaying()) {
+      return;
+    }
+    if (alerts.isDue()) {
       alerts.run(READS_A_STEP * mostDue);
     }
-    if (mostDue > 0 && sweep.isDue(c)) {
+    if (sweep.isDue(c)) {
       sweep.run(c, READS_A_STEP * mostDue);
     }
   }

@@ -434,7 +434,7 @@ public final class Commands {
           result.setOutcome(Result.Outcome.PENDING).setDetail(inWords(accepted, pending)).build();
       case Reply.Failed failed when failed.code().isTransient() ->
           refused(
-              result.setRetryAfterMs((int) failed.retryAfterMs()),
+              result.setRetryAfterMs(RetryTimes.after(accepted.request(), failed.retryAfterMs())),
               new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
       case Reply.Failed failed ->
           result

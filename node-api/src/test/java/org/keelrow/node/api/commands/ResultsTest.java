@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.MatchResult;
@@ -138,6 +140,21 @@ class ResultsTest extends ScriptedApiTestBase {
       assertThat(refused.getOutcome()).isEqualTo(Result.Outcome.PENDING);
       assertThat(refused.getRetryAfterMs()).isEqualTo(700);
     }
+  }
+
+  @Test
+  void oldRequestsAreToldToComeBackLaterAndNotTogether() throws Exception {
+    host.script = _ -> Reply.Failed.untaken("full", 1000);
+    Collector stream = new Collector();
+    List<Integer> waits = new ArrayList<>();
+    try (CommandStream commands = operator.stream(stream)) {
+      for (int i = 0; i < 50; i++) {
+        commands.send(List.of(mark("bob").setAgeMs(600_000).build()));
+        waits.add(stream.results.take().getRetryAfterMs());
+      }
+    }
+    assertThat(waits).allMatch(ms -> ms >= 7_500 && ms <= 22_500);
+    assertThat(Collections.max(waits) - Collections.min(waits)).isGreaterThan(5_000);
   }
 
   @Test
