@@ -58,8 +58,8 @@ public final class Errors {
 
   /**
    * How long to wait before repeating a pending request. After a refusal that is the node's own
-   * time, doubled for each earlier refusal in a row up to four seconds, and spread so that clients fall out of
-   * step.
+   * time, doubled for each earlier refusal in a row up to four seconds, and spread so that clients
+   * fall out of step.
    */
   public static Duration pauseAfter(Result pending, int earlierRefusals) {
     long told = pending.getRetryAfterMs();

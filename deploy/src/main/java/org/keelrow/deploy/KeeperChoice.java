@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,8 +14,8 @@ import java.util.stream.IntStream;
  * Chooses the machines of each node's keepers: those with the least work for each core. It avoids
  * machines that already keep another node together, so the loss of one falls on many. It leaves
  * alone the machines that updates keep busy; see journal/keeper-placement.md. A node's own machine
- * and its standby's are the last choices. Before all of that, no site gets more than the node can
- * do without.
+ * and its standby's are the last choices, and the next to last is the second of any such pair.
+ * Before all of that, no site gets more than the node can do without.
  */
 final class KeeperChoice {
   /** What keeping a node costs, as a part of what running it does. */
@@ -29,6 +31,7 @@ final class KeeperChoice {
   private final int count;
   private final List<Integer> eligible;
   private final List<List<Integer>> copies;
+  private final Set<Set<Integer>> pairs;
   private final List<Long> loads;
   private final double usualLoad;
   private final int mostServed;
@@ -59,6 +62,8 @@ final class KeeperChoice {
             ? roomy
             : all;
     this.copies = copies.stream().map(its -> its.stream().map(machines::indexOf).toList()).toList();
+    this.pairs =
+        this.copies.stream().filter(its -> its.size() > 1).map(Set::copyOf).collect(toSet());
     this.loads = loads;
     this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
     this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(count * loads.size(), eligible.size());
@@ -94,6 +99,7 @@ final class KeeperChoice {
               .min(
                   Comparator.<Integer>comparingLong(i -> excessInSite(i, own))
                       .thenComparing(i -> copies.get(node).contains(i))
+                      .thenComparing(i -> sharesAnOwner(i, own))
                       .thenComparing(i -> served[i] >= mostServed)
                       .thenComparingDouble(i -> workWith(i, cost, own))
                       .thenComparing(Comparator.reverseOrder()))
@@ -104,6 +110,11 @@ final class KeeperChoice {
       served[best]++;
     }
     return own.stream().map(machines::get).toList();
+  }
+
+  /** A node's machine and its standby's have one owner, who can stop both or make both lie. */
+  private boolean sharesAnOwner(int machine, List<Integer> others) {
+    return others.stream().anyMatch(other -> pairs.contains(Set.of(machine, other)));
   }
 
   private long excessInSite(int machine, List<Integer> others) {

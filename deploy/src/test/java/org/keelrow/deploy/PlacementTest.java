@@ -48,6 +48,19 @@ class PlacementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"12,4,5", "24,10,10", "60,20,36", "115,34,77"})
+  void losingAHubAndItsStandbyTakesOneKeeperAtMostFromAnyNode(int machines, int hubs, int traders) {
+    Placement placement = place(machines, 3, 4, hubs, traders);
+
+    placement.addStandbys(List.of("hubs-0"));
+
+    List<Machine> pair =
+        List.of(placement.machineOf("hubs-0"), placement.machineOf(Standbys.nameFor("hubs-0")));
+    assertThat(placement.nodes(Map.of()))
+        .noneMatch(node -> placement.keeping(node.server().name()).containsAll(pair));
+  }
+
+  @ParameterizedTest
   @CsvSource({"4,1,0", "12,3,3", "12,6,3", "100,40,40"})
   void hubsGetStandbysWhileThereAreMachinesWithNoHubOrReplica(
       int machines, int hubs, int standbys) {

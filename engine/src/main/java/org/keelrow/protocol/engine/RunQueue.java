@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Input, which somebody waits for, is due when it arrives. The backlog, which blocks and bulk
  * requests bring, is due no sooner than twice as long after its last run as that took. So it has a
  * third of the time against endless input, and all of the time that is to spare. Within the backlog
- * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases.
- * If a third of the time has not cleared its repayments in some seconds, it gets four fifths.
+ * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases. If
+ * a third of the time has not cleared its repayments in some seconds, it gets four fifths.
  */
 final class RunQueue<M extends RunQueue.Member> {
   /** A turn is kept short, because what is saved meanwhile waits for its end. */
