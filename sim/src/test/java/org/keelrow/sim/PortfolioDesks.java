@@ -11,6 +11,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -99,10 +100,23 @@ final class PortfolioDesks {
                       .allMatch(
                           view ->
                               view == null || (view.leases().isEmpty() && view.asks().isEmpty()))
+                  && !isLentToTwoCheats(terms)
                   && opens.stream()
                       .allMatch(open -> open.hasEnded() || !world.plan.isHonest(open.account)));
     }
     isOver = true;
+  }
+
+  /** No honest end shows such a portfolio, but an honest hub may rightly lend until it matures. */
+  private boolean isLentToTwoCheats(ContractTerms terms) {
+    return !world.plan.isHonest(terms.first())
+        && !world.plan.isHonest(terms.second())
+        && world.honest().stream()
+            .flatMap(host -> host.leases().stream())
+            .anyMatch(
+                lease ->
+                    lease.stage() == LeaseView.Stage.ACTIVE
+                        && lease.terms().contract().equals(terms.address()));
   }
 
   /** Mostly a trade near the curve, whose id has sometimes been used. */
