@@ -63,6 +63,8 @@ final class Admission {
   private final List<Client> active = new ArrayList<>();
   private final Queue<Client> ready = new ArrayDeque<>();
 
+  private final Map<Flow.Key, Lane> lanes = new HashMap<>();
+
   /** The flow of each command that is under way, or that waits for credit. */
   private final Long2ObjectMap<Flow> byTicket = new Long2ObjectOpenHashMap<>();
 
@@ -81,14 +83,13 @@ final class Admission {
   void add(
       Client client, Flow.Kind kind, int peer, long ticket, String requestId, Command command) {
     Flow flow = flowOf(client, kind, peer, command);
-    if (kind != Flow.Kind.BULK && flow.pressure.refuses(flow.waiting.size() + 1, nanos)) {
+    if (flow.refuses(1, nanos)) {
       owner.refuse(client.account, ticket, REFUSED);
       return;
     }
-    flow.waiting.add(new Flow.Order(ticket, requestId, command, peer, nanos, height));
-    if (flow.waiting.size() == 1) {
+    flow.add(new Flow.Order(ticket, requestId, command, peer, nanos, height));
+    if (flow.length() == 1) {
       flow.movedAt = height;
-      flow.pressure.onQueued(nanos);
       offer(flow);
       admit();
     }
@@ -103,7 +104,7 @@ final class Admission {
       if (!client.ready.isEmpty()) {
         ready.add(client);
       }
-      if (beginFirst(flow)) {
+      if (!flow.isEmpty() && beginFirst(flow)) {
         offer(flow);
       }
     }
@@ -128,7 +129,7 @@ final class Admission {
     flow.onEnded();
     if (!(reply instanceof Reply.Failed failed && failed.code().isTransient())) {
       flow.movedAt = height;
-      flow.pressure.onDone(nanos, flow.waiting.size());
+      flow.lane.onDone(height, nanos);
       shorten(flow);
     }
     if (flow.key.kind() == Flow.Kind.OPEN) {
@@ -141,27 +142,30 @@ final class Admission {
     height = newHeight;
     CommandQueues queues = CommandQueues.EMPTY;
     for (Client client : active) {
-      client.byEnd.values().removeIf(flow -> flow.waiting.isEmpty());
-      client.byNode.values().removeIf(this::isIdle);
+      client.byNode.values().forEach(this::shorten);
+      client.byEnd.values().removeIf(Flow::isEmpty);
+      client.byNode.values().removeIf(flow -> flow.isEmpty() && flow.underWay == 0);
       for (Flow flow : client.byNode.values()) {
+        flow.lane.usedAt = height;
         flow.onBlock(params.blockMs());
         offer(flow);
         queues = queues.and(standing(flow));
       }
     }
     active.removeIf(client -> client.byNode.isEmpty());
-    return queues;
+    lanes.values().removeIf(lane -> lane.usedAt < height && !lane.pressure.isOverloaded(nanos));
+    boolean refusing =
+        lanes.entrySet().stream()
+            .anyMatch(
+                each ->
+                    each.getKey().kind() != Flow.Kind.BULK
+                        && each.getValue().pressure.isOverloaded(nanos));
+    return queues.and(new CommandQueues(0, 0, refusing));
   }
 
   private CommandQueues standing(Flow flow) {
     return new CommandQueues(
-        flow.waiting.size(),
-        flow.waiting.isEmpty() ? 0 : nanos - flow.waiting.element().arrivedNanos(),
-        flow.key.kind() != Flow.Kind.BULK && flow.pressure.isOverloaded(nanos));
-  }
-
-  private boolean isIdle(Flow flow) {
-    return flow.waiting.isEmpty() && flow.underWay == 0 && !flow.pressure.isOverloaded(nanos);
+        flow.length(), flow.isEmpty() ? 0 : nanos - flow.first().arrivedNanos(), false);
   }
 
   private Flow flowOf(Client client, Flow.Kind kind, int peer, Command command) {
@@ -174,11 +178,15 @@ final class Admission {
         _ ->
             client.byNode.computeIfAbsent(
                 new Flow.Key(kind, client.credit.nodeOf(peer), path),
-                key -> new Flow(key, client, new Pressure(params))));
+                key -> new Flow(key, client, laneOf(key))));
+  }
+
+  private Lane laneOf(Flow.Key key) {
+    return lanes.computeIfAbsent(key, _ -> new Lane(new Pressure(params)));
   }
 
   private void offer(Flow flow) {
-    if (!flow.ready && !flow.waiting.isEmpty()) {
+    if (!flow.ready && !flow.isEmpty()) {
       flow.ready = true;
       if (flow.client.ready.isEmpty()) {
         ready.add(flow.client);
@@ -188,21 +196,20 @@ final class Admission {
   }
 
   /**
-   * Says whether the first has left the queue. If nothing moves for long, the other end is away.
-   * Its party knows how to wait for that.
+   * Says whether the first has left the queue. If nothing moves for long in its whole lane, the
+   * other node is away. Its party knows how to wait for that.
    */
   private boolean beginFirst(Flow flow) {
-    Flow.Order order = flow.waiting.element();
+    Flow.Order order = flow.first();
     Client client = flow.client;
     if (owner.isRevoked(order.ticket())) {
-      flow.waiting.remove();
-      byTicket.remove(order.ticket());
-      client.credit.ended(order.ticket());
-      owner.refuse(client.account, order.ticket(), REVOKED);
+      refuseFirst(flow, REVOKED);
       return true;
     }
-    long latest = flow.movedAt + params.window() / 3;
-    if (height >= latest) {
+    long stalledBy = height - params.window() / 3;
+    long latest = Long.MAX_VALUE;
+    if (flow.movedAt <= stalledBy) {
+      latest = flow.lane.movedAt <= stalledBy ? height : latest;
       flow.stalled = flow.underWay + 1;
     } else if (!flow.hasRoom()) {
       return false;
@@ -217,20 +224,28 @@ final class Admission {
         };
     if (mayBegin) {
       flow.underWay++;
-      flow.waiting.remove();
+      flow.removeFirst();
       Command command = new Waited(params, order.arrivedAt(), height).applyTo(order.command());
       owner.begin(client.account, order.ticket(), order.requestId(), command);
     }
     return mayBegin;
   }
 
-  /** The oldest go, but for the first, which keeps the flow's place in the line for credit. */
+  /** The oldest go. The first keeps the flow's place in the line for credit, so it goes last. */
   private void shorten(Flow flow) {
-    while (flow.key.kind() != Flow.Kind.BULK && flow.pressure.refuses(flow.waiting.size(), nanos)) {
-      Flow.Order first = flow.waiting.remove();
-      Flow.Order refused = flow.waiting.remove();
-      flow.waiting.addFirst(first);
-      owner.refuse(flow.client.account, refused.ticket(), REFUSED);
+    while (flow.refuses(0, nanos)) {
+      if (flow.length() > 1) {
+        owner.refuse(flow.client.account, flow.removeSecond().ticket(), REFUSED);
+      } else {
+        refuseFirst(flow, REFUSED);
+      }
     }
+  }
+
+  private void refuseFirst(Flow flow, Reply reply) {
+    long ticket = flow.removeFirst().ticket();
+    byTicket.remove(ticket);
+    flow.client.credit.ended(ticket);
+    owner.refuse(flow.client.account, ticket, reply);
   }
 }

@@ -13,11 +13,14 @@ final class CreditLine {
   /** What needs no grant, so that a light load never asks and a lost grant stops nobody. */
   static final int UNASKED = 64;
 
-  /** No grant counts as less, so a peer can slow the rounds through it but not stop them. */
+  /** No grant counts as less. Only rounds that are seen to be slow can bring the limit lower. */
   static final int FEWEST = 32;
 
   /** For so many blocks a grant is good, counted from its ask. */
   private static final int GRANT_BLOCKS = 3;
+
+  /** Fewer rounds are not worth a further ask in one block, nor a cut for silence alone. */
+  private static final int FEW = 4;
 
   /**
    * @param peer an account or a node's identity
@@ -42,7 +45,27 @@ final class CreditLine {
   int peerAccount;
   long usedAt;
 
+  /** Whether this block found a round under way that had taken over a block. */
+  private boolean hasASlowRound;
+
+  /** Of how many this peer may be the cause, less the rounds of the last block that were prompt. */
+  private int excessOfSlow;
+
+  private int endedPromptly;
+
   private int granted = UNASKED;
+
+  /**
+   * A second limit, which may fall to one, since a hub that many nodes use cannot bear {@link
+   * #FEWEST} from each. It falls only while the peer says that it is late and rounds are slow too,
+   * so neither another's flood at that peer nor a dead hub beyond it is enough.
+   */
+  private int paced = CreditMessage.MOST;
+
+  private long slowedAt = Long.MIN_VALUE / 2;
+  private int silentBlocks;
+  private boolean onlyPingsAnswered;
+  private long saidLateAt = Long.MIN_VALUE / 2;
   private long heardFor = Long.MIN_VALUE / 2;
   private long askedAt = Long.MIN_VALUE / 2;
   private long askedNanos;
@@ -57,12 +80,44 @@ final class CreditLine {
   }
 
   int room() {
-    return granted - underWay;
+    return limit() - underWay;
   }
 
-  /** A peer that has just answered an ask has read all that was sent blocks ago. */
-  boolean allowsRepeat(long height) {
-    return heardFor >= height - 1 || repeats < UNASKED;
+  /** Whether rounds must wait because the peer has lately been unable to keep up. */
+  boolean isOverloaded(long height) {
+    return room() <= 0 && saidLateLately(height);
+  }
+
+  boolean saidLateLately(long height) {
+    return height - saidLateAt < Credits.STUCK_BLOCKS;
+  }
+
+  /** Whether the peer has just answered an ask, and not lately said that it is late. */
+  boolean keepsUp(long height) {
+    return heardFor >= height - 1 && !saidLateLately(height);
+  }
+
+  /**
+   * Whether the peer has left an ask unanswered since the last block, or has lately said that it is
+   * late. Its work comes in waves, so one prompt answer does not undo that.
+   */
+  boolean isLate(long height) {
+    return saidLateLately(height) || (behind && !keepsUp(height));
+  }
+
+  /** Whether it has answered an ask that went after all the mail of that block. */
+  boolean hasRead(long sentAt) {
+    return heardFor > sentAt;
+  }
+
+  /** Whether it is alive, and is still reading what was sent before that height. */
+  boolean isStillReading(long sentAt, long height) {
+    return saidLateLately(height) && !hasRead(sentAt);
+  }
+
+  /** So many repeats may go on no evidence, until an ask has been answered. */
+  boolean hasSpareRepeats() {
+    return repeats < UNASKED;
   }
 
   /**
@@ -77,7 +132,8 @@ final class CreditLine {
     repeats++;
   }
 
-  void onEnded() {
+  void onEnded(boolean promptly) {
+    endedPromptly += promptly ? 1 : 0;
     underWay--;
     endedSinceAsk++;
   }
@@ -85,15 +141,18 @@ final class CreditLine {
   /**
    * Says whether to ask now. An ask with no reply is made again in the next block. Within a block
    * some rounds must first end, since only then has the peer felt all the work that they bring.
+   *
+   * @param inDoubt whether the caller has had no answer to something
    */
-  boolean takeAsk(long height, long nanos, long apartNanos) {
-    boolean pressed = !waiting.isEmpty() || !repeatsWaiting.isEmpty() || 2 * underWay >= granted;
+  boolean takeAsk(long height, long nanos, long apartNanos, boolean inDoubt) {
+    boolean pressed = !waiting.isEmpty() || !repeatsWaiting.isEmpty() || 2 * underWay >= limit();
     boolean due =
         height > askedAt
-            ? pressed || 2 * underWay >= UNASKED
+            ? pressed || inDoubt || hasASlowRound || 2 * underWay >= UNASKED
             : pressed
                 && !awaitsGrant
                 && 4 * endedSinceAsk >= underWay
+                && (paced >= FEWEST || endedSinceAsk >= FEW)
                 && nanos - askedNanos >= apartNanos;
     if (due) {
       askedAt = height;
@@ -105,20 +164,87 @@ final class CreditLine {
   }
 
   /** One that nobody asked for, or that a later one has overtaken, is ignored. */
-  void onGrant(CreditMessage.Grant grant) {
+  void onGrant(CreditMessage.Grant grant, long height) {
     if (grant.askedAt() <= askedAt && grant.askedAt() >= heardFor) {
       heardFor = grant.askedAt();
-      granted = Math.max(FEWEST, grant.rounds());
       awaitsGrant &= heardFor < askedAt;
+      silentBlocks = 0;
+      onlyPingsAnswered = false;
+      boolean saysLate = grant.rounds() == CreditMessage.LATE;
+      granted = Math.max(FEWEST, saysLate ? Math.min(granted, underWay) / 2 : grant.rounds());
+      if (saysLate) {
+        saidLateAt = height;
+        slowDown(height);
+      } else if (excessOfSlow <= 0 && 2 * underWay >= paced) {
+        quicken();
+      }
+    }
+  }
+
+  /** At a block: whether it has left an ask unanswered, and has not said why. */
+  boolean seemsDead(long height) {
+    return awaitsGrant && !saidLateLately(height);
+  }
+
+  /** A ping passes the queue that an ask waits in, and so tells a late peer from a dead one. */
+  boolean needsAPing() {
+    return silentBlocks > 0 && !key.bulk && (key.role == Role.HUB || key.role == Role.OTHER_END);
+  }
+
+  void onPingAnswered() {
+    onlyPingsAnswered = needsAPing();
+  }
+
+  /** To answer pings and no ask for a whole block is to say that it is late. */
+  void beforeBlock(long height) {
+    saidLateAt = onlyPingsAnswered ? height : saidLateAt;
+    onlyPingsAnswered = false;
+    hasASlowRound = false;
+    excessOfSlow = -endedPromptly;
+    endedPromptly = 0;
+  }
+
+  /**
+   * All of a node's rounds cross its own line, so a slow one says nothing about that.
+   *
+   * @param crossesTheDead whether any peer on its path {@link #seemsDead}
+   */
+  void onSlowRound(boolean crossesTheDead, long height) {
+    if (key.role != Role.FIRST_END) {
+      hasASlowRound = true;
+      excessOfSlow += !crossesTheDead || seemsDead(height) ? 1 : 0;
     }
   }
 
   void onBlock(long height) {
     behind = awaitsGrant;
+    silentBlocks += awaitsGrant ? 1 : 0;
+    // A long queue holds up the answer too. A peer that stays silent is dead, and needs no sparing.
+    if (awaitsGrant
+        && (saidLateAt == height || (silentBlocks < Credits.STUCK_BLOCKS && underWay >= FEW))) {
+      slowDown(height);
+    } else if (height - slowedAt >= Credits.STUCK_BLOCKS) {
+      quicken();
+    }
     repeats = awaitsGrant ? repeats : 0;
     if (height - heardFor >= GRANT_BLOCKS) {
       // A peer that is too slow to answer has not grown faster by that.
       granted = awaitsGrant ? Math.min(granted, UNASKED) : UNASKED;
     }
+  }
+
+  private void slowDown(long height) {
+    if (excessOfSlow > 0) {
+      slowedAt = height;
+      paced = Math.clamp(underWay / 2, 1, paced);
+    }
+  }
+
+  private int limit() {
+    return Math.min(granted, paced);
+  }
+
+  private void quicken() {
+    paced = Math.min(CreditMessage.MOST, paced + Math.ceilDiv(paced, 2));
   }
 }

@@ -37,6 +37,9 @@ public final class Credits {
   /** After so many blocks a round gives its place back, since its end may never be heard of. */
   static final int STUCK_BLOCKS = 8;
 
+  /** A round that is under way so many blocks after it began has taken over one. */
+  private static final int SLOW_BLOCKS = 2;
+
   /** For each free place, how many rounds are looked at that turn out to wait for another peer. */
   private static final int LOOKS_A_PLACE = 8;
 
@@ -186,6 +189,76 @@ public final class Credits {
       }
     }
 
+    @Override
+    public boolean mayRepeatTo(Subject subject, int end, long sentAt) {
+      synchronized (Credits.this) {
+        CreditLine line = use(this, Role.COUNTERPARTY, false, end);
+        if (line.hasRead(sentAt)) {
+          return true;
+        }
+        askIfDue(line, true);
+        if (!line.hasSpareRepeats()) {
+          wakeWhenItKeepsUp(line, subject);
+          return false;
+        }
+        line.onRepeat();
+        return true;
+      }
+    }
+
+    @Override
+    public boolean hasRead(int neighbour, long sentAt) {
+      synchronized (Credits.this) {
+        CreditLine line = lineTo(neighbour);
+        askIfDue(line, !line.hasRead(sentAt));
+        return line.hasRead(sentAt);
+      }
+    }
+
+    @Override
+    public boolean isStillReading(int party, long sentAt) {
+      synchronized (Credits.this) {
+        CreditLine line = lineTo(party);
+        askIfDue(line, !line.hasRead(sentAt));
+        return line.isStillReading(sentAt, height);
+      }
+    }
+
+    @Override
+    public boolean waitsForAny(Subject subject, List<Integer> parties) {
+      synchronized (Credits.this) {
+        for (int party : parties) {
+          CreditLine line = lineTo(party);
+          askIfDue(line, true);
+          if (line.isLate(height)) {
+            wakeWhenItKeepsUp(line, subject);
+            return true;
+          }
+        }
+        return false;
+      }
+    }
+
+    @Override
+    public boolean isOverloaded(int hub) {
+      synchronized (Credits.this) {
+        return lines.get(keyOf(Role.HUB, false, hub)) instanceof CreditLine line
+            && line.isOverloaded(height);
+      }
+    }
+
+    /** Its asks wait with mail about channels and leases. */
+    private CreditLine lineTo(int party) {
+      boolean lends =
+          directory.listing(party) instanceof Status.Listing listing
+              && listing.profile().offer() != null;
+      return use(this, lends ? Role.HUB : Role.OTHER_END, false, party);
+    }
+
+    private void wakeWhenItKeepsUp(CreditLine line, Subject subject) {
+      line.repeatsWaiting.put(List.of(this, subject), () -> wake(subject));
+    }
+
     private void wake(Object subject) {
       owner.post(() -> owner.wake(subject));
     }
@@ -210,8 +283,13 @@ public final class Credits {
     liveness.probe(owner, hub, answers);
   }
 
-  void onPingAnswered(int hub) {
-    liveness.onHeard(hub);
+  synchronized void onPingAnswered(int from) {
+    liveness.onHeard(from);
+    for (Role role : List.of(Role.HUB, Role.OTHER_END)) {
+      if (lines.get(keyOf(role, false, from)) instanceof CreditLine line) {
+        line.onPingAnswered();
+      }
+    }
   }
 
   synchronized Account open(int account, Owner owner) {
@@ -226,12 +304,14 @@ public final class Credits {
     }
     height = newHeight;
     liveness.onBlock(height, nanos.getAsLong());
-    while (!underWay.isEmpty() && height - underWay.getFirst().begunAt >= STUCK_BLOCKS) {
-      end(underWay.getFirst());
-    }
+    lines.values().forEach(line -> line.beforeBlock(height));
+    underWay.stream()
+        .takeWhile(round -> height - round.begunAt >= SLOW_BLOCKS)
+        .toList()
+        .forEach(this::onSlow);
     lines.values().forEach(line -> line.onBlock(height));
     for (CreditLine line : List.copyOf(lines.values())) {
-      while (!line.waiting.isEmpty() && line.waiting.element().latest <= height) {
+      while (line.waiting.peek() instanceof Round first && (first.over || first.latest <= height)) {
         resume(line.waiting.remove());
       }
       fill(line, Integer.MAX_VALUE);
@@ -241,6 +321,18 @@ public final class Credits {
         .removeIf(
             line ->
                 line.underWay + line.waiting.size() == 0 && height - line.usedAt >= STUCK_BLOCKS);
+  }
+
+  /** One that waits in a live peer's queue is still work for it, and so keeps its place longer. */
+  private void onSlow(Round round) {
+    boolean crossesTheDead = round.lines.stream().anyMatch(line -> line.seemsDead(height));
+    boolean isQueued =
+        !crossesTheDead && round.lines.stream().anyMatch(line -> line.saidLateLately(height));
+    if (height - round.begunAt >= Math.max(STUCK_BLOCKS, isQueued ? params.window() : 0)) {
+      end(round);
+    } else if (round.work == Work.RECORD) {
+      round.lines.forEach(line -> line.onSlowRound(crossesTheDead, height));
+    }
   }
 
   synchronized void onGrant(int from, CreditMessage.Grant grant) {
@@ -257,8 +349,8 @@ public final class Credits {
   }
 
   private void onGrant(CreditLine line, CreditMessage.Grant grant) {
-    line.onGrant(grant);
-    if (line.allowsRepeat(height)) {
+    line.onGrant(grant, height);
+    if (line.keepsUp(height)) {
       line.repeatsWaiting.values().forEach(Runnable::run);
       line.repeatsWaiting.clear();
     }
@@ -268,7 +360,9 @@ public final class Credits {
   private synchronized boolean mayBegin(
       Account account, Object subject, List<Integer> path, Work work, long latest) {
     Round round = account.bySubject.get(subject);
-    if (round != null && round.lines.isEmpty() && !round.path.equals(path)) {
+    if (round != null
+        && round.lines.isEmpty()
+        && (!round.path.equals(path) || (work != Work.RECORD && height >= latest))) {
       end(round);
       round = null;
     }
@@ -288,12 +382,13 @@ public final class Credits {
     }
   }
 
-  private synchronized boolean mayRepeat(Account account, Object subject, List<Integer> path) {
+  private synchronized boolean mayRepeat(
+      Account account, Credit.Subject subject, List<Integer> path) {
     List<CreditLine> crossed = linesOf(account, path, Work.RECORD);
     crossed.removeLast();
     for (CreditLine line : crossed) {
-      if (!line.allowsRepeat(height)) {
-        line.repeatsWaiting.put(List.of(account, subject), () -> account.wake(subject));
+      if (!line.keepsUp(height) && !line.hasSpareRepeats()) {
+        account.wakeWhenItKeepsUp(line, subject);
         askIfDue(line);
         return false;
       }
@@ -340,17 +435,24 @@ public final class Credits {
     round.over = true;
     round.account.bySubject.remove(round.subject);
     underWay.remove(round);
-    round.lines.forEach(CreditLine::onEnded);
+    round.lines.forEach(line -> line.onEnded(height - round.begunAt < SLOW_BLOCKS));
   }
 
   private void askIfDue(CreditLine line) {
+    askIfDue(line, false);
+  }
+
+  private void askIfDue(CreditLine line, boolean inDoubt) {
     long apart = Grants.longestWaitNanos(params, line.key.bulk()) / 3;
-    if (line.takeAsk(height, nanos.getAsLong(), apart)) {
+    if (line.takeAsk(height, nanos.getAsLong(), apart, inDoubt)) {
       Owner owner = line.user.owner;
       int to = line.peerAccount;
       long askedAt = height;
       // By the engine's next turn the rest of a burst has begun too, and is counted.
       owner.post(() -> owner.send(to, ask(line, askedAt)));
+      if (line.needsAPing()) {
+        owner.post(() -> owner.send(to, new CreditMessage.Ping(true)));
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
@@ -66,6 +67,7 @@ public final class Engine {
   private final CommitBarrier barrier;
   private final Admission admission;
   private final OwnRoom room = new OwnRoom();
+  private final LongSupplier oldestFundingMail;
   private final UnsavedWrites unsaved = new UnsavedWrites();
 
   /** What the node's credits want of this engine. They are moved by other engines too. */
@@ -90,6 +92,7 @@ public final class Engine {
     this.params = params;
     this.credits = credits;
     this.ports = ports;
+    this.oldestFundingMail = () -> ports.mailAgeNanos(MailClass.FUNDING);
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.stalledAfterNanos =
         Duration.ofMillis(Math.max(SLOWEST_SAVE_MS, params.blockMs() / 4)).toNanos();
@@ -329,6 +332,7 @@ public final class Engine {
         hosted.read,
         ports.nanos(),
         areKeepersSwamped(),
+        oldestFundingMail,
         (to, grant) -> barrier.send(hosted.account, to, grant));
     if (fresh) {
       queueIfWork(hosted);

@@ -35,8 +35,8 @@ final class Flow {
 
   final Key key;
   final Admission.Client client;
-  final Deque<Order> waiting = new ArrayDeque<>(2);
-  final Pressure pressure;
+  final Lane lane;
+  private final Deque<Order> waiting = new ArrayDeque<>(2);
 
   /** Whether it has a place among those that take turns. */
   boolean ready;
@@ -51,10 +51,46 @@ final class Flow {
 
   private double endedLately;
 
-  Flow(Key key, Admission.Client client, Pressure pressure) {
-    this.pressure = pressure;
+  Flow(Key key, Admission.Client client, Lane lane) {
+    this.lane = lane;
     this.key = key;
     this.client = client;
+  }
+
+  int length() {
+    return waiting.size();
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  Order first() {
+    return waiting.element();
+  }
+
+  void add(Order order) {
+    waiting.add(order);
+    lane.onAdded(waiting.size(), order.arrivedNanos());
+  }
+
+  Order removeFirst() {
+    Order first = waiting.remove();
+    lane.onRemoved(waiting.size());
+    return first;
+  }
+
+  Order removeSecond() {
+    Order first = waiting.remove();
+    Order second = waiting.remove();
+    waiting.addFirst(first);
+    lane.onRemoved(waiting.size());
+    return second;
+  }
+
+  /** Whether it must refuse one, if so many more came. */
+  boolean refuses(int more, long nanos) {
+    return key.kind != Kind.BULK && length() + more > 0 && lane.refuses(length(), more, nanos);
   }
 
   void onEnded() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.message.CreditMessage;
 
@@ -24,6 +25,9 @@ final class Grants {
 
   private static final double MOST_SHRINKING = 0.5;
   private static final int ADDED = 4;
+
+  /** A node says that it is late once any mail has waited so many times what it should. */
+  private static final int LATENESS = 6;
 
   /** Waits are averaged over so many times what they should be. */
   private static final int MEMORY = 12;
@@ -78,8 +82,15 @@ final class Grants {
    * After each flush.
    *
    * @param swamped whether mail is read faster than its keepers can save what comes of it
+   * @param oldestNanos the age of the node's oldest unread mail about channels and leases. Senders
+   *     take turns, so an ask can pass long queues that its rounds must wait in
    */
-  void answer(long read, long nowNanos, boolean swamped, BiConsumer<Integer, CreditMessage> send) {
+  void answer(
+      long read,
+      long nowNanos,
+      boolean swamped,
+      LongSupplier oldestNanos,
+      BiConsumer<Integer, CreditMessage> send) {
     if (hasMail) {
       hasMail = false;
       note(nowNanos - mailSinceNanos, nowNanos);
@@ -87,8 +98,14 @@ final class Grants {
     while (isDue(read)) {
       Waiting next = waiting.remove();
       CreditMessage.Ask ask = next.ask;
-      note(nowNanos - next.arrivedNanos, nowNanos);
-      int rounds = roundsFor(ask, nowNanos - next.arrivedNanos, swamped);
+      long waited = nowNanos - next.arrivedNanos;
+      note(waited, nowNanos);
+      boolean late =
+          MailClass.of(ask) == MailClass.FUNDING
+              && ask.role() != CreditMessage.Role.FIRST_END
+              && Math.max(waited, oldestNanos.getAsLong())
+                  > LATENESS * longestWaitNanos(params, false);
+      int rounds = late ? CreditMessage.LATE : roundsFor(ask, waited, swamped);
       send.accept(
           next.from, new CreditMessage.Grant(ask.role(), ask.bulk(), ask.askedAt(), rounds));
     }

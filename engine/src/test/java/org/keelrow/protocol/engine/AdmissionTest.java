@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.CreditMessage;
 
 /** An engine that does so many commands in each tenth of a second. */
 class AdmissionTest {
@@ -37,7 +39,9 @@ class AdmissionTest {
   private final Queue<Begun> underWay = new ArrayDeque<>();
   private final List<Begun> done = new ArrayList<>();
   private final List<Long> refused = new ArrayList<>();
+  private List<Admission.Client> crowd = List.of(busy);
   private int capacity = CAPACITY;
+  private int room = CAPACITY;
   private CommandQueues queues = CommandQueues.EMPTY;
   private long millis;
   private long tickets;
@@ -120,6 +124,52 @@ class AdmissionTest {
   }
 
   @Test
+  void norIsThatOtherPartyRefused() {
+    for (int second = 0; second < 30; second++) {
+      add(quiet, 10);
+      run(1, () -> 5 * CAPACITY);
+    }
+    assertThat(refused).isNotEmpty();
+    assertThat(done).filteredOn(each -> each.account == 2).hasSize(300);
+  }
+
+  @Test
+  void anOverloadOfThousandsOfPartiesIsRefusedAndEndsWithIt() {
+    crowd = IntStream.range(0, 5000).mapToObj(i -> client(10 + i)).toList();
+    run(30, () -> 5 * CAPACITY);
+    assertThat(done).hasSize(299 * CAPACITY);
+    assertThat(queues.refusing()).isTrue();
+
+    run(6, () -> CAPACITY / 2);
+    assertThat(queues).isEqualTo(CommandQueues.EMPTY);
+  }
+
+  @Test
+  void aBurstOfThousandsOfPartiesWaitsForCreditWhileTheOtherNodeWorks() {
+    capacity = 1;
+    room = Integer.MAX_VALUE;
+    for (int i = 0; i < 1000; i++) {
+      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+    }
+    for (int second = 0; second < 101; second++) {
+      run(1, () -> 0);
+      assertThat(underWay).hasSizeLessThanOrEqualTo(CreditLine.UNASKED);
+    }
+    assertThat(done).hasSize(1000);
+  }
+
+  @Test
+  void allGoToTheirPartiesOnceTheOtherNodeHasDoneNothingForLong() {
+    capacity = 0;
+    room = Integer.MAX_VALUE;
+    for (int i = 0; i < 1000; i++) {
+      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+    }
+    run(22, () -> 0);
+    assertThat(underWay).hasSize(1000);
+  }
+
+  @Test
   void aMarksAgeIncludesItsWait() {
     add(busy, 600 * CAPACITY);
     run(61, () -> 0);
@@ -192,7 +242,7 @@ class AdmissionTest {
   }
 
   private Admission.Client client(int account) {
-    return new Admission.Client(account, credits.open(account, new CreditsTest.Idle()));
+    return new Admission.Client(account, credits.open(account, new Woken()));
   }
 
   private void add(Admission.Client client, int count) {
@@ -209,18 +259,36 @@ class AdmissionTest {
         done.add(underWay.remove());
         admission.onReply(done.getLast().ticket, Reply.Done.with(1));
       }
-      add(busy, aTick.getAsInt());
+      for (int left = aTick.getAsInt(); left > 0; left--) {
+        add(crowd.get((int) (tickets % crowd.size())), 1);
+      }
       admission.admit();
       if (millis % PARAMS.blockMs() == 0) {
+        credits.onBlock(millis / PARAMS.blockMs());
         queues = admission.onBlock(millis / PARAMS.blockMs());
       }
+    }
+  }
+
+  private final class Woken implements Credits.Owner {
+    @Override
+    public void post(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void send(int to, CreditMessage message) {}
+
+    @Override
+    public void wake(Object ticket) {
+      admission.onCredit((Long) ticket);
     }
   }
 
   private final class Owner implements Admission.Owner {
     @Override
     public boolean hasRoom() {
-      return underWay.size() < CAPACITY;
+      return underWay.size() < room;
     }
 
     @Override

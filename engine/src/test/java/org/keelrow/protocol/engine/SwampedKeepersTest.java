@@ -36,7 +36,8 @@ class SwampedKeepersTest {
     Grants grants = new Grants(Params.DEFAULT, 0);
     grants.add(1, new CreditMessage.Ask(role, false, 0, UNDER_WAY), 0, 0);
     int[] rounds = {0};
-    grants.answer(0, 0, swamped, (_, grant) -> rounds[0] = ((CreditMessage.Grant) grant).rounds());
+    grants.answer(
+        0, 0, swamped, () -> 0, (_, grant) -> rounds[0] = ((CreditMessage.Grant) grant).rounds());
     return rounds[0];
   }
 }

@@ -9,6 +9,9 @@ public sealed interface CreditMessage extends Message {
   /** The most that one node may have under way through one peer. */
   int MOST = 8192;
 
+  /** In place of a number of rounds: the peer is far behind with its mail. */
+  int LATE = 0;
+
   /** What the party that is asked is to the rounds in question. */
   enum Role {
     /** It begins them, and speaks for its node. */

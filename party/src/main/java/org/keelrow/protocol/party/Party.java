@@ -93,9 +93,6 @@ public final class Party {
   /** The height since which its work has waited for a fresh view, or the greatest number. */
   private long staleSince = Long.MAX_VALUE;
 
-  /** For how many blocks mail has waited in its node. */
-  private long mailWaited;
-
   /** The last batch that may have written a channel or a lease. */
   private long fundingWrittenIn;
 
@@ -251,7 +248,7 @@ public final class Party {
    * After each block: its node has held answers unread for so many blocks, and one may be its own.
    */
   public void onMailWaiting(long blocks) {
-    mailWaited = blocks;
+    time.onMailWaiting(blocks);
     if (blocks > c.params.window() / 3) {
       time.hasOldMail();
     }
@@ -417,7 +414,7 @@ public final class Party {
 
   private boolean hasWorkFrom(long height) {
     return staleSince <= height
-        || c.height() - mailWaited <= height
+        || c.height() - time.mailWaited() <= height
         || (!machines.fundingIsIdle && machines.leases.hasDue(height))
         || machines.contracts.hasDue(height);
   }

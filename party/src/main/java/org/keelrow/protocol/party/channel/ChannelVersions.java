@@ -201,11 +201,33 @@ final class ChannelVersions {
     return next;
   }
 
+  /** At each block. */
   static void resend(ChannelContext c, ChannelState channel) {
+    if (channel.isUsable() && channel.versions.isAwaiting() && mayLieUnread(c, channel)) {
+      return;
+    }
     Proposal<ChannelVersion, Change> overdue = channel.versions.takeOverdue(c);
     if (overdue != null && channel.isUsable()) {
       send(c, channel, overdue);
     }
+  }
+
+  /**
+   * A proposal may carry hundreds of changes, so it goes again only once the neighbour has read
+   * past it, and this node past where the answer would be. Silence alone holds it back only
+   * briefly, and so does this node's mail, which any member can keep old.
+   */
+  private static boolean mayLieUnread(ChannelContext c, ChannelState channel) {
+    long sentAt = channel.versions.sentAt();
+    if (sentAt == 0 || sentAt == c.height()) {
+      return false;
+    }
+    long overdue = channel.versions.overdueFor(c.height());
+    boolean unread =
+        overdue < c.margins.repeatWait()
+            ? !c.credit.hasRead(channel.peer(), sentAt)
+            : c.credit.isStillReading(channel.peer(), sentAt);
+    return unread || overdue < Math.min(c.mailWaited(), c.margins.window());
   }
 
   private static void consider(

@@ -340,7 +340,7 @@ final class ContractMoves {
     if (!chosen) {
       c.credit.watch(Credit.Subject.contract(contract.address), hubs);
     }
-    if (failed == null && !mayBegin(c, contract, move.step(), hubs)) {
+    if (failed == null && !mayBegin(c, contract, move.step(), hubs, chosen)) {
       return;
     }
     c.port.send(
@@ -404,7 +404,7 @@ final class ContractMoves {
    * first try of each waits for credit. Any other may have a deadline to meet.
    */
   private static boolean mayBegin(
-      ContractContext c, ContractState contract, Step move, List<Integer> hubs) {
+      ContractContext c, ContractState contract, Step move, List<Integer> hubs, boolean chosen) {
     long latest = c.margins.lastTurn(contract.waits.since());
     if (contract.funding.leasesMade() > 0) {
       LeaseFacts old = isUnprompted(move) ? c.port.lease(contract.versions.held().lease()) : null;
@@ -423,6 +423,13 @@ final class ContractMoves {
       contract.wakeBy(signsFrom);
       return false;
     }
+    // With no other path to try, it would only keep those that have credit from arming.
+    Refusal.OVERLOADED.unless(
+        !chosen
+            || contract.isOpened()
+            || c.height() < latest
+            || hubs.stream().noneMatch(c.credit::isOverloaded),
+        "a hub of the path has more opens than it can do");
     return c.waitForCredit(contract, Credit.Subject.contract(contract.address), path, latest);
   }
 

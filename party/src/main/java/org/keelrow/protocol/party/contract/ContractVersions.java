@@ -18,6 +18,9 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Agrees on a contract's next version, which carries every step that has queued up. */
 final class ContractVersions {
+  /** After so long marks are repeated even to an end that answers no ask for credit. */
+  private static final long WINDOWS_FOR_MARKS = 4;
+
   private ContractVersions() {}
 
   static void onProposal(
@@ -112,21 +115,29 @@ final class ContractVersions {
   }
 
   /**
-   * Marks and settlements at maturity come in crowds. They wait while the other end is behind with
-   * its mail, but for a third of a window at most.
+   * A repeat waits while its first try may be unread at the other end, or the answer here. Only
+   * marks have no deadline, so only they can wait for long.
    */
   private static boolean mayRepeat(ContractContext c, ContractState contract) {
-    if (contract.versions.overdueFor(c.height()) >= c.margins.window() / 3) {
+    Versions<ContractVersion, Step> versions = contract.versions;
+    long overdue = versions.overdueFor(c.height());
+    if (versions.sentAt() == 0
+        || overdue >= WINDOWS_FOR_MARKS * c.margins.window()
+        || (overdue >= c.margins.repeatWait() && !hasOnlyMarks(c, contract))) {
       return true;
     }
-    if (contract.versions.anyPending(Contracts::isAtMaturity)) {
-      return !c.credit.isBehind(contract.peer());
+    if (overdue < Math.min(c.mailWaited(), c.margins.repeatWait())
+        || (versions.anyPending(Contracts::isAtMaturity) && c.credit.isBehind(contract.peer()))) {
+      return false;
     }
-    return contract.versions.anyPending(step -> !ContractRepeats.isMark(c, contract, step))
-        || !contract.inFlight.queue.values().stream()
-            .allMatch(step -> ContractRepeats.isMark(c, contract, step))
-        || c.credit.mayRepeat(
-            Credit.Subject.contract(contract.address), List.of(c.account, contract.peer()));
+    return c.credit.mayRepeatTo(
+        Credit.Subject.contract(contract.address), contract.peer(), versions.sentAt());
+  }
+
+  private static boolean hasOnlyMarks(ContractContext c, ContractState contract) {
+    return !contract.versions.anyPending(step -> !ContractRepeats.isMark(c, contract, step))
+        && contract.inFlight.queue.values().stream()
+            .allMatch(step -> ContractRepeats.isMark(c, contract, step));
   }
 
   static void propose(ContractContext c, ContractState contract, boolean nothing) {

@@ -52,6 +52,34 @@ public interface Credit {
   /** Whether to send again what has had no answer, and may only be waiting in a queue. */
   boolean mayRepeat(Subject subject, List<Integer> path);
 
+  /** The same for a proposal that last went to a contract's other end at that height. */
+  default boolean mayRepeatTo(Subject subject, int end, long sentAt) {
+    return true;
+  }
+
+  /**
+   * Whether a neighbour is known to have read, or lost, the mail about channels that was sent at
+   * that height. If not, it is asked, and nobody is woken.
+   */
+  default boolean hasRead(int neighbour, long sentAt) {
+    return true;
+  }
+
+  /** Whether it is known to be working through that mail or older, and so is not merely silent. */
+  default boolean isStillReading(int party, long sentAt) {
+    return false;
+  }
+
+  /** Whether one of these is so far behind with its mail that a lease's round may wait there. */
+  default boolean waitsForAny(Subject subject, List<Integer> parties) {
+    return false;
+  }
+
+  /** Whether the hub has said that it is late, and has all the rounds that it may have. */
+  default boolean isOverloaded(int hub) {
+    return false;
+  }
+
   /** Whether that end had mail unread when this block came, as far as its credit shows. */
   default boolean isBehind(int end) {
     return false;

@@ -18,6 +18,9 @@ public final class LedgerTime {
   /** The last height at which answers had long been waiting, unread, in its own node. */
   private long unreadAt = Long.MIN_VALUE;
 
+  /** For how many blocks answers had waited, unread, in its own node when this block came. */
+  private long mailWaited;
+
   /** Says whether this is the first block since the party started. */
   public boolean onBlock(long block) {
     boolean first = !started;
@@ -41,6 +44,14 @@ public final class LedgerTime {
   /** Answers have long been waiting in its own node, so a neighbour that seems late may not be. */
   public void hasOldMail() {
     unreadAt = height;
+  }
+
+  public void onMailWaiting(long blocks) {
+    mailWaited = blocks;
+  }
+
+  public long mailWaited() {
+    return mailWaited;
   }
 
   long unreadAt() {

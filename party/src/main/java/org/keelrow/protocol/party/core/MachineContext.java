@@ -92,6 +92,11 @@ public class MachineContext {
     return time.resumedAt();
   }
 
+  /** For how many blocks answers have lain unread in its node. */
+  public final long mailWaited() {
+    return time.mailWaited();
+  }
+
   /** When its last sleep ended, or 0. */
   public final long wokeAt() {
     return self.uptime.wokeAt();

@@ -280,6 +280,11 @@ public record Margins(Params params) {
     return now + (now - since < 4L * window() ? 2 : window() / 3);
   }
 
+  /** How long a repeat waits on the mere chance that its first try or the answer is in a queue. */
+  public long repeatWait() {
+    return window() / 3;
+  }
+
   /** How many hand-offs a block can take. */
   public long handOffsPerBlock() {
     return Capacity.handOffsPerBlock(params);

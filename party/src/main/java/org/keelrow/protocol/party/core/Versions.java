@@ -63,9 +63,10 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
    */
   private transient boolean lostCrossing;
 
-  /** When the proposal that is out was made, and when to send it again. Not saved. */
+  /** When the proposal that is out was made, last went, and is to go again. Not saved. */
   private transient long proposedAt;
 
+  private transient long sentAt;
   private transient long resendAt;
 
   public Versions(Side side, V held, @Nullable Cosigned<V> complete) {
@@ -160,6 +161,11 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     return height - resendAt;
   }
 
+  /** When the proposal that is out was last sent, or 0 if that was before a restart. */
+  public long sentAt() {
+    return sentAt;
+  }
+
   /** Whether a restart could read it back, and would find what it waits for. */
   public boolean isWhole() {
     return pending.size() <= MOST_PENDING
@@ -221,6 +227,7 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     await(proposal);
     c.batches.count(changes.size());
     proposedAt = c.height();
+    sentAt = c.height();
     resendAt = c.margins.resend(proposedAt, c.height());
     return proposal;
   }
@@ -231,6 +238,7 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
       return null;
     }
     proposedAt = Math.max(proposedAt, c.startedAt());
+    sentAt = c.height();
     resendAt = c.margins.resend(proposedAt, c.height());
     return pending.getLast();
   }

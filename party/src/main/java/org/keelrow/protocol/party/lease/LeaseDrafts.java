@@ -149,12 +149,15 @@ final class LeaseDrafts {
         lease, Credit.Subject.lease(lease.address), pacedBy(lease, term), lastWait(c, lease, term));
   }
 
-  /** An open has only a window, and a close frees money, so only a renewal can wait. */
+  /** An open has only a window, and a close frees money, so only a renewal can wait long. */
   private static boolean mayRepeat(LeaseContext c, LeaseState lease, LeaseVersion draft) {
     LeaseVersion.Active term = lease.active();
-    return term == null
-        || draft instanceof LeaseVersion.Closed
-        || c.height() >= lastWait(c, lease, term)
+    if (term == null || draft instanceof LeaseVersion.Closed) {
+      // Each party passes a repeat on, so it would reach the slowest.
+      List<Integer> path = lease.terms.parties();
+      return !LeaseRounds.waitsInAQueue(c, lease, path.subList(1, path.size()));
+    }
+    return c.height() >= lastWait(c, lease, term)
         || c.credit.mayRepeat(Credit.Subject.lease(lease.address), pacedBy(lease, term));
   }
 

@@ -159,7 +159,9 @@ final class LeaseRounds {
     } else if (repeat && waiting != null && lease.round.isPresumed(waiting.version())) {
       enquire(c, lease);
     } else if (repeat && waiting != null && !lease.ending.hasSeenAPot()) {
-      sendSignatures(c, lease, waiting);
+      if (!waitsOnTheLeft(c, lease)) {
+        sendSignatures(c, lease, waiting);
+      }
       if (isCutOffUnarmed(c, lease)) {
         c.outbox.send(lease.partyAt(0), new LeaseMessage.Signatures(lease.terms, waiting));
       }
@@ -170,10 +172,25 @@ final class LeaseRounds {
     Reminders.advance(c, lease, repeat);
   }
 
+  /**
+   * Whether a round may only be waiting in this node's mail, or in that of one of these. Once it is
+   * old, only a peer that is far behind and still reading is spared a repeat.
+   */
+  static boolean waitsInAQueue(LeaseContext c, LeaseState lease, List<Integer> parties) {
+    long lately = c.height() - c.margins.repeatWait();
+    return lease.since() > lately
+        ? c.credit.waitsForAny(Credit.Subject.lease(lease.address), parties) || c.mailWaited() > 0
+        : parties.stream().anyMatch(party -> c.credit.isStillReading(party, lately));
+  }
+
+  private static boolean waitsOnTheLeft(LeaseContext c, LeaseState lease) {
+    return waitsInAQueue(c, lease, List.of(lease.partyAt(lease.position - 1)));
+  }
+
   /** A hub that has no signatures to repeat asks whether the lease has armed. */
   private static void enquire(LeaseContext c, LeaseState lease) {
     var enquiry = new LeaseMessage.Enquiry(lease.address, 0);
-    if (lease.isHub()) {
+    if (lease.isHub() && !waitsOnTheLeft(c, lease)) {
       c.outbox.send(lease.partyAt(lease.position - 1), enquiry);
     }
     if (isCutOffUnarmed(c, lease)) {

@@ -1,0 +1,197 @@
+package org.keelrow.protocol.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.CreditMessage;
+import org.keelrow.protocol.message.CreditMessage.Role;
+import org.keelrow.protocol.party.core.Credit;
+
+/** What a node does about a peer that is behind with its mail, or says so. */
+class LatePeersTest implements Credits.Owner {
+  private static final int SELF = 0;
+  private static final int HUB = 1;
+  private static final int NEXT_HUB = 2;
+  private static final int END = 3;
+  private static final int PLENTY = 1000;
+  private static final long LATEST = 1000;
+  private static final List<Integer> PATH = List.of(SELF, HUB, END);
+
+  private final Credits credits =
+      new Credits(Params.DEFAULT, new Directory(Ed25519.SCHEME), () -> 0);
+  private final Credits.Account account = credits.open(SELF, this);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<Credit.Subject> underWay = new ArrayList<>();
+
+  /** What each peer grants. One that is not here is silent. */
+  private final Map<Integer, Integer> grants =
+      new HashMap<>(Map.of(SELF, PLENTY, HUB, CreditMessage.LATE, END, PLENTY));
+
+  private boolean readsNewWork = true;
+  private boolean answersPings;
+  private long height;
+  private long subjects;
+
+  @Test
+  void aHubIsLateByItsOldestMailEvenIfTheAskDidNotWait() {
+    assertThat(grantedWithMailOf(Duration.ofMillis(100), Role.HUB)).isGreaterThan(100);
+    assertThat(grantedWithMailOf(Duration.ofSeconds(2), Role.HUB)).isEqualTo(CreditMessage.LATE);
+    assertThat(grantedWithMailOf(Duration.ofSeconds(2), Role.COUNTERPARTY)).isGreaterThan(100);
+  }
+
+  @Test
+  void slowRoundsThroughALateHubBringItsLimitDownToOneAndItRisesAgain() {
+    begin(3, PATH);
+    run(4);
+    endAll();
+    assertThat(begin(10, PATH)).isEqualTo(1);
+
+    grants.put(HUB, PLENTY);
+    for (int block = 0; block < 9; block++) {
+      endAll();
+      begin(CreditLine.UNASKED, PATH);
+      run(1);
+    }
+    endAll();
+    assertThat(begin(CreditLine.FEWEST, PATH)).isEqualTo(CreditLine.FEWEST);
+  }
+
+  @Test
+  void aFloodAtAHubAndOneSlowRoundLeavePromptRoundsTheirRoom() {
+    account.mayBegin(subject(), PATH, LATEST);
+    for (int block = 0; block < 10; block++) {
+      assertThat(begin(CreditLine.FEWEST - 1, PATH)).isEqualTo(CreditLine.FEWEST - 1);
+      run(1);
+      endAll();
+    }
+  }
+
+  @Test
+  void roundsThatWaitForADeadHubSoonStopCountingAgainstALateOne() {
+    begin(CreditLine.FEWEST, List.of(SELF, HUB, NEXT_HUB, END));
+    run(Credits.STUCK_BLOCKS);
+    assertThat(begin(CreditLine.FEWEST, PATH)).isEqualTo(CreditLine.FEWEST);
+  }
+
+  @Test
+  void roundsThatWaitInALateHubsQueueKeepTheirPlaces() {
+    begin(3, PATH);
+    run(2 * Credits.STUCK_BLOCKS);
+    assertThat(begin(1, PATH)).isZero();
+    run(Params.DEFAULT.window());
+    assertThat(begin(1, PATH)).isEqualTo(1);
+  }
+
+  @Test
+  void aHubThatAnswersOnlyPingsIsLateAndOneThatAnswersNothingIsDead() {
+    grants.remove(HUB);
+    answersPings = true;
+    begin(CreditLine.UNASKED, PATH);
+    run(3 * Credits.STUCK_BLOCKS);
+    assertThat(begin(1, PATH)).isZero();
+    assertThat(account.isOverloaded(HUB)).isTrue();
+
+    answersPings = false;
+    run(4 * Credits.STUCK_BLOCKS);
+    assertThat(account.isOverloaded(HUB)).isFalse();
+    assertThat(begin(CreditLine.FEWEST, PATH)).isEqualTo(CreditLine.FEWEST);
+  }
+
+  /** Mail about leases passes a queue of proposals, so an ask of that class would prove nothing. */
+  @Test
+  void proposalsAreRepeatedOnlyOnceTheirOwnQueueHasBeenReadPastThem() {
+    readsNewWork = false;
+    List<Credit.Subject> marks = IntStream.range(0, 500).mapToObj(_ -> subject()).toList();
+    long repeats = 0;
+    for (int block = 0; block < 10; block++) {
+      run(1);
+      repeats += marks.stream().filter(mark -> account.mayRepeatTo(mark, END, 0)).count();
+    }
+    assertThat(repeats).isEqualTo(CreditLine.UNASKED);
+
+    readsNewWork = true;
+    run(1);
+    assertThat(marks).allMatch(mark -> account.mayRepeatTo(mark, END, 0));
+  }
+
+  private static int grantedWithMailOf(Duration age, Role role) {
+    Grants grants = new Grants(Params.DEFAULT, 0);
+    grants.add(SELF, new CreditMessage.Ask(role, false, 0, 100), 0, 0);
+    int[] rounds = {-1};
+    grants.answer(
+        0,
+        0,
+        false,
+        age::toNanos,
+        (_, grant) -> rounds[0] = ((CreditMessage.Grant) grant).rounds());
+    return rounds[0];
+  }
+
+  /** Says how many of them had credit, and withdraws the others. */
+  private int begin(int count, List<Integer> path) {
+    int before = underWay.size();
+    for (int i = 0; i < count; i++) {
+      Credit.Subject subject = subject();
+      if (account.mayBegin(subject, path, LATEST)) {
+        underWay.add(subject);
+      } else {
+        account.ended(subject);
+      }
+    }
+    return underWay.size() - before;
+  }
+
+  private void endAll() {
+    underWay.forEach(account::ended);
+    underWay.clear();
+  }
+
+  private Credit.Subject subject() {
+    return Credit.Subject.contract(new Hash(0, 0, 0, ++subjects));
+  }
+
+  private void run(int blocks) {
+    for (int block = 0; block < blocks; block++) {
+      runTasks();
+      credits.onBlock(++height);
+      runTasks();
+    }
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  @Override
+  public void post(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void send(int to, CreditMessage message) {
+    if (message instanceof CreditMessage.Ask ask
+        && (readsNewWork || MailClass.of(ask) != MailClass.NEW)
+        && grants.get(to) instanceof Integer rounds) {
+      credits.onGrant(to, new CreditMessage.Grant(ask.role(), ask.bulk(), ask.askedAt(), rounds));
+    } else if (message instanceof CreditMessage.Ping && answersPings) {
+      credits.onPingAnswered(to);
+    }
+  }
+
+  @Override
+  public void wake(Object subject) {}
+}
