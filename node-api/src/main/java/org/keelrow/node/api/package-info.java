@@ -22,9 +22,9 @@
  *   <li>What a stream of commands has sent and the node has not read: 1 MiB a stream, which counts
  *       towards the bound above from the stream's start. A token opens streams only while half of
  *       its share is free. Beyond that: the stream waits. A new one gets {@code OVERLOADED}.
- *   <li>A party's commands for one node, once their queue has grown for 5 s and holds 10 s of work:
- *       what is done in two seconds. Bulk updates are exempt. Beyond that: {@code OVERLOADED}, with
- *       {@code retry_after_ms}.
+ *   <li>Its parties' commands for one other node, once their queue has grown for 5 s and holds 10 s
+ *       of work: what is done in two seconds. Bulk updates are exempt. Beyond that: {@code
+ *       OVERLOADED}, with {@code retry_after_ms}.
  *   <li>Commands with no outcome: a quarter of the heap, 200,000 a shard and 100,000 a party.
  *       Updates that cannot be marks get a twentieth more places, and other commands a tenth. Marks
  *       get two thirds of a token's share. Beyond that: {@code OVERLOADED}.
