@@ -23,6 +23,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Summary;
@@ -73,6 +74,25 @@ class LoneWithdrawalsTest {
     wake();
     assertThat(channel().deposited().total() - deposited).isEqualTo(withdrawnAlone());
     scene.audit();
+  }
+
+  @Test
+  void aSweepLeavesWhatTheHubIsToPutBack() {
+    Hash lease = lend();
+    long deposited = channel().deposited().total();
+    Policy usual = world.host(HUB).policy;
+    var all = new Policy.Sweep(world.plan.outsider(), 0);
+    var policy =
+        new Policy(
+            usual.trading(), usual.lending(), usual.rebalancing(), usual.trustLimits(), all, null);
+    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(policy)));
+    world.host(ALICE).kill();
+    handOff(lease);
+    world.run(6 * WINDOW);
+    wake();
+
+    assertThat(world.chain.balance(HUB).free()).isLessThan(STAKE);
+    assertThat(withdrawnAlone()).isPositive().isEqualTo(channel().deposited().total() - deposited);
   }
 
   @ParameterizedTest

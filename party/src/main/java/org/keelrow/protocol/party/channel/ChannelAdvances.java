@@ -255,12 +255,23 @@ final class ChannelAdvances {
     if (drawn == 0) {
       return;
     }
-    if (c.policy().lending().draining()
-        || Rebalancer.isMatched(c, channel)
+    if (!putsBack(c, channel)
         || (!Rebalancer.deposit(c, channel, putBackId(channel), drawn)
             && c.self.ledgerRequests().isEmpty())) {
       channel.advances.putBack(drawn);
     }
+  }
+
+  /** What it has taken out of all channels, and means to put back. */
+  static long depositsWanted(ChannelContext c) {
+    return c.channels.inMemory().stream()
+        .filter(channel -> channel.advances.drawn() > 0 && channel.isUsable() && putsBack(c, channel))
+        .mapToLong(channel -> channel.advances.drawn())
+        .sum();
+  }
+
+  private static boolean putsBack(ChannelContext c, ChannelState channel) {
+    return !c.policy().lending().draining() && !Rebalancer.isMatched(c, channel);
   }
 
   /** The ledger shows a deposit of this party's, whose request has not ended yet. */

@@ -288,7 +288,7 @@ public final class ChannelMachine {
   }
 
   public long depositsWanted() {
-    return Rebalancer.depositsWanted(c) + c.reopening.depositsWanted(c);
+    return Rebalancer.depositsWanted(c) + ChannelAdvances.depositsWanted(c) + c.reopening.depositsWanted(c);
   }
 
   public boolean needsBlocks() {
