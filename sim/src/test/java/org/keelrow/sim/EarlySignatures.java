@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +33,19 @@ final class EarlySignatures {
     this.account = account;
   }
 
-  void onSent(Write write, Disk saved) {
+  /**
+   * @param saved what is saved now, and for a copy that has a successor, what was when that came
+   */
+  void onSent(Write write, List<Disk> saved) {
     Answer answer = Keepers.readablePart(write);
     if (answer == null) {
       return;
     }
     Hash digest = digestOf(answer);
     if (!world.archive.hasSigned(account, digest)
-        && !isIn(saved.peek(write.key()), digest)
-        && !isImplied(answer, saved, write.key())) {
+        && saved.stream().noneMatch(disk -> isIn(disk.peek(write.key()), digest))
+        && saved.stream().noneMatch(disk -> isImplied(answer, disk, write.key()))) {
+      world.trace.log(world.host(account), "shows before it is saved", answer);
       unsaved.computeIfAbsent(new Blob(write.key()), _ -> new HashSet<>()).add(digest);
       first = first == null ? answer : first;
     }

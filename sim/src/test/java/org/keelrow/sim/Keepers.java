@@ -68,10 +68,16 @@ final class Keepers {
     return write.value() == null ? null : Records.answer(write.key(), write.value());
   }
 
-  /** A batch leaves the node. */
-  void onSent(List<Write> writes) {
+  /**
+   * A batch leaves the node.
+   *
+   * @param beforeItsSuccessor what was saved when another copy started, if one has
+   */
+  void onSent(List<Write> writes, @Nullable Disk beforeItsSuccessor) {
+    List<Disk> saved =
+        beforeItsSuccessor == null ? List.of(disk) : List.of(disk, beforeItsSuccessor);
     for (Write write : writes) {
-      early.onSent(write, disk);
+      early.onSent(write, saved);
       readers.forEach(reader -> reader.accept(write));
     }
   }

@@ -66,6 +66,9 @@ final class PartyProcess {
   /** What it will do when its pause ends, in order. Null while it runs. */
   private @Nullable List<Runnable> afterPause;
 
+  /** What was saved when its successor started. Null while it has none. */
+  private @Nullable Disk beforeItsSuccessor;
+
   private Disk disk;
   private boolean inTurn;
   private int written;
@@ -74,7 +77,6 @@ final class PartyProcess {
   private long nanos;
   private boolean alive = true;
   private boolean fenced;
-  private boolean hasASuccessor;
   private boolean turnDue;
   private boolean stirred;
   private long height;
@@ -137,7 +139,7 @@ final class PartyProcess {
 
   /** A quorum does its own fencing. */
   void fence() {
-    hasASuccessor = true;
+    beforeItsSuccessor = host.keepers.disk.copy();
     if (log == null) {
       fenced = true;
       disk = disk.copy();
@@ -254,7 +256,7 @@ final class PartyProcess {
 
   private void save(List<Write> writes, long ticket) {
     writes.forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
-    host.keepers.onSent(writes);
+    host.keepers.onSent(writes, beforeItsSuccessor);
     if (log != null) {
       log.save(writes, () -> saved(ticket));
       return;
@@ -327,7 +329,7 @@ final class PartyProcess {
       host.kill();
     } catch (AssertionError broken) {
       // A fenced copy, or a cheat on an old disk, can hear of a withdrawal that it never signed.
-      if ((!hasASuccessor && world.plan.isHonest(host.account))
+      if ((beforeItsSuccessor == null && world.plan.isHonest(host.account))
           || !OWN_DEBT.equals(broken.getMessage())) {
         throw broken;
       }

@@ -236,6 +236,13 @@ class SchedulesTest {
     assertThatCode(Schedule.of(3913, null)::run).doesNotThrowAnyException();
   }
 
+  /** It is of a first term and of a joint version, whose record its successor has moved on. */
+  @ParameterizedTest
+  @ValueSource(longs = {590007184, 590012092})
+  void aReplacedCopyMayShowASignatureThatItHadSaved(long seed) {
+    assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
+  }
+
   /** A seed takes another course under each edition. */
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null).withoutPortfolios()::run).doesNotThrowAnyException();
