@@ -48,9 +48,9 @@ final class Audit {
     ledger = world.chain.ledger;
   }
 
-  void run() {
+  void run(Treasuries treasuries) {
     for (Host host : world.honest()) {
-      checkMoney(host.account);
+      checkMoney(host.account, treasuries.cents(host.account));
       archive.contracts.values().forEach(terms -> checkContract(host.account, terms));
     }
     for (Host host : world.honest()) {
@@ -58,14 +58,14 @@ final class Audit {
       Check.NO_BOND_LOST.that(lost == 0, "%s lost %d in bonds", host, lost);
       checkSignedOnce(host.account);
       Bookkeeping.checkStatement(world, host);
-      new ReplyAudit(world, clients, host.account).run();
+      new ReplyAudit(world, clients, host.account).run(treasuries.count(host.account));
     }
     archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
     archive.contracts.values().forEach(terms -> StepEventAudit.check(world, clients, terms));
     world.honest().forEach(host -> host.keepers.early.check());
   }
 
-  private void checkMoney(int account) {
+  private void checkMoney(int account, long swept) {
     long owed = 0;
     for (LeaseTerms terms : archive.leases.values()) {
       int position = terms.parties().indexOf(account);
@@ -83,7 +83,7 @@ final class Audit {
       start += channel.second() == account ? channel.deposits().second() : 0;
     }
     Status.Balance end = world.chain.balance(account);
-    long given = new ReplyAudit(world, clients, account).transferred();
+    long given = new ReplyAudit(world, clients, account).transferred() + swept;
     long gained =
         end.free() + end.feesPaid() + end.bondsLost() + given - end.banked().net() - start;
     (world.plan.isHub(account) ? Check.HUB_REPAID : Check.END_PAID)

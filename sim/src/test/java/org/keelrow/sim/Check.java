@@ -49,6 +49,8 @@ enum Check {
   HARM_BOUNDED,
   /** Honest ends that can meet a call are never closed out. */
   CALLS_MET,
+  /** A sweep leaves what its owner said to keep. */
+  SWEEPS_SPARE,
   /** Rule 1. */
   SIGNS_ONCE,
   /** Rule 1: a keeper reads no signature of its party that is not saved. */

@@ -63,6 +63,43 @@ class FastPlotsTest {
     scene.audit();
   }
 
+  /** The hub would not propose so soon itself, so the cheats have a removal ready. */
+  @Test
+  void norDoesTheHubAcceptARemovalThatComesWithThatVersion() {
+    withholdFromTheHub(1);
+    askToOpen();
+    world.run(3);
+    Wires.Letter term = withheld.getFirst();
+    world.wires.deliver(new Wires.Letter(ALICE, NEXT, term.message()));
+    List<Wires.Letter> removals = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.from() == NEXT
+                && letter.to() == HUB
+                && letter.message() instanceof ChannelMessage.Propose propose
+                && propose.proposal().changes().stream().anyMatch(change -> change.pays() != null)
+                && removals.add(letter)));
+    passArmBy();
+    handOff(BOB, 2);
+    assertThat(world.runUntil(2, () -> !removals.isEmpty())).isTrue();
+    retireTheCheats();
+    world.runUntil(WINDOW, () -> status().window() != null);
+    until(requireNonNull(status().window()).end() - 1);
+    answerNothing(true);
+    world.wires.deliver(term);
+    world.clock.after(Clock.BLOCK / 2, () -> world.wires.deliver(removals.getFirst()));
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() == HUB && status().unjudged() != null) {
+            assertThat(letter.message()).isNotInstanceOf(ChannelMessage.Accept.class);
+          }
+          return true;
+        });
+    assertNothingIsRepaidWhileUnjudged();
+    assertThat(status().verdict()).isInstanceOf(Verdict.Voided.class);
+    scene.audit();
+  }
+
   @Test
   void aLatePotRepaysNothingGoesBackAndCannotBeSentAgain() {
     open();

@@ -143,7 +143,7 @@ final class FundsAudit {
             && unasked <= sum(alone)
             && putBack >= 0
             && putBack <= unasked
-            && (isSumOfSome(putBack, alone) || world.plan.isPoor(account)),
+            && (isSumOfSome(putBack, alone) || mayHaveNothingToSpare()),
         "%s withdrew %d and deposited %d unasked, with lone withdrawals of %s: %s",
         world.host(account),
         unasked,
@@ -159,6 +159,12 @@ final class FundsAudit {
     }
     List<Long> rest = parts.subList(1, parts.size());
     return isSumOfSome(cents - parts.getFirst(), rest) || isSumOfSome(cents, rest);
+  }
+
+  /** A hub puts back only what its account can spare, and a sweep leaves little there. */
+  private boolean mayHaveNothingToSpare() {
+    return world.plan.isPoor(account)
+        || asked(command -> command instanceof Command.SetPolicy set && set.policy().sweep() != null);
   }
 
   /** The policy moves money that no client asked for. */

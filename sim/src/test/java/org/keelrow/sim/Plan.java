@@ -182,6 +182,11 @@ record Plan(
     return commands > 0 && (seed / 10 + 5) % 23 < 8;
   }
 
+  /** Whether honest parties send what they can spare to a treasury. */
+  boolean hasSweeps() {
+    return commands > 0 && seed / 10 % 29 < 8;
+  }
+
   boolean hasAnIssuer() {
     return commands > 0 && seed / 10 % 13 > 10;
   }

@@ -37,6 +37,11 @@ final class ReplyAudit {
   }
 
   void run() {
+    run(0);
+  }
+
+  /** For a party that has also made so many transfers to its treasury. */
+  void run(long sweeps) {
     for (Clients.Request request : requests) {
       switch (request.command) {
         case Command.Open _ -> checkStep(request, request.contract());
@@ -63,7 +68,7 @@ final class ReplyAudit {
                             || code == Refusal.NOT_FOUND
                             || code == Refusal.TOO_OLD))
             .count();
-    long made = world.chain.balance(account).transfers() - refused;
+    long made = world.chain.balance(account).transfers() - refused - sweeps;
     Check.REPLIES_TRUE.that(
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
     for (Status.Channel channel : world.chain.channels()) {

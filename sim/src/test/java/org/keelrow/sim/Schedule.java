@@ -11,9 +11,11 @@ final class Schedule {
 
   final World world;
   final Clients clients;
+  final Treasuries treasuries;
   private final KeptDefences kept;
   private final PortfolioAudit portfolioAudit;
   private boolean hasPortfolios;
+  private boolean hasSweeps;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
     this(plan, StandardRules.BOOK.latest(), lines);
@@ -26,12 +28,15 @@ final class Schedule {
     new InterestLimits(world).watch();
     portfolioAudit = new PortfolioAudit(world, clients);
     portfolioAudit.watch();
+    treasuries = new Treasuries(world, clients);
     hasPortfolios = plan.hasPortfolios();
+    hasSweeps = plan.hasSweeps();
   }
 
-  /** For a seed that is kept for what it did before there were portfolios. */
+  /** For a seed that is kept for what it did before there were portfolios and sweeps. */
   Schedule withoutPortfolios() {
     hasPortfolios = false;
+    hasSweeps = false;
     return this;
   }
 
@@ -83,6 +88,9 @@ final class Schedule {
     if (world.plan.hasAnIssuer()) {
       new Banking(world, clients).schedule();
     }
+    if (hasSweeps) {
+      treasuries.schedule();
+    }
     new OptionAudit(world, clients).watch();
     if (world.plan.isLong()) {
       new Packers(world).schedule();
@@ -115,7 +123,7 @@ final class Schedule {
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
     portfolioAudit.run();
-    new Audit(world, clients).run();
+    new Audit(world, clients).run(treasuries);
   }
 
   /**

@@ -135,6 +135,8 @@ enum Situation {
   A_DEPOSIT(run -> did(run, Command.Deposit.class)),
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
+  A_THIRD_SWEEP(
+      run -> run.world.honest().stream().anyMatch(host -> run.treasuries.count(host.account) > 2)),
   A_LONE_WITHDRAWAL(
       run ->
           run.world.honest().stream()
