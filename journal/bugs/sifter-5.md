@@ -45,15 +45,27 @@ shows no channel of that account. That makes a command that starts processes ask
 **Cost.** A network that is started over an hour after its plan needs one more command on each host with a node. So does a folder of 0.8.0 that has never run, and a
 newcomer's node that is restarted while it waits for its sponsor.
 
+## The ledger is asked too
+
+We had dropped the ledger as a witness because it cannot close the case by itself. But it adds to the hour, and the payment that showed this bug was a transaction.
+
+A node that has a leave now looks up its parties' accounts before it opens its log. If one has paid a fee or made a transfer, the node takes the leave away and
+waits as on an empty disk. `up --begin` does not help then, and `recover` does. `LedgerWitness` asks, and waits for as long as the ledger is silent.
+
+**Test.** `RecoverTest.norDoesOneThatWasJustPlannedAndHasSentATransaction`.
+
+**Cost.** A first start waits for the ledger before it opens its log, and not after. It makes two look-ups for each party. A node whose identity was replaced before
+it ever ran has paid a fee for that, and so needs `recover`.
+
 ## What is left
 
-The node's whole folder and all its keepers' disks can still go back to before the first start, and start again within that hour. Every byte that the node can
-read on those machines is then as it was the first time. `RecoverTest.norDoesOneThatWasJustPlanned` is expected to fail, with one violation: the node serves
-without a policy that it had confirmed.
+The node's whole folder and all its keepers' disks can still go back to before the first start, and start again within that hour. If none of its parties has sent a
+transaction, or the ledger has gone back too, all that the node can read is as it was the first time. A founder may by then have signed versions on the channels of
+the genesis. `RecoverTest.norDoesOneThatWasJustPlanned` is expected to fail, with one violation: the node serves without a policy that it had confirmed.
 
 | option | why it is not built |
 |---|---|
-| The ledger or a hub is the witness. | It would catch a node that had paid over a channel whose hub is up. But a start would have to wait for every hub, or pass when one is away, and that test's node has told nobody but its keepers. |
+| A hub is the witness. | It would catch a node that had paid over a channel whose hub is up. But a start would have to wait for every hub, or pass when one is away, and that test's node has told nobody but its keepers. |
 | A second mark, in the user's home folder. | It catches a volume over the node's folder, and not a machine or container that goes back. A service often has no home that it can write. |
 | A shorter leave. | It narrows the case and closes nothing. A plan must still reach its hosts. |
 | No leave from `plan`, and `up --begin` is told to a node that is running, which keeps it only in memory. | This would close it, since no disk would hold a leave. Every script that runs `plan` and then `run` would stop, and each node of a new network would need a second command while it runs. |

@@ -38,6 +38,15 @@ record BegunLog(Fingerprint log, Path mark) {
     }
   }
 
+  /** Takes a leave that has not run out yet, if the ledger shows that it has been used. */
+  void voidLeaveIfSeen(Cache disk, LedgerWitness witness) throws InterruptedException {
+    LastSave note = LastSave.decode(log, disk.lastSave());
+    if (note.isOfNewLog() && witness.hasSeenItServe()) {
+      LOG.warn("The ledger has transactions of this node's parties, so it begins no new log");
+      disk.noteLastSave(LastSave.running(log, note.position()).encode());
+    }
+  }
+
   /** A node that has money to defend starts even if it cannot write this. Each start tries. */
   void note() {
     try {

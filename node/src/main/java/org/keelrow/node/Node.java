@@ -117,6 +117,7 @@ public final class Node implements Host, AutoCloseable {
   private final Saver saver;
   private final Credits credits;
   private final LedgerClient ledger;
+  private final LedgerWitness witness;
   private final Bookmarks bookmarks;
   private final LedgerFeed feed;
   private final WindowWatch windowWatch;
@@ -191,6 +192,7 @@ public final class Node implements Host, AutoCloseable {
     Store forParties = new WithArchive(store, history.archive(), false);
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, KnownSeats.of(config), network);
+    this.witness = new LedgerWitness(ledger, signers.keySet());
 
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();
@@ -371,6 +373,7 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void openLog() throws InterruptedException {
+    begun.voidLeaveIfSeen(cache, witness);
     Takeover due = standingBy.untilDue(transport, logKey, cache);
     if (due.why() == Standby.Verdict.GIVE_UP) {
       onFenced();
@@ -704,6 +707,9 @@ public final class Node implements Host, AutoCloseable {
     Problem refusal = attempts.refusal();
     if (refusal != null) {
       return refusal;
+    }
+    if (witness.problem() instanceof Problem unanswered) {
+      return unanswered;
     }
     if (standingBy.problem() instanceof Problem standby) {
       return standby;

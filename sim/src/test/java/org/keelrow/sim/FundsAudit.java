@@ -164,7 +164,8 @@ final class FundsAudit {
   /** A hub puts back only what its account can spare, and a sweep leaves little there. */
   private boolean mayHaveNothingToSpare() {
     return world.plan.isPoor(account)
-        || asked(command -> command instanceof Command.SetPolicy set && set.policy().sweep() != null);
+        || asked(
+            command -> command instanceof Command.SetPolicy set && set.policy().sweep() != null);
   }
 
   /** The policy moves money that no client asked for. */

@@ -145,8 +145,28 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
+  void norDoesOneThatWasJustPlannedAndHasSentATransaction() throws Exception {
+    keelrow("hub offer --rate 8% --as alice").done();
+    String confirmed = save();
+    Home node = node();
+    takeAway(node);
+    emptyTheKeepers();
+    Path disk = goBackToThePlan(node);
+    bringBack(node);
+    awaitStatus(4, "[start_refused]");
+    keelrow("up --begin");
+    awaitStatus(4, "[start_refused]");
+
+    takeAway(node);
+    Folders.delete(node.data());
+    Files.move(disk, node.data());
+    bringBack(node);
+    awaitWholeWith(confirmed);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "sifter-5: within an hour of the plan, nothing tells that start from the first",
+      value = "sifter-5: within an hour of the plan, only a transaction tells that it has served",
       withExceptions = MultipleFailuresError.class)
   void norDoesOneThatWasJustPlanned() throws Exception {
     String confirmed = save();

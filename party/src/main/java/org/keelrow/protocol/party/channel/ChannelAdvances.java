@@ -265,7 +265,8 @@ final class ChannelAdvances {
   /** What it has taken out of all channels, and means to put back. */
   static long depositsWanted(ChannelContext c) {
     return c.channels.inMemory().stream()
-        .filter(channel -> channel.advances.drawn() > 0 && channel.isUsable() && putsBack(c, channel))
+        .filter(
+            channel -> channel.advances.drawn() > 0 && channel.isUsable() && putsBack(c, channel))
         .mapToLong(channel -> channel.advances.drawn())
         .sum();
   }

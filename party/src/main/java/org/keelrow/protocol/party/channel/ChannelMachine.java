@@ -288,7 +288,9 @@ public final class ChannelMachine {
   }
 
   public long depositsWanted() {
-    return Rebalancer.depositsWanted(c) + ChannelAdvances.depositsWanted(c) + c.reopening.depositsWanted(c);
+    return Rebalancer.depositsWanted(c)
+        + ChannelAdvances.depositsWanted(c)
+        + c.reopening.depositsWanted(c);
   }
 
   public boolean needsBlocks() {

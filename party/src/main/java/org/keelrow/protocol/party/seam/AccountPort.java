@@ -16,7 +16,9 @@ public interface AccountPort {
   /** What that rises by once the party has money in this channel, or in a new one if null. */
   long feeReserveToFund(@Nullable ChannelFacts channel);
 
-  /** What it would put into channels, or back into them, those that it waits to open again included. */
+  /**
+   * What it would put into channels, or back into them, those that it waits to open again included.
+   */
   long depositsWanted();
 
   /** Whether this end has the lease, and has not yet seen its pot pay. */
