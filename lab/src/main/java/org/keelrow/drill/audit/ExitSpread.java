@@ -2,9 +2,9 @@ package org.keelrow.drill.audit;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -35,6 +35,6 @@ final class ExitSpread {
   }
 
   private static double rank(SortedMultiset<Double> seconds, double share) {
-    return Iterables.get(seconds, (int) Math.ceil(share * seconds.size()) - 1);
+    return List.copyOf(seconds).get((int) Math.ceil(share * seconds.size()) - 1);
   }
 }
