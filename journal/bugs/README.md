@@ -70,6 +70,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [payer-1](payer-1.md): A portfolio's asks were weighed at yesterday's curve for four hours each day.
 - [payer-2](payer-2.md): A token raised the hubs' price on stakes that then grew, far past its limit.
 - [payer-3](payer-3.md): A trading token's re-route of a portfolio failed with "number out of range".
+- [payer-4](payer-4.md): A portfolio was closed out for a call that a corrected curve had undone.
 
 ## Bugs of 0.7.0
 

@@ -136,6 +136,22 @@ class PortfoliosTest {
 
   @ParameterizedTest
   @ValueSource(ints = {ALICE, BOB})
+  void aCallThatPricesHaveUndoneIsMetThoughALimitAllowsNoTopUp(int loser) {
+    p.trade(loser == ALICE ? -30 : 30, PRICE);
+    scene.done(scene.clients.ask(loser, new Command.SetLimit(p.address, 18_000_00)));
+    p.curve(PRICE * 120 / 100);
+    world.run(4);
+    p.curve(PRICE * 101 / 100);
+    world.run(p.terms.grace());
+    p.day(PRICE * 101 / 100);
+
+    assertThat(p.events(ALICE, Event.Kind.CLOSING)).isEmpty();
+    assertThat(p.view(ALICE).phase()).isEqualTo(ContractView.Phase.LIVE);
+    p.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
   void aWholeStakeIsPaidOnlyOnItsOwnersWord(int loser) {
     p.trade(loser == ALICE ? -30 : 30, PRICE);
     p.curve(PRICE * 140 / 100);

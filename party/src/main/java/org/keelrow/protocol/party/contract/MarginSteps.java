@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.keelrow.protocol.codec.Blob;
@@ -65,7 +67,7 @@ final class MarginSteps {
         && contract.versions.pending().isEmpty()
         && c.backing(contract) != null
         && ContractAsks.hasRoom(contract, Side.FIRST)) {
-      ask(c, contract, rules, orders);
+      ask(c, contract, rules, margin.call() == null ? inTurn(contract, orders) : orders);
     }
   }
 
@@ -146,7 +148,16 @@ final class MarginSteps {
     return Math.max(c.margins.window(), rules.day(contract.terms.params()) / 144);
   }
 
-  /** If one order fails, the next is tried in its turn. */
+  /**
+   * If one order fails, the next is tried in its turn. A call has no time for that, since the next
+   * could wait for the other end's owner.
+   */
+  private static List<Blob> inTurn(ContractState contract, List<Blob> orders) {
+    List<Blob> turned = new ArrayList<>(orders);
+    Collections.rotate(turned, -contract.margining.failures());
+    return turned;
+  }
+
   private static void ask(
       ContractContext c, ContractState contract, MarginRules rules, List<Blob> orders) {
     long id =
@@ -155,8 +166,7 @@ final class MarginSteps {
                     out -> out.put(contract.address).count(c.height()).count(contract.heldRank()))
                 << Integer.SIZE
             | TAG;
-    for (int n = 0; n < orders.size(); n++) {
-      Blob order = orders.get((contract.margining.failures() + n) % orders.size());
+    for (Blob order : orders) {
       try {
         Step step = Portfolios.stepFor(c, contract, rules, id, order);
         requireNoPerson(c, contract, rules, step);
