@@ -427,7 +427,7 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(
         !chosen
             || contract.isOpened()
-            || c.height() < latest
+            || c.height() < c.margins.refusedFrom(contract.waits.since())
             || hubs.stream().noneMatch(c.credit::isOverloaded),
         "a hub of the path has more opens than it can do");
     return c.waitForCredit(contract, Credit.Subject.contract(contract.address), path, latest);

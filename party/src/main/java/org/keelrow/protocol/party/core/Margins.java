@@ -37,6 +37,14 @@ public record Margins(Params params) {
     return grantedAt + Math.min(3L * window(), params.lease() / 8);
   }
 
+  /**
+   * From when such an open may be refused instead. On a short clock its last turn comes within
+   * seconds, and a hub that is merely cold can be late for so long.
+   */
+  public long refusedFrom(long grantedAt) {
+    return Math.max(lastTurn(grantedAt), grantedAt + Math.ceilDiv(180_000L, params.blockMs()));
+  }
+
   /** The next of a contract's or lease's turns, which are a window apart and spread evenly. */
   public long nextTurn(long now, Hash subject) {
     int apart = window();
