@@ -57,13 +57,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [roam-4](roam-4.md): April's price settled a quarter, and March.
 - [roam-5](roam-5.md): A disk with no inodes raised no problem, and one that hung was blamed on the ledger.
 
-## Bugs of the second approval, found before its release
+## Bugs of custody, found before its release
 
 - [roller-1](roller-1.md): A bulk update that was no mark stopped the node.
 - [roller-2](roller-2.md): A mark paid $60,000, with no approval and past a token's limit.
 - [roller-3](roller-3.md): An approval covered a trade that its approver was never shown.
 - [roller-4](roller-4.md): An import's approval covered other statuses, and any lifetime.
 - [roller-5](roller-5.md): An approval that was answered `FAILED` stood, and paid.
+- [roller-6](roller-6.md): Payments into a treasury made it pay a reference twice.
 
 ## Bugs of portfolios, found before their release
 

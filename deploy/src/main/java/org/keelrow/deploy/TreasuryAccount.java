@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Subject;
-import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Item;
@@ -35,9 +35,10 @@ public final class TreasuryAccount implements AutoCloseable {
   /**
    * The account at one height.
    *
-   * @param payments in and out, oldest first, as far as the ledger still has them
+   * @param payments oldest first
+   * @param isCut whether there were earlier ones, beyond what the archive or this heap holds
    */
-  public record Books(long height, Status.Balance balance, List<Payment> payments) {
+  public record Books(long height, Status.Balance balance, List<Payment> payments, boolean isCut) {
     /** Those of its own that the balance counts. */
     List<Payment> made() {
       return payments.stream()
@@ -86,14 +87,25 @@ public final class TreasuryAccount implements AutoCloseable {
     }
   }
 
+  /** With its payments in and out. */
   public Books books(int account) {
+    return books(account, _ -> true);
+  }
+
+  /** Anyone can pay it, and their payments must not crowd out the proof of its own. */
+  private Books ownBooks(int account) {
+    return books(
+        account, posting -> posting.payments().stream().anyMatch(one -> one.from() == account));
+  }
+
+  private Books books(int account, Predicate<Posting> isWanted) {
     Held held = balanceOf(account);
-    List<Posting> postings =
-        ledger.postings(List.of(new Request.AskPostings.After(account, 0))).join().getFirst();
+    List<Posting> postings = ledger.postings(account, isWanted).join();
     return new Books(
         held.height(),
         (Status.Balance) held.status(),
-        postings.stream().flatMap(posting -> posting.payments().stream()).toList());
+        postings.stream().flatMap(posting -> posting.payments().stream()).toList(),
+        postings.stream().anyMatch(Posting::isGap));
   }
 
   /**
@@ -110,11 +122,11 @@ public final class TreasuryAccount implements AutoCloseable {
       Function<Treasury, Signer> custodians,
       Runnable sending)
       throws InterruptedException {
-    if (isPaid(books(from), new Item.Transfer(0, to, cents, reference))) {
+    if (isPaid(ownBooks(from), new Item.Transfer(0, to, cents, reference))) {
       return false;
     }
     Signer key = custodians.apply(treasury);
-    Books books = books(from); // People may take long over their passphrases.
+    Books books = ownBooks(from); // People may take long over their passphrases.
     var transfer = new Item.Transfer(books.balance().transfers(), to, cents, reference);
     if (isPaid(books, transfer)) {
       return false;
@@ -124,7 +136,7 @@ public final class TreasuryAccount implements AutoCloseable {
     signed.add(tx);
     sending.run();
     send(tx, transfer);
-    Books after = books(from);
+    Books after = ownBooks(from);
     if (after.made().stream().noneMatch(one -> one.number() == transfer.sequence() + 1)) {
       throw Refusal.NOT_READY.because("the ledger has not said which payment it took");
     } else if (after.made().stream().noneMatch(one -> isSame(one, transfer))) {

@@ -112,7 +112,11 @@ public final class TreasuryCommands {
             names.getOrDefault(payment.counterpartyOf(own), ""),
             Words.plain(payment.reference()));
       }
-      screen.show(table, "It has no payments.");
+      screen.show(table, books.isCut() ? "It has no recent payments." : "It has no payments.");
+      if (books.isCut()) {
+        screen.say(
+            "Earlier payments are left out, since the ledger's archive or this machine's memory does not hold them all.");
+      }
     } catch (CompletionException | Refused e) {
       throw unavailable(e);
     }

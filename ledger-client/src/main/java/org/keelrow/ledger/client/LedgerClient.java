@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.ArchiveQuery;
@@ -247,8 +248,16 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<List<List<Posting>>> postings(List<Request.AskPostings.After> accounts) {
     int count = Math.min(accounts.size(), Request.AskPostings.MAX_COUNT);
-    return new PostingPages(replicas, List.copyOf(accounts.subList(0, count)), MAX_POSTINGS_BYTES)
-        .gather();
+    List<Request.AskPostings.After> some = List.copyOf(accounts.subList(0, count));
+    return new PostingPages(replicas, some, _ -> true, MAX_POSTINGS_BYTES).gather();
+  }
+
+  /** The same for one account's whole life. Only those that are wanted count against the heap. */
+  public CompletableFuture<List<Posting>> postings(int account, Predicate<Posting> isWanted) {
+    var all = List.of(new Request.AskPostings.After(account, 0));
+    return new PostingPages(replicas, all, isWanted, MAX_POSTINGS_BYTES)
+        .gather()
+        .thenApply(List::getFirst);
   }
 
   public <T> CompletableFuture<T> askArchive(ArchiveQuery query, Function<In, T> reader) {

@@ -3,6 +3,7 @@ package org.keelrow.ledger.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.keelrow.ledger.wire.Cursor;
 import org.keelrow.ledger.wire.PostingsPage;
 import org.keelrow.ledger.wire.Request;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.codec.In;
 final class PostingPages {
   private final Replicas replicas;
   private final List<After> accounts;
+  private final Predicate<Posting> isWanted;
   private final long mostBytes;
   private final CompletableFuture<List<List<Posting>>> result = new CompletableFuture<>();
 
@@ -25,9 +27,12 @@ final class PostingPages {
   private long bytes;
 
   /**
+   * @param isWanted others are dropped as they come, and take no room
    * @param mostBytes past these, an account's older postings are left as a gap
    */
-  PostingPages(Replicas replicas, List<After> accounts, long mostBytes) {
+  PostingPages(
+      Replicas replicas, List<After> accounts, Predicate<Posting> isWanted, long mostBytes) {
+    this.isWanted = isWanted;
     this.replicas = replicas;
     this.accounts = accounts;
     this.mostBytes = mostBytes;
@@ -55,9 +60,12 @@ final class PostingPages {
         found.add(new ArrayList<>());
         bytes = 0;
       }
-      for (Blob posting : own) {
-        found.getLast().add(In.decode(posting.bytes(), Posting::read));
-        bytes += posting.size();
+      for (Blob encoded : own) {
+        Posting posting = In.decode(encoded.bytes(), Posting::read);
+        if (posting.isGap() || isWanted.test(posting)) {
+          found.getLast().add(posting);
+          bytes += encoded.size();
+        }
       }
     }
     Cursor rest = page.rest();

@@ -33,10 +33,17 @@ class PostingPagesTest {
       List<After> wanted = List.of(new After(1, 0), new After(2, 0));
       long roomForThree = 3L * posting(9).encode().length;
 
-      assertThat(new PostingPages(replicas, wanted, roomForThree).gather().join())
+      assertThat(new PostingPages(replicas, wanted, _ -> true, roomForThree).gather().join())
           .containsExactly(
               List.of(posting(1), posting(2)),
               List.of(Posting.gap(6), posting(7), posting(8), posting(9)));
+      assertThat(
+              new PostingPages(replicas, wanted, one -> one.height() % 2 == 0, roomForThree)
+                  .gather()
+                  .join())
+          .as("those that are not wanted take no room")
+          .containsExactly(
+              List.of(posting(2)), List.of(Posting.gap(3), posting(4), posting(6), posting(8)));
     }
   }
 
