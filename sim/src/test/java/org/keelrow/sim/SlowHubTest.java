@@ -62,8 +62,9 @@ class SlowHubTest {
   void aCrowdIsSlowedToWhatTheHubCanDo() {
     flood(10);
     assertThat(opens).allMatch(Clients.Request::isDone);
-    assertThat(count(LeaseMessage.Offer.class)).isLessThan(opens.size() * 3 / 2);
-    assertThat(count(LeaseMessage.Signatures.class)).isLessThan(opens.size() * 3 / 2);
+    // The first wave is let in unasked, and takes so long that it is repeated all the same.
+    assertThat(count(LeaseMessage.Offer.class)).isLessThan(opens.size() * 7 / 4);
+    assertThat(count(LeaseMessage.Signatures.class)).isLessThan(opens.size() * 7 / 4);
   }
 
   @Test

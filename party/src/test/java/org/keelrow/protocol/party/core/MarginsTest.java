@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -39,5 +40,15 @@ class MarginsTest {
       @ForAll @IntRange(min = 6, max = 200) int window, @ForAll @IntRange(max = 5000) int waited) {
     assertThat(margins(window, 0).retry(NOW, NOW + waited))
         .isBetween(NOW + waited + 1, NOW + waited + window);
+  }
+
+  @Test
+  void anOpenIsRefusedForALateHubAtItsLastTurnButNeverWithinThreeMinutes() {
+    Margins usual = new Margins(Params.DEFAULT);
+    assertThat(usual.refusedFrom(NOW)).isEqualTo(usual.lastTurn(NOW));
+
+    Margins quick = new Margins(new Params(250, 300, 16, 64, 1, 1, 500));
+    assertThat(quick.lastTurn(NOW)).isEqualTo(NOW + 8);
+    assertThat(quick.refusedFrom(NOW)).isEqualTo(NOW + 3 * 60 * 4);
   }
 }
