@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
@@ -17,6 +18,7 @@ import org.keelrow.protocol.ledger.UnsupportedEdition;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.RecordCodecs;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StandardRules;
 
 /** What parties and the ledger store, sampled in the middle of schedules, read back and fuzzed. */
@@ -35,6 +37,7 @@ class StoredStateTest {
     scene.pay(Scene.ALICE, contract, 500);
     scene.world.run(1);
     checkRecords(scene.world, scene.world.host(Scene.ALICE));
+    checkAWarningOfLowCollateral();
 
     assertThat(EnumSet.complementOf(EnumSet.copyOf(seen)))
         .containsExactly(
@@ -66,6 +69,18 @@ class StoredStateTest {
           }
         });
     assertThat(refused).isPositive();
+  }
+
+  /** Few schedules move a price that far. */
+  private void checkAWarningOfLowCollateral() {
+    Scene scene = new Scene(1);
+    var _ = scene.openForward(2 * Scene.LEASE);
+    long price = Scene.PRICE + Scene.STAKE / 10;
+    scene.world.chain.submitNow(
+        scene.world.plan.outsider(),
+        new Item.PostFixing(Workload.INDEX, 100, 1, price, LotUnit.DAY.word(), false));
+    scene.world.run(3);
+    checkRecords(scene.world, scene.world.host(Scene.ALICE));
   }
 
   private void checkRecords(World world, Host host) {
