@@ -82,6 +82,7 @@ public final class PortfolioPrices {
   private final Fixings fixings;
   private final Curves curves;
   private final Map<Lots.Slot, Month> months = new HashMap<>();
+  private final Map<Lots.Slot, Long> published = new HashMap<>();
 
   public PortfolioPrices(PortfolioTerms terms, Fixings fixings) {
     this.terms = terms;
@@ -143,6 +144,10 @@ public final class PortfolioPrices {
    * counts. Deals are weighed by it, and no margin or payout is.
    */
   long published(Lots.Slot slot) {
+    return published.computeIfAbsent(slot, this::readPublished);
+  }
+
+  private long readPublished(Lots.Slot slot) {
     long height = fixings.height();
     OptionalLong expected =
         hasMatured(slot, height)

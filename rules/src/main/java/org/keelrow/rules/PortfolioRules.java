@@ -28,6 +28,11 @@ public final class PortfolioRules implements MarginRules {
   /** One contract's last, which each of its steps asks for many times. */
   private @Nullable PortfolioDrafts known;
 
+  /** Likewise. Each ask is weighed a dozen times, and the prices change only with a block. */
+  private @Nullable Weighed weighed;
+
+  private record Weighed(PortfolioTerms terms, long height, PortfolioPrices prices) {}
+
   PortfolioRules(boolean forOne) {
     this.forOne = forOne;
     terms = forOne ? new ParsedOnce<>(PortfolioTerms::of) : PortfolioTerms::of;
@@ -127,7 +132,16 @@ public final class PortfolioRules implements MarginRules {
 
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
-    return new PortfolioPrices(terms.apply(params), fixings).publishedValue(states.apply(state));
+    PortfolioTerms its = terms.apply(params);
+    long height = fixings.height();
+    Weighed now =
+        weighed != null && weighed.height == height && weighed.terms.equals(its)
+            ? weighed
+            : new Weighed(its, height, new PortfolioPrices(its, fixings));
+    if (forOne) {
+      weighed = now;
+    }
+    return now.prices.publishedValue(states.apply(state));
   }
 
   @Override

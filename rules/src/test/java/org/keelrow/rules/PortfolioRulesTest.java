@@ -3,8 +3,10 @@ package org.keelrow.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Status;
@@ -16,8 +18,10 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Curves;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Margin;
+import org.keelrow.protocol.rules.MarginRules;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.rules.RuleBook;
 
@@ -137,6 +141,29 @@ class PortfolioRulesTest {
     assertThat(doubts.ofSettlement(PortfolioState.of(state), -50_000_00)).isEmpty();
     assertThat(doubts.ofSettlement(PortfolioState.of(state), 1))
         .contains("far from the market", "the second end gains $50,000.00");
+  }
+
+  @Test
+  void oneContractsPricesAreReadOnceInABlock() {
+    carryOut(trade(0, 10, PRICE));
+    MarginRules own = RULES.forOneContract();
+    AtomicInteger reads = new AtomicInteger();
+    Fixings counted =
+        (Fixings)
+            Proxy.newProxyInstance(
+                Fixings.class.getClassLoader(),
+                new Class<?>[] {Fixings.class},
+                (_, method, arguments) -> {
+                  reads.addAndGet(method.getName().equals("height") ? 0 : 1);
+                  return method.invoke(book, arguments);
+                });
+    assertThat(own.publishedValue(PARAMS, state, counted)).isZero();
+    reads.set(0);
+    assertThat(own.publishedValue(PARAMS, state, counted)).isZero();
+    assertThat(reads).hasValue(0);
+
+    curve(30, PRICE * 95 / 100);
+    assertThat(own.publishedValue(PARAMS, state, counted)).isEqualTo(-10_000_00);
   }
 
   @Test
