@@ -20,13 +20,23 @@ record Band(long middle, long reach) {
 
     /** A month that has matured has one price. */
     Band band(StripState.Holding month, Fixings fixings, long ppm) {
-      Pricing pricing = new Pricing(month.terms(), fixings);
-      OptionalLong matured = pricing.finalPrice(month.mark());
-      return matured.isPresent()
-          ? new Band(matured.getAsLong(), 0)
-          : around(expected.applyAsLong(pricing, month.mark()), ppm);
+      Centre centre =
+          fixings instanceof KnownMonths known
+              ? known.centre(this, month.terms(), month.mark())
+              : centre(month.terms(), month.mark(), fixings);
+      return centre.matured ? new Band(centre.price, 0) : around(centre.price, ppm);
+    }
+
+    Centre centre(ForwardTerms month, long mark, Fixings fixings) {
+      Pricing pricing = new Pricing(month, fixings);
+      OptionalLong matured = pricing.finalPrice(mark);
+      return new Centre(
+          matured.orElseGet(() -> expected.applyAsLong(pricing, mark)), matured.isPresent());
     }
   }
+
+  /** The price at which a month has settled, or is expected to. */
+  record Centre(long price, boolean matured) {}
 
   static final Middle NEWEST = new Middle((pricing, _) -> pricing.expectedByNewest());
   static final Middle TIMELY = new Middle(Pricing::expectedInTime);
@@ -76,9 +86,9 @@ record Band(long middle, long reach) {
   private static boolean takesAll(
       StripTerms terms, StripState state, long gain, Middle by, Fixings fixings) {
     long any = ContractRules.ANY_PRICE;
-    return (gain == state.gainAt(terms, month -> by.band(month, fixings, any).low())
+    return gain != state.gainAt(terms, month -> month.terms().price())
+        && (gain == state.gainAt(terms, month -> by.band(month, fixings, any).low())
             || gain == state.gainAt(terms, month -> by.band(month, fixings, any).high()))
-        && gain != state.gainAt(terms, month -> month.terms().price())
         && gain != state.gainAt(terms, month -> by.of(month, fixings));
   }
 

@@ -12,7 +12,7 @@ public final class OpenDoubts {
   public static List<String> of(StripTerms terms, Fixings fixings) {
     Market market = Market.forPeople(terms, fixings);
     return Stream.of(
-            market.hasOpen() && Stream.of(Side.values()).anyMatch(market::isPricePastTheBand)
+            Stream.of(Side.values()).anyMatch(market::isPricePastTheBand) && market.hasOpen()
                 ? "its price is far from the market, to the loss of a side with no collateral"
                 : "",
             terms.first().price() == 0 ? "its price is 0" : "",

@@ -1,6 +1,5 @@
 package org.keelrow.rules;
 
-import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
@@ -24,6 +23,9 @@ public record PricingDates(int first, long mask) implements Writable {
   /** 31 December 9999. */
   private static final int LAST_DATE = 2_932_896;
 
+  /** The mask of six weeks from a Monday. */
+  private static final long WEEKDAYS = 0b0011111_0011111_0011111_0011111_0011111_0011111L;
+
   public PricingDates {
     Refusal.INVALID.unless(first >= 0 && first <= LAST_DATE, "a pricing date is out of range");
     Refusal.INVALID.unless(
@@ -43,13 +45,12 @@ public record PricingDates(int first, long mask) implements Writable {
 
   /** Every Monday to Friday of a month. */
   public static PricingDates weekdaysOf(YearMonth month) {
-    return of(
-        month
-            .atDay(1)
-            .datesUntil(month.plusMonths(1).atDay(1))
-            .filter(day -> day.getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0)
-            .map(day -> Math.clamp(day.toEpochDay(), -1, Integer.MAX_VALUE))
-            .toList());
+    LocalDate start = month.atDay(1);
+    long mask =
+        (WEEKDAYS >>> (start.getDayOfWeek().getValue() - 1)) & ((1L << month.lengthOfMonth()) - 1);
+    int weekend = Long.numberOfTrailingZeros(mask);
+    return new PricingDates(
+        Math.clamp(start.toEpochDay() + weekend, -1, Integer.MAX_VALUE), mask >>> weekend);
   }
 
   public static PricingDates read(In in) {

@@ -42,6 +42,44 @@ class CurvesTest {
   }
 
   @Test
+  void manyDealsOfAMonthAreWeighedAlikeAndItsPricesAreReadOnce() {
+    curve("2030-01-07", 24_000_00);
+    Fixings unpublished = new FixingBook();
+    for (Fixings fixings : List.of(book, unpublished)) {
+      KnownMonths known = new KnownMonths(fixings);
+      for (YearMonth month : List.of(JUNE, JUNE.plusYears(1))) {
+        for (long price : List.of(24_000_00L, 0L, 14_000_00L, 28_000_00L, 90_000_00L)) {
+          var terms = new StripTerms(month(month, price), List.of());
+          assertThat(Market.forPeople(terms, known).settlementPrices(terms.opening()))
+              .isEqualTo(Market.forPeople(terms, fixings).settlementPrices(terms.opening()));
+          assertThat(OpenDoubts.of(terms, known)).isEqualTo(OpenDoubts.of(terms, fixings));
+        }
+      }
+    }
+
+    KnownMonths known = new KnownMonths(book);
+    assertThat(Market.forPeople(new StripTerms(BOUGHT, List.of()), known).hasOpen()).isTrue();
+    curve("2030-01-08", 90_000_00);
+    var next = new StripTerms(month(JUNE, 24_100_00), List.of());
+    assertThat(Market.forPeople(next, known).hasOpen()).isTrue();
+    assertThat(Market.forPeople(next, book).hasOpen()).isFalse();
+  }
+
+  @Test
+  void aMonthsPricingDatesAreItsWeekdays() {
+    for (YearMonth month = JUNE; month.getYear() < 2060; month = month.plusMonths(1)) {
+      assertThat(PricingDates.weekdaysOf(month).all())
+          .isEqualTo(
+              month
+                  .atDay(1)
+                  .datesUntil(month.plusMonths(1).atDay(1))
+                  .filter(day -> day.getDayOfWeek().getValue() <= 5)
+                  .map(day -> (int) day.toEpochDay())
+                  .toList());
+    }
+  }
+
+  @Test
   void aTradeAtTheCurveGainsNothingAndRaisesNoDoubt() {
     curve("2030-01-07", 24_000_00);
     Blob terms = BOUGHT.toBlob();

@@ -36,6 +36,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.KnownMonths;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,7 +107,8 @@ public final class Blotters implements AutoCloseable {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
     if (TradingLimits.applyTo(caller)) {
-      var fixings = host.directory().datedFixings(host.network().params().blockMs());
+      var fixings =
+          new KnownMonths(host.directory().datedFixings(host.network().params().blockMs()));
       for (TradeNote row : change.changes()) {
         if (change.starts(row)) {
           TradingLimits.weighRow(

@@ -17,6 +17,7 @@ import org.keelrow.node.api.common.PathRoom;
 import org.keelrow.node.api.common.QuotedPath;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.KnownMonths;
 import org.keelrow.rules.StripTerms;
 
 /**
@@ -29,6 +30,7 @@ final class RowQuotes {
   private final Host host;
   private final Names names;
   private final int account;
+  private final KnownMonths fixings;
   private final Supplier<Summary> summary;
   private final Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
   private final Map<Loan, Optional<Long>> rates = new HashMap<>();
@@ -37,14 +39,13 @@ final class RowQuotes {
     this.host = host;
     this.names = names;
     this.account = account;
+    fixings = new KnownMonths(host.directory().datedFixings(host.network().params().blockMs()));
     summary = Suppliers.memoize(new Notes(host, account)::summary);
   }
 
   /** Why the terms look like a slip, or the empty text. */
   String doubt(StripTerms terms) {
-    return new ForwardDoubts(
-            terms, host.directory().datedFixings(host.network().params().blockMs()))
-        .ofOpen();
+    return new ForwardDoubts(terms, fixings).ofOpen();
   }
 
   /** The price of a purchase's path, or null if it has none. Blocks. */
