@@ -1,5 +1,6 @@
 """Prints a desk's net positions as a line of JSON, and again after each of its events.
 
+They cover its forwards and its portfolios.
 Arguments: the node's URL, or those of both copies with a comma between them, and the party.
 The token is in KEELROW_TOKEN.
 """
@@ -10,11 +11,18 @@ import sys
 
 from keelrow import Client
 from keelrow.v1.queries_pb2 import EventQuery, PartyQuery
+from keelrow.v1.results_pb2 import BookQuery
 
 
 def report(node: Client, party: str) -> None:
-    book = node.read(lambda calls: calls.GetPositions(PartyQuery(party=party)))
-    rows = [{"index": p.index, "month": p.month, "net_lots": p.net_lots} for p in book.positions]
+    book = node.read(lambda calls: calls.GetBook(BookQuery(party=party)))
+    if book.portfolios_left_out:
+        sys.exit("The node has lost events, so it cannot give the portfolios' positions.")
+    rows = [
+        {"index": row.index, "month": row.month, "net_lots": row.lots_bought - row.lots_sold}
+        for row in book.rows
+        if row.lots_bought or row.lots_sold
+    ]
     print(json.dumps(rows), flush=True)
 
 

@@ -82,6 +82,31 @@ class OnANetwork(unittest.TestCase):
             f" --ref {reference} --confirm --wait 2m --as charterer"
         )
 
+    def sell_in_a_portfolio(self) -> None:
+        month = f"{date.today() + timedelta(days=40):%Y-%m}"
+        curve = self.folder.parent / "curve.csv"
+        curve.write_text(f"index,month,price,unit\nMADE-UP,{month},20,tonne\n")
+        yesterday = date.today() - timedelta(days=1)
+        self.keelrow(f"fixings post-curve {curve} --date {yesterday} --as publisher")
+        self.agree(
+            "portfolio open shipowner --ref P --publisher publisher --index MADE-UP:tonne"
+            " --limit 100,000 --least-stake 30,000 --day 30s --confirm --request-id open",
+            "--confirm --limit 100,000",
+        )
+        self.agree(f"portfolio trade P sell 4 MADE-UP {month} 20 --id T --request-id trade", "")
+
+    def agree(self, line: str, approval: str) -> None:
+        """An open is refused until a curve counts, and is then left waiting for the shipowner."""
+        give_up = time.monotonic() + PATIENCE_S
+        query = ContractQuery(party="shipowner", needs_decision=True)
+        east = self.folder / "east-desks"
+        with Client((east / "api.url").read_text(), (east / "operator.token").read_text()) as other:
+            while not (waiting := list(other.contracts(query))):
+                self.assertLess(time.monotonic(), give_up)
+                self.keelrow(f"{line} --wait 1s --as charterer", check=False)
+        ask = waiting[0].asks[-1].id
+        self.keelrow(f"contract approve P --ask={ask} {approval} --wait 2m --as shipowner")
+
     def test_payments_and_their_events_come_once_through_a_freeze_and_a_kill(self) -> None:
         height = self.node.read(lambda calls: calls.GetSummary(PartyQuery(party="miller"))).height
         query = EventQuery(party="miller", from_height=height + 1, payments_only=True)
@@ -146,7 +171,9 @@ class OnANetwork(unittest.TestCase):
                 self.buy("B")
                 reports = (json.loads(line) for line in feed.stdout)
                 self.assertIn([6], ([row["net_lots"] for row in rows] for rows in reports))
+                self.sell_in_a_portfolio()
+                self.assertIn([2], ([row["net_lots"] for row in rows] for rows in reports))
             finally:
                 feed.kill()
         listed = self.node.contracts(ContractQuery(party="charterer", page_size=1))
-        self.assertCountEqual([contract.reference for contract in listed], ["A", "B"])
+        self.assertCountEqual([contract.reference for contract in listed], ["A", "B", "P"])
