@@ -41,7 +41,7 @@ async function totals(party) {
     warning(`The published prices use over three quarters of your collateral in ${plural(own, 'forward')}, and of the other end's in ${count(theirs)}.`);
   const ifKnown = (cents) => (unknown ? 'not known' : gain(cents));
   return [feeWarning(summary), low, tiles(
-    ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
+    ['Free to trade', usable(summary), `your side of ${plural(summary.channels, 'channel')}; a hub's side may allow less`],
     ['Collateral', dollars(total.own_collateral), 'behind forwards; a portfolio has its own stakes'],
     ["Today's result", ifKnown(total.result), 'since midnight in UTC, before interest and fees'],
     ['Unrealised', gain(total.unrealised), 'at the published prices'],

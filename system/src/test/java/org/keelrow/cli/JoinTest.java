@@ -123,7 +123,7 @@ class JoinTest extends OnAMachineTestBase {
     assertThat(on("laptop", "channel list").failed(4)).contains("no member has sponsored");
     assertThat(on("laptop", join).failed(1)).contains("registration.txt");
     keelrow(sponsor.replace("keelrow ", "").replace(" DOLLARS", " 500,000") + " --as bob").done();
-    on("laptop", "channel open hub 200,000").done();
+    assertThat(on("laptop", "channel open hub 200,000").done()).contains("as far as they deposit");
 
     await("the hub's match", () -> summary(founders(), "hub").getFree() == FUNDS + 200_000_00);
     assertThat(keelrow("events --as hub").done()).containsPattern("channel opened.*by acme");

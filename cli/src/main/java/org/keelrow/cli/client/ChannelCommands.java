@@ -1,12 +1,15 @@
 package org.keelrow.cli.client;
 
+import io.grpc.StatusRuntimeException;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelAmount;
 import org.keelrow.api.v1.ChannelPage;
 import org.keelrow.api.v1.ChannelQuery;
 import org.keelrow.api.v1.CloseChannel;
+import org.keelrow.api.v1.DirectoryQuery;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.OpenChannel;
+import org.keelrow.api.v1.PartyListing;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Split;
 import org.keelrow.cli.text.Dollars;
@@ -85,12 +88,29 @@ public final class ChannelCommands {
       @Parameters(paramLabel = "PARTY", description = "The neighbour") String peer,
       @Parameters(paramLabel = "DOLLARS", description = "Your deposit") Dollars deposit,
       @Mixin Order order) {
+    String next = whatFollows(order.session(), peer);
     order.send(
         Request.newBuilder()
             .setOpenChannel(OpenChannel.newBuilder().setPeer(peer).setDeposit(deposit.cents())),
-        result ->
-            "Opened channel %d with %s. It carries contracts once they deposit too."
-                .formatted(result.getNumber(), peer));
+        result -> "Opened channel %d with %s. %s".formatted(result.getNumber(), peer, next));
+  }
+
+  private static String whatFollows(Session session, String peer) {
+    return session.summary().hasOffer() || lends(session, peer)
+        ? "It carries contracts as far as they deposit too, which may be less than you have."
+            + " See 'keelrow channel list'."
+        : "It carries no contract while neither of you is a hub.";
+  }
+
+  /** The open itself says what is wrong with a name. */
+  private static boolean lends(Session session, String party) {
+    try {
+      var query = DirectoryQuery.newBuilder().setName(party).build();
+      return session.calls().listParties(query).getPartiesList().stream()
+          .anyMatch(PartyListing::hasOffer);
+    } catch (StatusRuntimeException unknown) {
+      return true;
+    }
   }
 
   @Command(description = "Move money from your ledger account into a channel")
@@ -125,13 +145,16 @@ public final class ChannelCommands {
       @Mixin Order order) {
     Session session = order.session();
     int channel = Lookup.channelId(order, name);
-    String window = session.times().blocks(session.status().getParams().getWindowBlocks());
+    var params = session.status().getParams();
+    String window = session.times().blocks(params.getWindowBlocks());
     order.send(
         Request.newBuilder()
             .setCloseChannel(CloseChannel.newBuilder().setChannel(channel).setReason(reason)),
         _ ->
-            "Channel %d is closing. What is free in it goes to the ledger accounts in %s."
-                .formatted(channel, window));
+            ("Channel %d is closing, and each contract that it carries is handed off. What is free in it goes to the ledger accounts in %s."
+                    + " Whoever claimed it first pays a fee of %s, and has a bond of %s back then.")
+                .formatted(
+                    channel, window, Dollars.of(params.getFee()), Dollars.of(params.getBond())));
   }
 
   private static ChannelAmount amount(Order order, String name, Dollars amount) {

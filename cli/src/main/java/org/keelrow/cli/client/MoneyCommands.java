@@ -259,11 +259,12 @@ public final class MoneyCommands {
             .setWaitMs(follow ? FOLLOW_WAIT_MS : 0);
     query.setAfter(after.orElse(Math.max(0, last - EVENTS_SHOWN)));
     Table table = Table.of(">event", "time (UTC)", "what", "of", "in", ">change", "");
+    EventSubjects subjects = new EventSubjects(session);
     do {
       EventPage page =
           follow ? awaitEvents(session, query.build()) : session.calls().listEvents(query.build());
       if (page.getEventsCount() > 0) {
-        session.print(page, screen -> screen.show(withEvents(table, page, session)));
+        session.print(page, screen -> screen.show(withEvents(table, page, subjects, session)));
         table.goOn();
       } else if (!follow) {
         session.print(page, screen -> screen.say("No events."));
@@ -290,7 +291,8 @@ public final class MoneyCommands {
     }
   }
 
-  private static Table withEvents(Table table, EventPage page, Session session) {
+  private static Table withEvents(
+      Table table, EventPage page, EventSubjects subjects, Session session) {
     for (PartyEvent event : page.getEventsList()) {
       boolean moved = event.getChange() != 0;
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
@@ -298,7 +300,7 @@ public final class MoneyCommands {
           event.getNumber(),
           timeOf(event) + (event.getOrEarlier() ? " or earlier" : ""),
           Words.of(event.getKind()),
-          Words.id(event.getSubject()),
+          subjects.nameOf(event),
           place,
           moved ? Dollars.change(event.getChange()) : "",
           event.hasPayment() ? noteOf(event) : textOf(event, session));
@@ -306,7 +308,6 @@ public final class MoneyCommands {
     return table;
   }
 
-  /** A ledger at edition 1 keeps no times. */
   /** A portfolio's events have their main figure in their amount. */
   private static String textOf(PartyEvent event, Session session) {
     String gain = "your gain is " + Dollars.change(event.getAmount());
@@ -323,6 +324,7 @@ public final class MoneyCommands {
     };
   }
 
+  /** A ledger at edition 1 keeps no times. */
   static String timeOf(PartyEvent event) {
     return event.getTime().isEmpty()
         ? "block " + Words.number(event.getHeight())

@@ -6,6 +6,7 @@ import org.keelrow.api.v1.WaitingProposal;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +23,7 @@ public final class ProposalCommands {
     session.print(
         list,
         screen -> {
-          list.getProposalsList().forEach(proposal -> show(proposal, screen));
+          list.getProposalsList().forEach(proposal -> show(proposal, screen, session.times()));
           screen.say(
               list.getProposalsCount() == 0
                   ? "Nothing waits."
@@ -48,7 +49,7 @@ public final class ProposalCommands {
     return request;
   }
 
-  private static void show(WaitingProposal proposal, Screen screen) {
+  private static void show(WaitingProposal proposal, Screen screen, Times times) {
     screen.show(
         Table.facts()
             .row("Proposal", proposal.getId())
@@ -57,7 +58,7 @@ public final class ProposalCommands {
             .row("Action", proposal.getAction())
             .any("Can cost", proposal.hasAtRisk() ? Dollars.of(proposal.getAtRisk()) : "")
             .any("Approved by", proposal.getApprovedBy())
-            .row("Ends at block", Words.number(proposal.getExpiresAt())));
+            .row("Ends", times.when(proposal.getExpiresAt())));
     proposal.getText().lines().forEach(line -> screen.say("    " + line));
     screen.blank();
   }

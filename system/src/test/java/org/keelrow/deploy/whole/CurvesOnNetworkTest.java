@@ -101,6 +101,10 @@ class CurvesOnNetworkTest {
     assertThat(as("alice", "positions").done())
         .contains("is $0.00", "curve of " + first)
         .doesNotContain("Warning", "mark");
+    assertThat(as("bob", "events").done())
+        .containsPattern("contract opened +APR")
+        .containsPattern("locked +APR ");
+    assertThat(as("alice", "channel open bob 1").done()).contains("neither of you is a hub");
     as("alice", "contract mark APR 23,000").done();
     assertThat(as("alice", "contract show APR").done())
         .containsPattern("Gain at the curve +\\$0.00")
@@ -170,6 +174,7 @@ class CurvesOnNetworkTest {
     open("APR", "buy", year + "-04", "5", 22_000);
     openAPortfolio();
     trade("buy 30", year + "-04", 21_900);
+    assertThat(as("bob", "events").done()).containsPattern("approval needed +P ");
     trade("sell 10", year + "-Q2", 24_000);
     Map<String, Long> day1 =
         Map.of("04", 30 * 100L + 10 * 2_000L, "05", 10 * -1_000L, "06", 10 * -1_000L);

@@ -80,7 +80,7 @@ public record ForwardDoubts(StripTerms terms, Fixings fixings) {
                         " to ",
                         curve.isPresent() && terms.isStrip()
                             ? " on average, and its months are worth "
-                            : ", and the values that count so far give ",
+                            : ", but with its other values, or without any that may still be corrected, it would settle at ",
                         "")));
   }
 

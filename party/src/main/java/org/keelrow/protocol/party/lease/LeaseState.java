@@ -416,7 +416,7 @@ final class LeaseState extends Defended implements Holding {
 
   private void explainPot(Status.Pot pot) {
     if (reason.isEmpty()) {
-      reason = "handed off from hop " + pot.hop();
+      reason = "handed off from channel " + terms.channels().get(pot.hop());
     }
   }
 }
