@@ -4,6 +4,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.8.0
 
+- [backlog-1](backlog-1.md): A slow hub was sent ever more, and opens through it expired.
+- [backlog-2](backlog-2.md): A swamped node with many parties did not recover.
 - [console-10](console-10.md): A blotter's row was not checked for a slip.
 - [console-11](console-11.md): An unwind that freed nothing, a closed contract and a settlement's gain were shown wrongly.
 - [firm-1](firm-1.md): Rows of one blotter opened over a dearer path.
