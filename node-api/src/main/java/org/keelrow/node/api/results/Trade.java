@@ -1,6 +1,7 @@
 package org.keelrow.node.api.results;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.keelrow.protocol.codec.Blob;
@@ -80,11 +81,14 @@ final class Trade {
   }
 
   void changed(long event, long height, Blob before, Months months) {
+    if (isOther) {
+      return;
+    }
     Step step = new Step(event, height, before);
     step.lots = isKnown() ? lotsOf(before, months) : List.of();
-    steps = new ArrayList<>(steps);
-    steps.add(step);
-    steps.sort(Comparator.comparingLong(one -> one.event));
+    steps = steps.isEmpty() ? new ArrayList<>(1) : steps;
+    int place = Collections.binarySearch(steps, step, Comparator.comparingLong(one -> one.event));
+    steps.add(place < 0 ? -place - 1 : place, step);
   }
 
   /** What it held after a block, which is nothing unless it was open then. */
