@@ -336,12 +336,24 @@ class MaturityTest {
 
   @Test
   void aSettlementAtMaturityIsPricedOnTheUpdateThatWasStillOnItsWay() {
+    payAndLoseAcceptancesUntilAfterMaturity(0);
+  }
+
+  /** The other end's own settlement is lost, since it would come first. */
+  @Test
+  void aSettlementThatWaitsBehindAnUpdateIsPricedOnIt() {
+    world.wires.gates.add(
+        letter -> letter.from() != BOB || !(letter.message() instanceof ContractMessage.Propose));
+    payAndLoseAcceptancesUntilAfterMaturity(2);
+  }
+
+  private void payAndLoseAcceptancesUntilAfterMaturity(int blocks) {
     long maturity = world.height() + CUT_OFF;
     Hash contract = scene.open(CUT_OFF);
     runTo(maturity - 2);
     world.wires.gates.add(
         letter ->
-            world.height() > maturity || !(letter.message() instanceof ContractMessage.Accept));
+            world.height() > maturity + blocks || !(letter.message() instanceof ContractMessage.Accept));
     scene.done(scene.pay(ALICE, contract, 500));
     world.run(2 * WINDOW);
     assertThat(world.archive.versionsOfContract(contract))
