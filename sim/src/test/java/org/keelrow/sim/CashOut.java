@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.rules.BalancePayment;
@@ -84,8 +86,13 @@ final class CashOut {
 
   /** Every contract matures and every lease ends, whether or not the cheats take part. */
   void awaitTheEnd() {
-    awaitTheEnd(this::isOnForgedMandates);
-    world.runUntil(9L * world.plan.params().lease(), () -> !lendsOnForgedMandates());
+    List<Hash> forged =
+        honestLeases().filter(this::isOnForgedMandates).map(LeaseView::address).toList();
+    Predicate<LeaseView> excused = lease -> forged.contains(lease.address());
+    awaitTheEnd(excused);
+    world.runUntil(
+        9L * world.plan.params().lease(),
+        () -> honestLeases().filter(excused).noneMatch(it -> it.stage() == LeaseView.Stage.ACTIVE));
     if (unfinished(_ -> false).isPresent()) {
       awaitTheEnd(_ -> false);
     }
@@ -168,7 +175,10 @@ final class CashOut {
     Check.PROGRESS.that(world.runUntil(patience(), request::hasEnded), "no outcome: %s", request);
   }
 
-  /** Two cheating ends can mandate a lease long past its maturity, for as long as they pay. */
+  /**
+   * Two cheating ends can mandate a lease past the lease lengths that {@link #patience} allows, for
+   * as long as they pay.
+   */
   private boolean isOnForgedMandates(LeaseView lease) {
     if (lease.stage() != LeaseView.Stage.ACTIVE
         || world.plan.isHonest(lease.terms().parties().getFirst())
@@ -176,14 +186,12 @@ final class CashOut {
       return false;
     }
     var both = requireNonNull(lease.term()).mandates();
-    long beyond = world.height() + 9L * world.plan.params().lease();
+    long beyond = world.height() + 2L * world.plan.params().lease();
     return !both.isEmpty() && both.stream().allMatch(mandate -> mandate.last() > beyond);
   }
 
-  private boolean lendsOnForgedMandates() {
-    return world.honest().stream()
-        .flatMap(host -> host.leases().stream())
-        .anyMatch(this::isOnForgedMandates);
+  private Stream<LeaseView> honestLeases() {
+    return world.honest().stream().flatMap(host -> host.leases().stream());
   }
 
   private long patience() {

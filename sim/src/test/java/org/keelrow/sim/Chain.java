@@ -224,11 +224,8 @@ final class Chain {
         }
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
-        } else if (status instanceof Status.Contract contract
-            && contract.thawed()
-            && contract.noticed() == null) {
-          thaws++;
-          world.archive.noteFloor(contract);
+        } else if (status instanceof Status.Contract contract && contract.thawed()) {
+          onUnclaimed(contract);
         } else if (status instanceof Status.Lease lease && lease.unjudged() != null) {
           fastPots.put(lease.address(), lease);
         } else if (status instanceof Payment payment) {
@@ -246,10 +243,21 @@ final class Chain {
     return true;
   }
 
+  /** A notice may act in the block of a thaw, so that no status shows the thaw alone. */
+  private void onUnclaimed(Status.Contract contract) {
+    if (contract.noticed() == null) {
+      thaws++;
+    }
+    if (contract.floor() > 0 && contract.floor() == contract.shown().number()) {
+      world.archive.noteFloor(contract);
+    }
+  }
+
   private static boolean opensRationed(Status status, long height) {
     Status.Window window =
         switch (status) {
           case Status.Contract contract -> contract.window();
+          case Status.Channel channel -> channel.lone().window();
           case Status.Lease lease when lease.shown() == null || lease.isBeingJudged() ->
               lease.window();
           default -> null;

@@ -353,7 +353,8 @@ class MaturityTest {
     runTo(maturity - 2);
     world.wires.gates.add(
         letter ->
-            world.height() > maturity + blocks || !(letter.message() instanceof ContractMessage.Accept));
+            world.height() > maturity + blocks
+                || !(letter.message() instanceof ContractMessage.Accept));
     scene.done(scene.pay(ALICE, contract, 500));
     world.run(2 * WINDOW);
     assertThat(world.archive.versionsOfContract(contract))
