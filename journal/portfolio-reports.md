@@ -17,8 +17,8 @@ The state cannot say, since its cash belongs to no month.
 | Keep each month's cost in the party's record | It reads nothing. It is a new stored format, and gives no earlier day. |
 | **Add up the `TRADED` events since the open** | The first report after a start reads all the party's events since its oldest portfolio opened. Later ones read only what is new. |
 
-The node keeps each month's lots, cost and realised gain after each block that traded it, so any day is one look-up for each month. The first read has
-not been timed on a large book. If it hurts, the third option is the way to bound it. If an event is lost, the report leaves the portfolios out and says so.
+The node keeps each month's lots, cost and realised gain after each block that traded it, so any day is one look-up for each month. The first read takes
+[one or two seconds](large-books.md) for 100,000 trades. If that hurts, the third option is the way to bound it. If an event is lost, the report leaves the portfolios out and says so.
 
 Netting is at the average cost. First in, first out would keep every open trade, and gives the same result for each day. The cost is kept in whole
 cents and not as a price, so rounding only moves a cent between `realised` and `unrealised`.

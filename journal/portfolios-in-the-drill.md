@@ -31,3 +31,19 @@ query to each trade. A desk that must read them first will be slower by that que
 ## What it does not try
 
 No month matures, no limit binds, and nobody waives a call. A portfolio has one index. No act cheats on one.
+
+## Close-outs on a machine that is too small
+
+A day of 30,000 portfolios, meant for 32 cores, was run on 8. The audit was clean, but 5,438 honest portfolios were closed out. Calls had two minutes. The
+machine used 6 to 7.4 cores, and by the signatures made about 260 steps a second beside 5,000 marks. About 80 s into that, the busiest hub was killed.
+
+| run on three shared cores | steps done after the first jump | closed out |
+|---|---|---|
+| 1,500 portfolios, 200 marks a second | 1,500 | 0 |
+| 4,000 portfolios, 700 marks a second | 1,490 | 2,510 |
+
+So the close-outs follow the lack of CPU, and profiles of the small runs showed no loop. A step that meets a call does not displace marks, which went
+on being confirmed. With a real day a call has 16 hours.
+
+One thing is not explained. After the second jump the large run spent 2.7 ms of CPU for each signature, against 0.4 ms after the first, and refused 87% of marks
+for four minutes. It was also judging 32,000 pots then. The small runs cost about as much after either jump.

@@ -74,6 +74,13 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [payer-2](payer-2.md): A token raised the hubs' price on stakes that then grew, far past its limit.
 - [payer-3](payer-3.md): A trading token's re-route of a portfolio failed with "number out of range".
 - [payer-4](payer-4.md): A portfolio was closed out for a call that a corrected curve had undone.
+- [ledgerdesk-1](ledgerdesk-1.md): A curve's quarter was read as its first month, and a column of dates was ignored.
+- [ledgerdesk-2](ledgerdesk-2.md): An index's first curve passed in the wrong unit.
+- [ledgerdesk-3](ledgerdesk-3.md): A hub never listed a channel that was opened and claimed while it was away.
+- [ledgerdesk-4](ledgerdesk-4.md): A try that waited for admission kept its token's old limits.
+- [ledgerdesk-5](ledgerdesk-5.md): A mark with no age that had long been pending could act twice.
+- [ledgerdesk-6](ledgerdesk-6.md): A month among other words was not compared with its row's.
+- [ledgerdesk-7](ledgerdesk-7.md): One day's fixings with the year first were posted for another date.
 
 ## Bugs of 0.7.0
 
