@@ -1,10 +1,121 @@
 # The promises of 0.9.0, checked from outside
 
-A model that wrote none of the code ran real processes under load and faults, recorded what their clients sent and got back, and checked the record with
-its own arithmetic. Two promises were broken, each by a mechanism that is new in 0.9.0. No run lost confirmed data or money. The runs were of commit
-0143daa2, on eight busy cores, so they say nothing about speed.
+Models that wrote none of the code ran real processes under load and faults, recorded what their clients sent and got back, and checked the record with
+their own arithmetic. This page has the closing round first, and then [the two before it](#the-earlier-rounds).
 
-## Methods
+The closing round found one bug, which is fixed: a bulk payment [stopped the node](bugs/roller-1.md), as another tester also found. No run lost confirmed data or money, and each that reached its
+end accounted for all money to the cent. The runs shared four cores of a busy machine, so they say nothing about speed.
+
+## The method
+
+Clients trade over JSON on a network of 12 to 16 processes, while nodes, keepers and replicas are killed, paused, cut off, wiped and rolled back. Everyone then
+cashes out. A window is 7 s and a term 43 s. The scripts are those that checked [0.8.0](promises-of-0.8.0.md), and are kept outside this repository.
+[A patch](alternatives/outside-check-0.9.0.patch) adds these parts to them.
+
+| part | what it does |
+|---|---|
+| Portfolios | About 14 run at a time, with days of 12 to 144 blocks. Their ends trade, top up, waive, re-route, hand off, freeze and change limits. A third have a limit that a call soon passes. Curves come every few seconds, move by 1% to 40%, and overtake each other. A second publisher falls silent. |
+| Their model | It takes the confirmed trades, curves and index values, and works out each version's lots and cash, each step's payment and stakes, each call, and the close-out's block and payout. It follows [the reference](../docs/reference/portfolio.md), and nobody read the product's rules for it. Its gains go into the check of every account. |
+| Floods | One gRPC stream sends 1,500 or 2,500 payments and opens a second for about 20 s. Meanwhile the peer's node, the sender's, a hub's or a keeper runs for 15% to 35% of the time. Most refused requests are dropped, and every rule then takes them for failed. Slowing excuses nothing in any rule. |
+| Second approver | Four tokens make transfers and payments from one trader. Named, unnamed and asking tokens approve or reject them. |
+
+Nineteen new errors were planted in the records of 9213 and 9215, and each was caught by the rule that it was meant for. Six of them are off by a cent or a millionth.
+
+## The runs
+
+Each seed was run once. *P* stands for portfolios and the second approver, and *F* for floods. On 3069123c, the runs after 9202 sent only marks in bulk, since anything else stopped the node.
+
+| commit | seed | network and faults | requests | faults | dropped | verdict |
+|---|---|---|---|---|---|---|
+| 3069123c | 9201, 9202 | Standbys and cuts; far keepers and the operator's procedures | | | | **Failed.** Nodes stopped 49 times, and both runs were ended by hand. |
+| | 9203 | Crowded channels, with more kills and stalls | 10,313 | 22 | | Held |
+| | 9211 | Standbys, P | 1,180 | 1 | | Inconclusive, since another run starved it |
+| | 9212 | F, with no fault | 34,494 | 0 | 0 | Inconclusive, since nothing was refused |
+| | 9213 | Far keepers and cuts, P | 8,793 | 18 | | Held |
+| | 9215 | P and F, with no fault | 126,824 | 0 | 107,034 | Held |
+| | 9214 | Standbys, P and F | 139,128 | 17 | 93,568 | Held |
+| | 9207 | Six keepers and the operator's procedures, P | 7,707 | 9 | | Held |
+| | 9205, 9206 | `keelrow check`, with and without standbys | | | | Held |
+| b1d68171 | 9216 | Ends that are off until contracts freeze, P | 11,133 | 34 | | Held |
+| | 9217 | Standbys and cuts, P and F, and then a cheat | 125,928 | 13 | 108,784 | Held |
+| | 9218 | Damaged files, new keepers and new identities, P and F | 89,246 | 16 | 46,052 | Held |
+| | 9219 | Whole paths away past their deadlines, P | 4,809 | 7 | | Held |
+| a9e444e8 | 9223 | Cuts, moving rates, more kills and stalls, P and F | 132,599 | 25 | 99,086 | Held |
+| | 9220 | Both ends off for six minutes, P | 5,959 | 51 | | Held |
+
+## The promises
+
+*Held* means that no run of the closing round broke it. *Earlier* means that it held in an earlier round and was not tried again. Every promise assumes honest replicas,
+publishers and issuers, and at most one bad keeper for each node.
+
+### New in 0.9.0
+
+| promise | verdict |
+|---|---|
+| A try that is refused with `retry_after_ms` never acts, may be dropped, and leaves its id free. | Held, for payments and opens, also through kills and takeovers |
+| A stream gives each try one result, and each request one outcome. | Held |
+| Overload closes no honest channel. | Held. Only 9212 and 9215 had no fault that could excuse a close. |
+| Overload holds up no repayment. | Held as far as deadlines and `back_by` go. No exit was timed. |
+| `OVERLOADED` needs five seconds of growth and ten of waiting work. | Not checked. In 9212 a peer that did almost nothing was taken for an outage, so 30,000 payments waited for up to 200 s and none was refused. |
+| An open or a re-route keeps to its quote or its named price, and no term costs more than was accepted. | Held |
+| An open that names no price is held to what a quote would give. | Not checked. Its later terms are held to its first. |
+| Nobody sees a part of a curve, and one that is done stays. | Held |
+| A portfolio holds each confirmed trade once, takes an id once, and trades only with both owners' approval. | Held |
+| Each step is at the latest curve that counts, and pays and stakes what the rules give. A matured month is freed at its final price. | Held |
+| The payments and the last payout add up to what the trades give, as far as the stakes go. | Held, also from pots and with gains that were cut |
+| No end signs or loses past its limit. | Held |
+| An end has 16 hours to meet a call. An unmet one closes out at the right curve, with nobody acting, and nothing is signed once it is closing. | Held |
+| Ends that run, and have room and limit, meet their calls. | Held for three portfolios a run, after the faults |
+| An end is shown the value, margin, target and call that the rules give. | Held |
+| A desk's result is what its forwards and portfolios gained. | Held for the total at the end. By day, month and counterparty, and with late curves: earlier, for forwards only. |
+| Past the day's amount a payment needs another named token. Nobody approves their own, and a rejected one never happens. | Held for transfers and payments, also in bulk |
+| Opens, blotters, tokens and portfolios' steps wait for that approval too. Custodians and treasuries need two people. | Not reached |
+| A recovery or a restore revokes tokens for good. | Earlier |
+| Deltas and early saves lose nothing, and damaged files are found. | Held as far as clients see |
+| A hub cannot spoil a notice. A trading token and a blotter keep to their prices. Releases can be mixed and rolled back. | Not reached |
+
+Hubs' opening charges were planned and not built, so they promise nothing.
+
+### From the brief and earlier releases
+
+| promise | verdict |
+|---|---|
+| No process stops by itself. | **Broken** on 3069123c, by [roller-1](bugs/roller-1.md). Held after its fix. |
+| `DONE` has happened for good, `FAILED` never will, and no crash or old, empty or damaged disk changes that. | Held |
+| Every request gets an outcome once the faults end, and a repeat acts once. | Held, for minutes and not 90 days |
+| Reads never go back. Events have no gaps, and never change. | Held |
+| A hub gets back what it lent, and earns exactly its interest. | Held, with no lying hub |
+| A lease is renewed, closed or handed off by its deadline, which is at most a term away. | Held, unless its whole path was down |
+| A contract outlives every lock, and pays by its last confirmed version or the publisher's values. | Held |
+| A torn open costs nobody principal or a bond. | Held, at a few opens a second |
+| Money is conserved, and only issuers change its total. | Held |
+| What is approved is what is signed, and trust stays within its limit. | Held |
+| An end can be off, and a contract that froze by accident thaws. | Held, in 9216 and 9220. The shapes in which idle leases outlast a fortnight were not run. |
+| With both ends off, keepers have a signed step decided and stop a spare lease's interest. | Held, in 9220 |
+| Keepers alone defeat an old state, and the cheat loses its bond. | Held, in 9217 |
+| Nothing is confirmed without a quorum, a replaced copy confirms nothing, and a standby takes over. | Held |
+| Locked money is free by its height, statements agree with the ledger, and a party can withdraw alone. | Held |
+| The ledger's history replays and verifies. | Held |
+| One lying keeper can forge or hide nothing. Harm is bounded, or dearer for its maker. What earlier releases stored opens whole. | Not reached |
+| 1.5 million contracts take 20,000 updates a second. 40,000 leases can share a deadline. Every answer in a mass exit lands in its window. | Not reached |
+
+## Rules that were wrong
+
+Each of these raised an alarm, and was replaced after its case had been traced. The run's own record was then judged again. The model that changed them is the only one that has read them.
+
+| seed | the rule said | it now says |
+|---|---|---|
+| 9211 | A trade that would leave an end short also pays the value. This was a wrong guess in the new model. | It pays nothing, and each stake is the target less that end's value. |
+| 9212 | An ask is `STALE` only after a change of the contract. | It may also be if the other end's event says that it can now cost more, and a hand-off, a new price or an index value came while it waited. [The reference](../docs/reference/waits-and-prices.md) promises that. |
+| 9213 | `CONTRACT_ENDED` comes only after a settlement or maturity. | An update of a portfolio may also get it from the block in which the model has it closing. |
+| 9213, 9215 | An audit entry has the outcome of the request whose id it bears. | An approver's entry must match an answer that this token gave, and does not count as the request's outcome. |
+| 9217, 9218 | The last update of each live contract is done. Hundreds were sent one by one, and the contracts matured meanwhile. | It is done, or refused because its contract has reached its maturity. The clients now leave more time. |
+
+The rule that crashed on seed 9105 is unchanged, since [the product was fixed](bugs/ledgerdesk-3.md). It has not crashed since, though no run is known to have met that case.
+
+## The earlier rounds
+
+The first was of commit 0143daa2, on eight cores.
 
 | method | what it did | size |
 |---|---|---|
@@ -17,88 +128,13 @@ its own arithmetic. Two promises were broken, each by a mechanism that is new in
 Flood and Book each caught an error that was planted in their own arithmetic. Book's arithmetic follows the manual, except for which days get a month's odd
 cents, which it takes from the code.
 
-## What is new in 0.9.0
-
-| promise | verdict | method |
-|---|---|---|
-| A try with `retry_after_ms` never acts, and its request may be dropped. | held | Flood. Of marks, only each contract's last and the ids were checked. |
-| A stream gives no try two results, and no request two outcomes. | held | Flood |
-| A recovery that could lose a save revokes every token, at both copies and for good. | held | Tokens |
-| A restore revokes earlier operator's tokens, and revives no revoked token. | held | Tokens |
-| A token that is made after a recovery outlasts takeovers, old folders and a restore. | held | Tokens |
-| A desk's result at a curve is the manual's formula, by day, month and counterparty, also from an empty disk. | held | Book |
-| A late or corrected curve or value goes to its own day. | held | Book |
-| A contract closes on the day on which it is settled. | **broken** | [promises-1](bugs/promises-1.md) |
-| Nobody sees a part of a curve, and one that is done stays. | held | Seals |
-| An open is held to its quote. | held | Market. The price of an open with no quote was not checked. |
-| Overload holds up no repayment, and closes no honest channel. | not reached | No hub failed during a flood. |
-| A hub cannot spoil a notice, and a hand-off pays by the newest term. | not reached | No hub lied. |
-| Results by book, their CSV, curves that lapse, and days before the upgrade. | not reached | |
-| Blotters' prices and slips, files, `ASK_FAILED`, the API's bounds, disk probes, and the hour in which a log may begin. | not reached | |
-
-## Older promises
-
-| promise | verdict | method |
-|---|---|---|
-| `FAILED` has not happened, and will not. | **broken** | [promises-2](bugs/promises-2.md). It held in Market and Flood, which use one token for all of a request's tries. |
-| `DONE` has happened for good, and no crash or old or empty disk loses it. | held | Market, Flood |
-| Every request gets an outcome once the faults end, and a repeat acts once. | held | Market, Flood, for minutes and not 90 days |
-| Reads never go back. Events have no gaps, and never change. | held | Market |
-| A hub gets back what it lent, and earns exactly its interest. | held | Market, with no lying hub |
-| A lease is renewed, closed or handed off by its deadline, which is at most a term away. | held | Market |
-| A contract outlives every lock, and pays by its last confirmed version or the publisher's values. | held | Market |
-| A torn open costs nobody principal or a bond. | held | Market, at a few opens a second |
-| Money is conserved, and only issuers change its total. | held | Market, to the cent |
-| What is approved is what is signed. Trust stays within its limit, and hubs within the accepted rate. | held | Market |
-| Ends can be off, their keepers act for them, and a contract that froze by accident thaws. | held | Market, in one run |
-| Keepers alone defeat an old state, and the cheat loses its bond. | held | Market |
-| Nothing is confirmed without a quorum, a replaced copy confirms nothing, and a standby takes over. | held | Market |
-| Locked money is free by its height, and statements agree with the ledger. | held | Market |
-| A party can withdraw alone. | held | Market, with [one alarm](#two-alarms-that-were-no-bugs) |
-| The ledger's history replays and verifies. | held | Market |
-| One lying keeper can forge or hide nothing. Harm is bounded, or dearer for its maker. | not reached | |
-| What earlier releases stored opens whole. | not reached | |
-| 1.5 million contracts take 20,000 updates a second. 40,000 leases can share a deadline. Every answer in a mass exit lands in its window. | not reached | |
-
-## The bugs
-
-Both came from asking which older rule's assumption a new mechanism breaks. The random runs found neither. Both are fixed, and each script passed with its fix. Only Market was [repeated](#a-second-round) after them.
-
-## Two alarms that were no bugs
+It found that a contract did not close on the day of its settlement ([promises-1](bugs/promises-1.md)), and that a request could be `FAILED` under one token and then happen
+([promises-2](bugs/promises-2.md)). Both came from asking which older rule's assumption a new mechanism breaks, and both are fixed. It also had two alarms that were no bugs.
 
 - In one Market run a hub put back $29.5 million less than it had withdrawn alone. The clients had made it deposit most of its account in the meantime, and
   it put back all but $742.99 of what was left. The code means to stop there, which the desk's guide did not say.
 - Book's first run was out by a cent a lot on half days with no curve. An odd latest value is halved and rounded down before it stands in for the missing
   dates. No payout goes by that. Later runs used even values, and agreed exactly.
 
-## A second round
-
-Saves, starts and the greeting then changed, so another model ran Market again, on commit b2373a5a. Each run was made once, mostly two at a time, on four cores that other work also used.
-No promise was seen broken, and all money was accounted for to the cent. Later commits, with second approvals and two fixes to renewals and claims, were not run.
-
-| seed | network | faults | requests | verdict |
-|---|---|---|---|---|
-| 9101 | Standbys, far keepers and cut links | 11, with both ends wiped, and a keeper, a hub and a serving copy on old disks | 2,718 | held |
-| 9102 | Far keepers | 12, with half the keepers paused, two copies of a node, new identities, and a node wiped as it changed keepers | 3,107 | held |
-| 9103 | Six keepers | 10, with two keepers killed, wiped, and wiped with their node | 3,334 | held |
-| 9104 | Far keepers | 13, with kills, cuts and wipes. Keepers alone then defeated 26 claims with old states. | 2,162 | held |
-| 9105 | Far keepers | 11, of which seven damaged the files of keepers or nodes | 4,950 | held, but for the rules on funding, which have no verdict |
-
-In 9105 the judge crashed on a channel that its hub does not list, so the record was judged again without the rules on funding. A trader had opened, disputed and closed it while the hub's node was away, and got its deposit back. The hub had no money in it, and has no record of it.
-
-In the first four runs a restart took up to 50 s, which is more than a term here. So 16 hand-offs came after their deadline, each within two windows of a fault at every party on its path.
-
-The documents have added these promises.
-
-| promise | verdict |
-|---|---|
-| Deltas change nothing that keepers defend, readers see one once it is saved, and a start folds them all. | Held as far as clients see, from empty and old disks and at takeovers. No client can tell which write was a delta. |
-| An entry that goes first to a quorum is saved only when a quorum has synced it. | Held. Nothing was confirmed while half the keepers were paused. |
-| The other keepers get such an entry within 200 ms. | Not reached. |
-| A start compares the digest first only if a table may be lost, and otherwise in the background. | Held for kills, for old and empty disks, and for damaged files, each of which was found. |
-| An open saves less often, and is still at both ends exactly if it was confirmed. | Held. |
-| Two processes talk while their editions meet, a machine can go back until the upgrade is finalised, and a keeper that is left behind still defends. | Not reached. Every process had the same release. |
-| `OVERLOADED` needs ten seconds of waiting work. | Not reached. Flood was not repeated. |
-| [A portfolio's promises](../docs/reference/portfolio.md#what-is-promised) | Not reached. The clients open none. |
-
-No end slept in these runs, so thaws and keepers' notices were not tried again.
+The second ran Market on commit b2373a5a, with the seeds 9101 to 9105, 57 faults and 16,271 requests. No promise was seen broken. In 9105 the judge crashed on a channel that its hub did
+not list, so that record was judged without the rules on funding.
