@@ -95,3 +95,27 @@ A third model read what changed from commit d8993161 to 270c95af, apart from new
 | `HeadStartTest` | Deleted with its class. | Nothing is left for it to test. |
 | The drill's `Bulk` and `Spread` | Opens pass a full lane, and the largest machines go to the busiest nodes. | The audit is the same. Times compare only between runs of one drill. |
 | The browser check, `ReleaseArchiveTest`, `CurvesOnNetworkTest` | New steps. | Stricter. |
+
+## The closing round
+
+A fourth model read what changed after commit 3069123c. It read diffs and the code around them, and ran no check and no mutation. It found no change that hides a bug of the product.
+
+| check | change | verdict |
+|---|---|---|
+| `FundingSchedulesTest` | Its code is the same, but 80 of its 150 seeds now have sweeps, as do the kept seeds 338 and 2906. | **Weaker, by accident.** A sweep is another policy, so `FundingAudit` stops checking that hub's caps and its share for matches. The test should run without sweeps. |
+| `FundsAudit` | A party that has asked for a sweep may put back a part of a lone withdrawal. | Weaker than its reason needs. Such a hub can be short, but the excuse does not ask whether it was, so random schedules would miss a sweep that takes what is to be put back. One scripted test has that case. The totals are still exact. |
+| `CashOut` | A lease of two cheats gets more time if its mandates last two more lease lengths, where it needed nine. | Weaker, with a sound reason: the hub may rightly lend for so long. The wait is not tied to the mandates' end, so such a lease could end some lease lengths late unseen. It must still end. |
+| `PortfolioDesks` | It waits for a portfolio between two cheats, up to its long-stop. | Weaker, with a sound reason: the old wait blamed a hub that lent until maturity. A lease with an honest end has the same limit as before. |
+| `Chain`, a thaw's floor | It is noted also when a notice acts in the same block. | As strict. The old audit missed a version that both ends had agreed to. |
+| `Chain`, the ration | Lone withdrawals count. | As strict. The ledger does ration them, so the old count was wrong. |
+| `EarlySignatures` | A replaced copy may show what was saved when its successor started. | As strict. That signature was saved before it was shown, and a copy with no successor has no such excuse. |
+| `FundingAudit` | It also judges a deposit whose sending is lost. | Stricter, and it now weighs the deposit against the funds at its signing. |
+| `Audit`, `ReplyAudit`, `Treasuries` | Sweeps count as money given and as transfers made. | As strict. Both figures come from the ledger, and are exact. |
+| `SchedulesTest` | It runs up to 5,000 seeds until every situation has come up. | Stricter on promises. A situation could become five times rarer unseen. |
+| `StoredStateTest` | A scripted scene makes a warning's record. | As strict. Every kind of record is still required. |
+| `SlowHubTest` | An open may cost 1.75 offers, and as many sets of signatures, where it was 1.5. | Weaker: a limit was raised after a failure, in a test that is new in this round. The excess is real, since the first wave is still repeated. Its author reports over 2 without the rule, and a case of one open still requires exactly 1. |
+| `sim/mutations.toml`, `sim/quorum-mutations.toml` | Patterns follow the code. `p9-stale-outcome` and `fast-r3-active` name new tests. | As strict. None is dropped, five are new, and the old tests remain. `p9-stale-outcome` now rests on a script, and not on random schedules. |
+| `SecondApprovalOnNetworkTest`, the operator alone | The blotter must lack the refused row, where it had to be empty. | As strict. The upload has only that row, and a new test leaves others on the same network. |
+| `FailClosedTest`, `SheetTest` | A single date such as `08-Jan-27` is refused. | Stricter. The old test required a guess. |
+| `AdmissionTest`, `SwampedKeepersTest`, `PostingPagesTest`, `MaturityTest`, `RecoverTest` | Their fixtures serve new cases. | As strict. The old assertions are the same, and the expected failure in `RecoverTest` stays. |
+| The drill's audit | Portfolios skip the checks of marks, positions, stakes and left leases, and have `PortfolioCheck` for them. | As strict for other contracts. A portfolio gets no further update after the faults, and a payment passes if any curve and trade in order explain it. |
