@@ -16,6 +16,7 @@ import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.Census;
+import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Operator;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.store.Records;
@@ -102,8 +103,20 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
                   .thenApply(found -> found.away().names().equals(List.of("newcomer")))
                   .exceptionally(_ -> false)
                   .get());
+      theOldRulesStayWhileTheSleeperMayBeUndefended(operator.ledger());
     }
     assertThat(keelrow("replica upgrade --leave-behind").done()).contains("edition 5");
+  }
+
+  private void theOldRulesStayWhileTheSleeperMayBeUndefended(LedgerClient ledger) throws Exception {
+    int edition = ledger.census().get().inForce();
+    long height = ledger.height().get();
+
+    assertThat(keelrow("replica upgrade").failed(1))
+        .contains("were not changed", "off (newcomer)", "could take their money", "--leave-behind");
+
+    assertThat(ledger.census().get().inForce()).isEqualTo(edition).isLessThan(Census.OLDEST_SERVED);
+    assertThat(ledger.height().get()).as("no window runs meanwhile").isEqualTo(height);
   }
 
   /** The oldest events, requests and contracts, and the audit trail, are in segments. */
