@@ -28,15 +28,17 @@ record Desk(String name, Home node, KeelrowClient client) {
   private static final Duration WHOLE_UPGRADE = Duration.ofMinutes(15);
 
   Desk(String name, Home node) {
-    this(name, node, new KeelrowClient(node.api().uri(), node.operatorToken()));
+    this(name, List.of(node));
   }
 
-  /** It uses whichever of the two copies serves. */
-  Desk(String name, Home node, Home standby) {
+  /** It uses whichever of a node's copies serves. */
+  Desk(String name, List<Home> copies) {
     this(
         name,
-        node,
-        new KeelrowClient(List.of(node.api().uri(), standby.api().uri()), node.operatorToken()));
+        copies.getFirst(),
+        new KeelrowClient(
+            copies.stream().map(copy -> copy.api().uri()).toList(),
+            copies.getFirst().operatorToken()));
   }
 
   /** Repeats a command, given as the inside of a JSON request, until it is done or has failed. */

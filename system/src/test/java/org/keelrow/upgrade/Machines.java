@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.keelrow.cli.Outcome;
+import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
@@ -92,6 +93,16 @@ final class Machines implements AutoCloseable {
     return standby;
   }
 
+  /** Has the copy that stands by take over from the one that serves. */
+  String switchOver(List<Home> copies) {
+    Home serving =
+        copies.stream()
+            .filter(copy -> !Condition.of(siteOf(copy), copy).standsBy())
+            .findFirst()
+            .orElseThrow();
+    return done(next, "switchover %s --dir %s".formatted(serving.name(), siteOf(serving).folder()));
+  }
+
   static Site siteOf(Home home) {
     return new Site(home.folder().resolve(".."));
   }
@@ -102,12 +113,12 @@ final class Machines implements AutoCloseable {
   }
 
   /**
-   * What {@code down} does, but at one moment on all machines. A machine may stop its other
+   * What {@code down} does, but at one moment on these machines. A machine may stop its other
    * processes first, so the replicas are told directly.
    */
-  void stop() {
+  void stop(List<Site> these) {
     List<ProcessHandle> supervisors =
-        sites.stream().map(site -> RunLock.holder(site).orElseThrow()).toList();
+        these.stream().map(site -> RunLock.holder(site).orElseThrow()).toList();
     List<ProcessHandle> replicas =
         homes("ledger").stream()
             .map(home -> RunLock.process(siteOf(home), home).orElseThrow())
@@ -115,6 +126,28 @@ final class Machines implements AutoCloseable {
     supervisors.forEach(ProcessHandle::destroy);
     replicas.forEach(ProcessHandle::destroy);
     supervisors.forEach(supervisor -> supervisor.onExit().join());
+  }
+
+  List<Site> withAReplica() {
+    return homes("ledger").stream().map(Machines::siteOf).toList();
+  }
+
+  /** The nodes there may lack a quorum of keepers until the other machines follow. */
+  void startTheLedger() {
+    withAReplica().forEach(site -> keelrow(next, "up --dir " + site.folder(), false));
+    for (Home replica : homes("ledger")) {
+      await(replica.name(), () -> Condition.of(siteOf(replica), replica).isReady());
+    }
+  }
+
+  void rollThoseWithNoReplica() {
+    for (Site site : sites) {
+      if (!withAReplica().contains(site)) {
+        done(old, "down --dir " + site.folder());
+        keelrow(next, "up --dir " + site.folder(), false);
+        await("its start", () -> RunLock.holder(site).isPresent());
+      }
+    }
   }
 
   /** Its machine then runs as if the process were elsewhere, and down. */

@@ -118,8 +118,11 @@ class RollingUpgradeTest {
       standby =
           machines.addStandby(
               hub,
-              withAReplica().filter(site -> !site.equals(siteOf(hub))).findFirst().orElseThrow());
-      hubsDesk = new Desk(HUB, hub, standby);
+              machines.withAReplica().stream()
+                  .filter(site -> !site.equals(siteOf(hub)))
+                  .findFirst()
+                  .orElseThrow());
+      hubsDesk = new Desk(HUB, List.of(hub, standby));
       List<Home> nodes =
           machines.homes("traders").stream()
               .filter(node -> !node.parties().contains("publisher"))
@@ -171,11 +174,8 @@ class RollingUpgradeTest {
       trading.stop();
       theOldKeeperAloneAnswers(claimAgainstTheAbsent);
       thoseLeftBehindAreToldToUpgrade();
-      assertThat(trading.outcomes.keySet())
-          .allMatch(outcome -> outcome.matches(".* done( later)?"));
-      if (FULL) {
-        assertThat(trading.slowest.values()).allMatch(took -> took.toSeconds() < 10);
-      }
+      Set<String> outcomes = Set.copyOf(trading.outcomes.keySet());
+      List<Duration> pauses = List.copyOf(trading.slowest.values());
 
       trading.stage = "5 cash-out";
       await("the end of the last window", () -> !disputes.isLastOpen());
@@ -184,6 +184,11 @@ class RollingUpgradeTest {
       books.checkMoney(cheats::contains);
       assertThat(ledger.supply()).isEqualTo(supply);
       log("%d contracts ended as confirmed".formatted(trading.deals.size()));
+
+      assertThat(outcomes).allMatch(outcome -> outcome.matches(".* done( later)?"));
+      if (FULL) {
+        assertThat(pauses).allMatch(took -> took.toSeconds() < 10);
+      }
     }
 
     /** The first is the others' hub, so that nobody closes those channels while they are away. */
@@ -245,7 +250,7 @@ class RollingUpgradeTest {
     }
 
     private void finalise() throws IOException {
-      String upgrade = "replica upgrade --dir " + withAReplica().findFirst().orElseThrow().folder();
+      String upgrade = "replica upgrade --dir " + machines.withAReplica().getFirst().folder();
       String cost =
           "Finalising edition %d would leave behind 1 keeper of".formatted(NextRelease.EDITION);
       await("the census", () -> status(machines.next).contains(cost));
@@ -265,10 +270,7 @@ class RollingUpgradeTest {
       Desk trader = present.get(0).get(1);
       trader.done("transfer: {to: '%s', amount: 1}".formatted(HUB));
       hubsDesk.done("transfer: {to: '%s', amount: 1}".formatted(trader.name()));
-      Home serving = Condition.of(siteOf(hub), hub).standsBy() ? standby : hub;
-      done(
-          machines.next,
-          "switchover %s --dir %s".formatted(serving.name(), siteOf(serving).folder()));
+      machines.switchOver(List.of(hub, standby));
       goesOn();
       await("the new field", () -> nodesLogs().contains(NextRelease.READ_THE_FIELD));
     }
@@ -351,8 +353,7 @@ class RollingUpgradeTest {
 
     /** That of the first machine with a replica, which is the first to be rolled. */
     private String status(Path release) {
-      return keelrow(
-              release, "status --dir " + withAReplica().findFirst().orElseThrow().folder(), true)
+      return keelrow(release, "status --dir " + machines.withAReplica().getFirst().folder(), true)
           .output();
     }
 
@@ -360,10 +361,6 @@ class RollingUpgradeTest {
       return Stream.concat(machines.homes("traders").stream(), Stream.of(hub, standby))
           .map(node -> Machines.read(node.log()))
           .collect(Collectors.joining());
-    }
-
-    private Stream<Site> withAReplica() {
-      return machines.homes("ledger").stream().map(Machines::siteOf);
     }
 
     private List<Home> keepersOf(Home node) {

@@ -17,12 +17,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.Census;
 import org.keelrow.upgrade.Disputes.Stale;
 import org.keelrow.upgrade.Trading.Deal;
 
 /**
  * Takes a running network through the upgrade in docs/operator.md, under load and with disputes
- * open, and checks every contract and every party's money afterwards.
+ * open, and checks every contract and every party's money afterwards. With {@code
+ * -Dupgrade.staged=true} two of its five machines have no replica, and run on with 0.8.0 until the
+ * new ledger has judged a stale claim.
  */
 public final class UpgradeCheck {
   /** Far more than a transaction holds, so 0.4.0 merges their hand-offs' signatures. */
@@ -37,10 +41,15 @@ public final class UpgradeCheck {
   private static final List<String> EVERYTHING =
       List.of("mark", "pay", "open balance", "open forward", "settle");
 
-  /** With two transactions a block, hand-offs queue. A window outlasts a process's restart. */
+  private static final boolean STAGED = Boolean.getBoolean("upgrade.staged");
+
+  /**
+   * With two transactions a block, hand-offs queue. A window outlasts a process's restart, and a
+   * lease the time for which the releases are mixed.
+   */
   private static final String PLAN =
-      "--hubs 2 --traders 12 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
-          + " --lease-blocks 300 --rate 24%";
+      "--hubs 2 --traders 12 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60 --rate 24%"
+          + (STAGED ? " --lease-blocks 700 --replicas 3" : " --lease-blocks 300");
 
   private static final String HUB = "hub-0";
   private static final String OTHER_HUB = "hub-1";
@@ -59,15 +68,27 @@ public final class UpgradeCheck {
   /** Whether the old release is 0.4.0, which has the ledger's first edition. */
   private final boolean isFromFirstEdition;
 
-  private UpgradeCheck(Machines machines, LedgerLink ledger) {
+  /** The node of {@link #HUB}, and from 0.8.0 on its standby. */
+  private final List<Home> hubsCopies;
+
+  /** Before the machines' first start. */
+  private UpgradeCheck(Machines machines, LedgerLink ledger) throws IOException {
     this.machines = machines;
     this.ledger = ledger;
     isFromFirstEdition = machines.sites.getFirst().genesis().edition().isFirst();
     disputes = new Disputes(ledger, machines.sites.getFirst().genesis().network().id());
     traders = Stream.of(0, 1, 3, 4, 6, 7, 9, 10).map(i -> desk("trader-" + i)).toList();
     absent = List.of(desk("trader-2"), desk("trader-5"), desk("trader-8"));
+    Home hub = machines.nodeOf(HUB);
+    assertThat(hub).isNotEqualTo(machines.nodeOf(OTHER_HUB));
+    Site elsewhere = Machines.siteOf(absent.getFirst().node());
+    assertThat(elsewhere).isNotEqualTo(Machines.siteOf(hub));
+    hubsCopies =
+        elsewhere.genesis().edition().number() < Census.OLDEST_SERVED
+            ? List.of(hub)
+            : List.of(hub, machines.addStandby(hub, elsewhere));
     everyone =
-        Stream.of(traders, absent, List.of(desk(HUB), desk(OTHER_HUB)))
+        Stream.of(traders, absent, List.of(new Desk(HUB, hubsCopies), desk(OTHER_HUB)))
             .flatMap(List::stream)
             .toList();
   }
@@ -77,8 +98,8 @@ public final class UpgradeCheck {
     List<Path> paths = Stream.of(arguments).map(path -> Path.of(path).toAbsolutePath()).toList();
     try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2), 5, PLAN);
         LedgerLink ledger = new LedgerLink(machines.sites.getFirst())) {
-      machines.start(machines.old);
       UpgradeCheck check = new UpgradeCheck(machines, ledger);
+      machines.start(machines.old);
       try {
         check.run();
       } finally {
@@ -116,6 +137,9 @@ public final class UpgradeCheck {
     disputes.prepare(stale.get(3)).run();
     log(machines.upgradeRules());
     postFixing(", unit: DAY");
+    if (hubsCopies.size() > 1) {
+      log(machines.switchOver(hubsCopies));
+    }
     tradeIn(EVERYTHING);
     claimAgainstTheLongAbsent.run();
     await("the end of the absent member's window", () -> !disputes.isLastOpen());
@@ -248,10 +272,18 @@ public final class UpgradeCheck {
       Machines.hide(node);
     }
     ledger.follow(machines.next, disputes::onStatus);
-    machines.convert();
-    machines.startWithoutSome();
+    if (STAGED) {
+      machines.startTheLedger();
+    } else {
+      machines.convert();
+      machines.startWithoutSome();
+    }
     claim.run();
     await("the keepers' answer", disputes::isLastDecided);
+    log("the keepers have answered at block " + ledger.height());
+    if (STAGED) {
+      machines.rollThoseWithNoReplica();
+    }
     for (Home node : away) {
       Machines.bringBack(node);
     }
@@ -274,7 +306,7 @@ public final class UpgradeCheck {
           queued[0] = ledger.queuedHandOffs();
           return disputes.handOffs(from, Long.MAX_VALUE) > FEW * 2 && queued[0] > 0;
         });
-    machines.stop();
+    machines.stop(STAGED ? machines.withAReplica() : machines.sites);
     long stopped = ledger.height();
     log(
         "stopped at block %d, with %d hand-offs taken, %d unjudged and %d transactions of them queued"
