@@ -97,7 +97,28 @@ These are single runs on seven cores of a shared machine, with no cache of class
 | Its slowest command while the hub's machine went forward and back | 0.9 s |
 | Its slowest while a node with no standby restarted | 5.9 s, and 16 s on three busy cores with the optimiser on |
 | From 0.8.0, stopping three replicas until a node of 0.8.0 had paid through the new ones | 20 s, on three busy cores |
-| The full test, with ten nodes of traders and a window of 20 s | **It failed.** Two opens ran out of time, and the slowest command took 19 s. It stopped before its audit. |
 
-An open also ran out of time in the small test on an overloaded machine, in a stage whose slowest command took 63 s. All three came in stages that restarted a trader's node,
-which has no standby. That is the likely cause, and it was not traced. The small test failed in the same way once, at a load of 200. For a while it excused that failure, which a second reader found weaker, so it is strict again.
+## The full test
+
+It has ten nodes of traders, 23 processes and a window of 20 s. On those seven cores it failed: two opens ran out of time, the slowest command took 19 s, and it stopped before its audit.
+After the fix above it ran once on four shared cores, in 20 minutes. **It still fails its limit on pauses.**
+
+| what | result |
+|---|---|
+| Failed commands | None of 76,700 |
+| The audit, which now comes before the limits | Clean to the cent, with 5,395 contracts and three stale claims |
+| The slowest command with no end on a machine that was restarting | 4.6 s |
+| Commands over 10 s | 57, each with an end on a restarting node that has no standby. The slowest was an open of 64 s, whose two ends restarted in turn. |
+
+Most of those pauses are the four cores' doing. The cores were idle for under 2% of the run, since the desks send as fast as they can. A restart needs 2.4 s of CPU in the supervisor and then 7.4 s
+in the node, with no cache of classes. It got a third of a core, and so took 24 to 35 s.
+
+The rest is the product's. A node with two parties was restarted with `down` and `up` on cores of its own, again with no cache, while a client repeated a mark:
+
+| cores | the client's longest wait, in three runs |
+|---|---|
+| One | 12.9, 12.2 and 12.1 s |
+| Two | 7.9, 8.1 and 6.8 s |
+
+So one core misses 10 s even when it has nothing else to do. An open that was arming can wait twice as long as the restart, since its offer is repeated at doubling waits. In the test that is
+12 or 20 s after it began, which may be the 19 s above. Repeating the offer as soon as the silent party answers would cure that, and is not built. Nor was a restart timed with a cache from `keelrow train`.
