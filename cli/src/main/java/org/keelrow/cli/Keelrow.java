@@ -139,6 +139,10 @@ public final class Keelrow implements Effects.Owner {
     if (args.length == 0 || !args[0].equals("drill")) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
     }
+    if (args.length > 0 && args[0].equals("demo")) {
+      // It dials its replicas while they are still starting.
+      System.setProperty("org.slf4j.simpleLogger.log.org.keelrow.net.Reachability", "error");
+    }
     // Looking for Groovy would open every jar, and no option is a database's.
     System.setProperty("picocli.disable.closures", "true");
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");

@@ -37,6 +37,7 @@ class ReleaseArchiveTest {
     }
 
     String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
+    assertThat(story).doesNotContain("Cannot dial");
 
     assertThat(story)
         .contains("The standby took over by itself")
