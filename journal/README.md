@@ -113,6 +113,8 @@ is a measurement, investigation or review, which decides no design.
 - [forward-curves](forward-curves.md): Valuing each month at a published curve, and giving the result of any day. **Current.**
 - [portfolios](portfolios.md): Netting forwards under one lease, with margin and moves that pay. **Current.**
 - [portfolio-reports](portfolio-reports.md): What each month of a portfolio has gained, and what refuses one. **Current.**
+- [portfolios-in-the-drill](portfolios-in-the-drill.md): Auditing margin steps that nobody asked for, and close-outs on a small machine. **Current.**
+- [large-books](large-books.md): A blotter of 100,000 rows, and 100,000 trades in portfolios. **Current.**
 - [strips](strips.md): Making a quarter or a year all or nothing. **Current.**
 - [rates-that-were-shown](rates-that-were-shown.md): Holding an open to the rate that its owner saw. **Partly replaced** by [a-price-for-every-open](a-price-for-every-open.md).
 - [a-price-for-every-open](a-price-for-every-open.md): An open that names no price, and a blotter's row, are held to that of a quote. **Current.**

@@ -88,26 +88,28 @@ public final class ChannelCommands {
       @Parameters(paramLabel = "PARTY", description = "The neighbour") String peer,
       @Parameters(paramLabel = "DOLLARS", description = "Your deposit") Dollars deposit,
       @Mixin Order order) {
-    String next = whatFollows(order.session(), peer);
     order.send(
         Request.newBuilder()
             .setOpenChannel(OpenChannel.newBuilder().setPeer(peer).setDeposit(deposit.cents())),
-        result -> "Opened channel %d with %s. %s".formatted(result.getNumber(), peer, next));
+        result ->
+            "Opened channel %d with %s. %s"
+                .formatted(result.getNumber(), peer, whatFollows(order.session(), peer)));
   }
 
   private static String whatFollows(Session session, String peer) {
-    return session.summary().hasOffer() || lends(session, peer)
+    return eitherLends(session, peer)
         ? "It carries contracts as far as they deposit too, which may be less than you have."
             + " See 'keelrow channel list'."
         : "It carries no contract while neither of you is a hub.";
   }
 
-  /** The open itself says what is wrong with a name. */
-  private static boolean lends(Session session, String party) {
+  /** The channel is open by now, so a question that fails must not fail the command. */
+  private static boolean eitherLends(Session session, String peer) {
     try {
-      var query = DirectoryQuery.newBuilder().setName(party).build();
-      return session.calls().listParties(query).getPartiesList().stream()
-          .anyMatch(PartyListing::hasOffer);
+      var query = DirectoryQuery.newBuilder().setName(peer).build();
+      return session.summary().hasOffer()
+          || session.calls().listParties(query).getPartiesList().stream()
+              .anyMatch(PartyListing::hasOffer);
     } catch (StatusRuntimeException unknown) {
       return true;
     }
