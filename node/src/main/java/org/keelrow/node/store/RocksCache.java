@@ -389,9 +389,19 @@ public final class RocksCache implements Cache, AutoCloseable {
     Properties named = new Properties();
     named.setProperty("track_and_verify_wals", "true");
     try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
-        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+        ColumnFamilyOptions family = notMergingAfterASnapshot()) {
       return new Options(database, family);
     }
+  }
+
+  /**
+   * By default the end of a snapshot has the oldest tables written anew and deleted by name, even
+   * if a restore has meanwhile given those names to other tables. Java has no setter here either.
+   */
+  private static ColumnFamilyOptions notMergingAfterASnapshot() {
+    Properties named = new Properties();
+    named.setProperty("bottommost_file_compaction_delay", "4294967295"); // Seconds, so never.
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(named);
   }
 
   /** Where the file system discards freed blocks, deleting a large file at once stalls the disk. */

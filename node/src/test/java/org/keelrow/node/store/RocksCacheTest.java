@@ -100,9 +100,7 @@ class RocksCacheTest {
       db.flush(switchLog);
       db.put(LATER, LATER);
       db.put(RocksCache.WATERMARK_KEY, LATER);
-      for (Path file : files()) {
-        Files.copy(file, afterPowerCut.resolve(file.getFileName()));
-      }
+      copyFiles(running, afterPowerCut);
       db.continueBackgroundWork();
       try (FileChannel log = FileChannel.open(afterPowerCut.resolve(older.getFileName()), WRITE)) {
         log.truncate(onDisk);
@@ -121,11 +119,11 @@ class RocksCacheTest {
   void theWatermarkOfACacheInUseCanBeReadWithoutChangingItsFiles() throws IOException {
     try (RocksCache cache = new RocksCache(running)) {
       cache.apply(List.of(), KEPT);
-      List<Path> before = files();
+      List<Path> before = files(running);
 
       assertThat(RocksCache.watermarkInUse(running)).isEqualTo(KEPT);
 
-      assertThat(files()).containsExactlyInAnyOrderElementsOf(before);
+      assertThat(files(running)).containsExactlyInAnyOrderElementsOf(before);
       cache.apply(List.of(), LATER);
       assertThat(RocksCache.watermarkInUse(running)).isEqualTo(LATER);
     }
@@ -189,6 +187,32 @@ class RocksCacheTest {
   }
 
   @Test
+  void aBackupThatIsRestoredDuringThatComparisonKeepsItsTables() throws Exception {
+    Path records = startedThrice();
+    Path backup = Files.createDirectory(running.resolve("backup"));
+    copyFiles(records, backup);
+    var comparing = new CompletableFuture<Boolean>();
+    var restored = new CompletableFuture<Boolean>();
+    try (RocksCache cache = new RocksCache(records)) {
+      cache.guardFiles(true);
+      cache.passes((_, _) -> comparing.complete(true) && restored.join());
+      try {
+        comparing.get(1, TimeUnit.MINUTES);
+        for (Path file : files(records)) {
+          Files.delete(file);
+        }
+        copyFiles(backup, records);
+      } finally {
+        restored.complete(true);
+      }
+    }
+    Thread.sleep(2000); // RocksDB would merge on a thread of its own, in a few milliseconds.
+
+    assertThat(records.toFile().list()).containsExactlyInAnyOrder(backup.toFile().list());
+    assertThat(RocksCache.watermarkIn(records)).isEqualTo(KEPT);
+  }
+
+  @Test
   void oneThatHasLostATableComparesThemAtOnceUntilTheyPass() throws IOException {
     Path records = startedThrice();
     try (RocksCache cache = new RocksCache(records)) {
@@ -233,12 +257,18 @@ class RocksCacheTest {
   }
 
   private List<Path> logs() throws IOException {
-    return files().stream().filter(file -> file.toString().endsWith(".log")).toList();
+    return files(running).stream().filter(file -> file.toString().endsWith(".log")).toList();
   }
 
-  private List<Path> files() throws IOException {
-    try (Stream<Path> files = Files.list(running)) {
+  private static List<Path> files(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
       return files.toList();
+    }
+  }
+
+  private static void copyFiles(Path from, Path to) throws IOException {
+    for (Path file : files(from)) {
+      Files.copy(file, to.resolve(file.getFileName()));
     }
   }
 }
