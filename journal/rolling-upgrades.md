@@ -122,3 +122,20 @@ The rest is the product's. A node with two parties was restarted with `down` and
 
 So one core misses 10 s even when it has nothing else to do. An open that was arming can wait twice as long as the restart, since its offer is repeated at doubling waits. In the test that is
 12 or 20 s after it began, which may be the 19 s above. Repeating the offer as soon as the silent party answers would cure that, and is not built. Nor was a restart timed with a cache from `keelrow train`.
+
+## From 0.8.0, checked for the release
+
+A model ran each of these once against the archive of 9306d04a, on four shared cores. None ran on the release's last commit.
+
+| what | result |
+|---|---|
+| `UpgradeCheck`, with a standby, before the fix of opens | Every party's money added up to the cent, over 4,768 contracts and 65,625 commands. It stopped with 404 hand-offs taken and 396 pots unjudged. All five stale claims were answered, one for a member that was away until after finalising. One open failed as in [upgrade-1](bugs/upgrade-1.md). |
+| The same after that fix, with `-Dupgrade.staged=true`, so that two machines ran on with 0.8.0 | The same held over 8,769 contracts and 136,510 commands, and none failed. |
+| A backup that 0.8.0 wrote, restored after finalising with the node's folder gone | Its money and contracts were as before, and a token of 0.8.0 still worked. |
+| 0.8.0's two example programs, with its own client | Both work once the publisher has posted a value. Until then trust leaves the open waiting, as the changelog says. |
+| 0.8.0's command line | Its tutorial's trade, blotters, statements, tokens and hubs' reports work. `ledger export` is refused, and `status` shows no blocks. It shows a portfolio's trade as a move to another path, but cannot open a portfolio. The changelog now says so. |
+| 0.8.0 started by mistake on the finalised folder | Its replica halted and said why. Back on 0.9.0, the money and contracts that were compared were unchanged. |
+| The demo and the tutorial, from a fresh clone with Maven on JDK 17 and from the archive, each in a path with a space | Every command ended as the tutorial says. The demo took 99 and 126 s beside the upgrade check, and first warned that it could not dial its starting replicas. That warning is now off. |
+| The guide's steps from 0.8.0 on five machines | Nodes on the replicas' machines waited for keepers of 0.8.0 elsewhere, so `up` did not return there. The guide now says to go on. An early `replica upgrade` was refused, and named those keepers. |
+
+Meanwhile `status` lists the members of such waiting nodes as off, which they are not.
