@@ -42,6 +42,8 @@ Each seed was run once. *P* stands for portfolios and the second approver, and *
 | | 9219 | Whole paths away past their deadlines, P | 4,809 | 7 | | Held |
 | a9e444e8 | 9223 | Cuts, moving rates, more kills and stalls, P and F | 132,599 | 25 | 99,086 | Held |
 | | 9220 | Both ends off for six minutes, P | 5,959 | 51 | | Held |
+| | 9221 | Accounts at their fee reserve, P | 10,818 | 16 | | Held |
+| | 9224 | `keelrow check --standbys` | | | | Held |
 
 ## The promises
 
@@ -110,6 +112,7 @@ Each of these raised an alarm, and was replaced after its case had been traced. 
 | 9213 | `CONTRACT_ENDED` comes only after a settlement or maturity. | An update of a portfolio may also get it from the block in which the model has it closing. |
 | 9213, 9215 | An audit entry has the outcome of the request whose id it bears. | An approver's entry must match an answer that this token gave, and does not count as the request's outcome. |
 | 9217, 9218 | The last update of each live contract is done. Hundreds were sent one by one, and the contracts matured meanwhile. | It is done, or refused because its contract has reached its maturity. The clients now leave more time. |
+| 9221 | A run proves nothing unless a portfolio was closed out with its gain whole. | A close-out whose gain was cut counts too. That run had three. |
 
 The rule that crashed on seed 9105 is unchanged, since [the product was fixed](bugs/ledgerdesk-3.md). It has not crashed since, though no run is known to have met that case.
 
