@@ -136,6 +136,6 @@ A model ran each of these once against the archive of 9306d04a, on four shared c
 | 0.8.0's command line | Its tutorial's trade, blotters, statements, tokens and hubs' reports work. `ledger export` is refused, and `status` shows no blocks. It shows a portfolio's trade as a move to another path, but cannot open a portfolio. The changelog now says so. |
 | 0.8.0 started by mistake on the finalised folder | Its replica halted and said why. Back on 0.9.0, the money and contracts that were compared were unchanged. |
 | The demo and the tutorial, from a fresh clone with Maven on JDK 17 and from the archive, each in a path with a space | Every command ended as the tutorial says. The demo took 99 and 126 s beside the upgrade check, and first warned that it could not dial its starting replicas. That warning is now off. |
-| The guide's steps from 0.8.0 on five machines | Nodes on the replicas' machines waited for keepers of 0.8.0 elsewhere, so `up` did not return there. The guide now says to go on. An early `replica upgrade` was refused, and named those keepers. |
+| The guide's steps from 0.8.0 on five machines | Nodes on the replicas' machines waited for keepers of 0.8.0 elsewhere, so `up` exited with 4 after two minutes on every machine but the last. Three upgraded keepers of four were not enough. The guide now says so. An early `replica upgrade` was refused and named those keepers, and the last one passed. |
 
 Meanwhile `status` lists the members of such waiting nodes as off, which they are not.
