@@ -98,6 +98,33 @@ We gave a node of 500 traders a tenth of a core, and offered it fifteen times wh
 parties for one other node share a *lane*, which measures the overload and says whether that node is away. A party with no more than an equal share of the lane is not refused.
 The two changes were timed only together. `LatePeersTest` and `AdmissionTest` show each alone.
 
+## What the asks cost on 115 machines
+
+**These rules made the exit slower there.** Each late node of hubs got an ask and a ping a block from 110 nodes, for each of its five hubs. That was 700 messages a second for 60 signatures, and
+hubs that had taken 30 s took 55 to 95. We had reckoned the asks at a hundredth of a core, and counted no pings. The simulator showed an ask and a ping for each open, but charges nothing for them,
+and six real nodes were too few. All figures on this page are from before any change for that.
+
+## The checks of overload
+
+They ran on ab1ba667 or a9e444e8, on four cores, and always beside another drill, a build or the simulator. Most ask for eight cores or a quiet machine. **Every line of safety held in each.**
+
+| check | result |
+|---|---|
+| `swamp-1` | Holds. All 12,543 leases were repaid in 11.7 s. |
+| `swamp-4` | Holds. No channel closed, and 4,434 renewals completed. |
+| `swamped-renewals`, `life`, `thin-lines` | Every line holds. |
+| `swamped-exit` | 14 of 15. The exit took 14.4 s, but 19,320 updates between other nodes were refused. So were 15,041 before any fault, while builds shared the cores. `overload.toml` later had none refused at a higher rate. |
+| `weekend`, beside `overload.toml` | 9 of 13. Channels began to close while the book opened, 27 in all, and 929 leases were handed off. [An earlier release](full-size-runs.md) did the like when starved. |
+| `weekend`, nearly alone | 12 of 13. No channel closed and nothing failed, but one lease was handed off. We did not trace it. |
+| `naps`, beside two other drills in turn | 11 of 12. Nothing stayed frozen, but 86% of the updates after the nap were refused. We did not show that only the cores are to blame. |
+| `age` | Given up after five minutes, beside another drill. It showed the early refusals above. |
+| `swamp-2` | It had not finished when this was written. |
+| `storm` | Not run. |
+
+[The curve](../docs/performance.md#past-a-nodes-capacity) is back to normal 5 s after the load falls. At five times the capacity it does 79% of what it does at once the capacity, so the goal of 90% is missed.
+
+The simulator passed 4,000 new seeds on a near-final build, and the first 1,000 on the final one. Seed 237 had failed, because the schedules did not wait for a portfolio between two cheats to mature. They now do.
+
 ## What is left
 
 - A crowd that begins at the same moment is let in before any hub can object. Of 2,000 opens in two blocks, 200 expired, against 1,000 before.
