@@ -11,7 +11,6 @@ The first model ran no check against a broken product.
 - **One gap that remains has no test that is expected to fail.** A change that [admits and removes at once](bugs/a-dead-candidate.md#removing-several) can still wait for a dead candidate.
 - **`KeptMachineTest`** is the only test that a row with no price waits after a rise, and it now shows that only if the rise wins a race. A test of
   `RowQuotes.pricedLate` should fix the order.
-- **`replica upgrade` must refuse while a member of a ledger of 0.7.0 is away,** and nothing checks that. `KeptMachineOf07Test` should, before it gives `--leave-behind`.
 
 ## Verdicts
 
@@ -72,7 +71,7 @@ A third model read what changed from commit d8993161 to 270c95af, apart from new
 |---|---|---|
 | `UpgradeTest`, a keeper that is left behind | The test that the rules stay is deleted. | Was weaker, since only the full `RollingUpgradeTest` checked the refusal. Now every run of it does. |
 | `UpgradeTest`, the hold, and `AttendanceTest` | One test of an absent member remains. The tests of a majority of keepers, and of naming each member, are deleted. | Was weaker. Nothing tested that a node which counts as back has found its keepers, and reading showed that one with a standby counted too soon. That is fixed, and `UpgradeTest` has the ledger's side of it. Naming is gone from the product. A stranger that follows must still lift nothing. The height is now watched until the census settles, where it was for 12 s. |
-| `KeptMachineOf07Test` | Machines of 0.7.0 are finalised at their start. That of 0.8.0 needs no command. | Weaker, with a sound reason: a ledger with a member away cannot go on otherwise. No folder of 0.7.0 now trades under its own edition, and the command's refusal is not checked there. See above. Stricter for 0.8.0. |
+| `KeptMachineOf07Test` | Machines of 0.7.0 are finalised at their start. That of 0.8.0 needs no command. | Weaker, with a sound reason: a ledger with a member away cannot go on otherwise. No folder of 0.7.0 now trades under its own edition. The command's refusal has since got its test there. Stricter for 0.8.0. |
 | `UpgradeCheck` | From 0.7.0 or earlier it finalises at the restart. Its audit is now `Books`. | Weaker, with the same reason: no dispute crosses the restart under the old edition. Every assertion of the audit is kept, and `KeptMachineTest` still sees a new forward refused. |
 | `RollingUpgradeTest` | An open may run out of time if one of its ends restarted meanwhile. | Not taken. The usual run would no longer have required that no request fails, so the change was reverted. |
 | `TestNetwork.goOnWithoutKeepers`, `ArchivingReplicas` | The hold is lifted by finalising. | As strict for the forked replica and the postings, whose assertions are the same. |
@@ -119,3 +118,6 @@ A fourth model read what changed after commit 3069123c. It read diffs and the co
 | `FailClosedTest`, `SheetTest` | A single date such as `08-Jan-27` is refused. | Stricter. The old test required a guess. |
 | `AdmissionTest`, `SwampedKeepersTest`, `PostingPagesTest`, `MaturityTest`, `RecoverTest` | Their fixtures serve new cases. | As strict. The old assertions are the same, and the expected failure in `RecoverTest` stays. |
 | The drill's audit | Portfolios skip the checks of marks, positions, stakes and left leases, and have `PortfolioCheck` for them. | As strict for other contracts. A portfolio gets no further update after the faults, and a payment passes if any curve and trade in order explain it. |
+| `RollingUpgradeTest` | It judges failures and pauses after the audit, and not before. | As strict. It takes both at the same point as before, and the limit is still 10 s, which [the full test fails](rolling-upgrades.md#the-full-test). |
+| `UpgradeCheck`, `Machines`, `Desk` | From 0.8.0 the hub has a standby, and switches over. An option leaves two machines on 0.8.0 for a while. | As strict. The usual plan and the audit are the same, and only that option has longer leases. A hub with no standby is left to the second hub. |
+| `KeptMachineOf07Test`, `ReleaseArchiveTest`, `RocksCacheTest` | New steps and cases. | Stricter. |
