@@ -28,7 +28,7 @@ class FundingSchedulesTest {
   }
 
   private Stream<String> failureOf(long seed) {
-    Schedule schedule = new Schedule(Plan.of(seed), null);
+    Schedule schedule = new Schedule(Plan.of(seed), null).withoutSweeps();
     World world = schedule.world;
     List<FundingAudit> audits =
         world.honest().stream()

@@ -36,6 +36,11 @@ final class Schedule {
   /** For a seed that is kept for what it did before there were portfolios and sweeps. */
   Schedule withoutPortfolios() {
     hasPortfolios = false;
+    return withoutSweeps();
+  }
+
+  /** For {@link FundingAudit}, which stops judging a hub whose owner sets another policy. */
+  Schedule withoutSweeps() {
     hasSweeps = false;
     return this;
   }
