@@ -101,7 +101,7 @@ A fourth model read what changed after commit 3069123c. It read diffs and the co
 
 | check | change | verdict |
 |---|---|---|
-| `FundingSchedulesTest` | Its code is the same, but 80 of its 150 seeds now have sweeps, as do the kept seeds 338 and 2906. | **Weaker, by accident.** A sweep is another policy, so `FundingAudit` stops checking that hub's caps and its share for matches. The test should run without sweeps. |
+| `FundingSchedulesTest` | Its code stayed the same, but 80 of its 150 seeds came to have sweeps, as did the kept seeds 338 and 2906. | Was weaker, by accident. A sweep is another policy, so `FundingAudit` stopped checking that hub's caps and its share for matches. Now the test runs without sweeps. |
 | `FundsAudit` | A party that has asked for a sweep may put back a part of a lone withdrawal. | Weaker than its reason needs. Such a hub can be short, but the excuse does not ask whether it was, so random schedules would miss a sweep that takes what is to be put back. One scripted test has that case. The totals are still exact. |
 | `CashOut` | A lease of two cheats gets more time if its mandates last two more lease lengths, where it needed nine. | Weaker, with a sound reason: the hub may rightly lend for so long. The wait is not tied to the mandates' end, so such a lease could end some lease lengths late unseen. It must still end. |
 | `PortfolioDesks` | It waits for a portfolio between two cheats, up to its long-stop. | Weaker, with a sound reason: the old wait blamed a hub that lent until maturity. A lease with an honest end has the same limit as before. |
