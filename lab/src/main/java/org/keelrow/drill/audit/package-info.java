@@ -139,6 +139,8 @@
  *       the audit.
  *   <li>{@code unjudged}, {@code verdicts_s}: how many leases had no verdict in the end or, if all
  *       had one, when the last came.
+ *   <li>{@code payers}, {@code payees}: for each process, how many repayments it made or received,
+ *       and when half, nine tenths and all of them had been seen.
  *   <li>{@code bonds_locked_cents}: the most that all accounts had in bonds at once.
  *   <li>{@code ledger_bytes_to_fund}, {@code ledger_bytes}: all that the blocks carried until the
  *       last pot, and until the end of the audit.
