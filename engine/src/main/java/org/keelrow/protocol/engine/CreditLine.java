@@ -16,6 +16,12 @@ final class CreditLine {
   /** No grant counts as less. Only rounds that are seen to be slow can bring the limit lower. */
   static final int FEWEST = 32;
 
+  /**
+   * A late peer is asked again only after so many blocks, or once a round has ended. An ask in each
+   * block from each of a hundred nodes would be most of its mail.
+   */
+  private static final int LATE_ASK_BLOCKS = 6;
+
   /** For so many blocks a grant is good, counted from its ask. */
   private static final int GRANT_BLOCKS = 3;
 
@@ -145,6 +151,9 @@ final class CreditLine {
    * @param inDoubt whether the caller has had no answer to something
    */
   boolean takeAsk(long height, long nanos, long apartNanos, boolean inDoubt) {
+    if (saidLateLately(height) && endedSinceAsk == 0 && height < askedAt + LATE_ASK_BLOCKS) {
+      return false;
+    }
     boolean pressed = !waiting.isEmpty() || !repeatsWaiting.isEmpty() || 2 * underWay >= limit();
     boolean due =
         height > askedAt

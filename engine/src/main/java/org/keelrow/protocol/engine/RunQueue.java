@@ -36,6 +36,9 @@ final class RunQueue<M extends RunQueue.Member> {
     private boolean backlogQueued;
     private boolean queuedToRepay;
 
+    /** Whether it is queued with only chores, behind others' repayments. */
+    private boolean putOff;
+
     /** When it began to gather the hand-offs that it holds, if it holds any. */
     private long gatheringSince = Long.MAX_VALUE;
 
@@ -85,8 +88,13 @@ final class RunQueue<M extends RunQueue.Member> {
   void offer(M party) {
     Member member = party;
     offerInput(party);
+    if (member.putOff && member.hasLedgerWork()) {
+      backlog.removeIf(entry -> entry.member.equals(party));
+      member.backlogQueued = false;
+    }
     if (!member.backlogQueued && member.hasBacklog()) {
       member.backlogQueued = true;
+      member.putOff = repayersQueued > 0 && !member.hasLedgerWork() && !member.isHandingOff();
       long now = now();
       backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
       backlog.add(new Entry<>(backlogDeadline(member, now), entries++, party));
@@ -103,13 +111,13 @@ final class RunQueue<M extends RunQueue.Member> {
    * A party sends its hand-offs together, so it keeps its place until they have left. If senders
    * took turns, all of them would finish last, and the blocks before that would go empty.
    */
-  private long backlogDeadline(Member member, long now) {
+  private static long backlogDeadline(Member member, long now) {
     if (member.isHandingOff()) {
       member.gatheringSince = Math.min(member.gatheringSince, now);
       return member.gatheringSince - SLACK_NANOS;
     }
     member.gatheringSince = Long.MAX_VALUE;
-    return member.hasLedgerWork() ? now : now + (repayersQueued > 0 ? LATE_NANOS : SLACK_NANOS);
+    return member.hasLedgerWork() ? now : now + (member.putOff ? LATE_NANOS : SLACK_NANOS);
   }
 
   /** The same after mail or a command, which brings no backlog. */
@@ -164,6 +172,7 @@ final class RunQueue<M extends RunQueue.Member> {
     M party = backlog.remove().member;
     Member member = party;
     member.backlogQueued = false;
+    member.putOff = false;
     boolean repays = member.queuedToRepay;
     boolean late = repayersQueued > 0 && began - repayingSince > LATE_NANOS;
     long due = Math.min(backlogDue, began);

@@ -43,6 +43,7 @@ class LatePeersTest implements Credits.Owner {
   private boolean answersPings;
   private long height;
   private long subjects;
+  private int asks;
 
   @Test
   void aHubIsLateByItsOldestMailEvenIfTheAskDidNotWait() {
@@ -107,6 +108,16 @@ class LatePeersTest implements Credits.Owner {
     run(4 * Credits.STUCK_BLOCKS);
     assertThat(account.isOverloaded(HUB)).isFalse();
     assertThat(begin(CreditLine.FEWEST, PATH)).isEqualTo(CreditLine.FEWEST);
+  }
+
+  @Test
+  void aProposalThatWaitsAtALatePeerDoesNotBringItAnAskInEveryBlock() {
+    grants.put(END, CreditMessage.LATE);
+    for (int block = 0; block < 30; block++) {
+      var _ = account.hasRead(END, height);
+      run(1);
+    }
+    assertThat(asks).isBetween(4, 7);
   }
 
   /** Mail about leases passes a queue of proposals, so an ask of that class would prove nothing. */
@@ -183,6 +194,7 @@ class LatePeersTest implements Credits.Owner {
 
   @Override
   public void send(int to, CreditMessage message) {
+    asks += message instanceof CreditMessage.Ask ? 1 : 0;
     if (message instanceof CreditMessage.Ask ask
         && (readsNewWork || MailClass.of(ask) != MailClass.NEW)
         && grants.get(to) instanceof Integer rounds) {

@@ -120,6 +120,16 @@ class RunQueueTest {
     assertThat(now).isBetween(RunQueue.LATE_NANOS, RunQueue.LATE_NANOS + RunQueue.TURN_NANOS);
   }
 
+  @Test
+  void aPartyWhoseChoresWerePutOffAnswersTheLedgerAtOnce() {
+    repaying(1_000_000);
+    Fake sweeper = withBacklog(1, false);
+    sweeper.onLedger = true;
+    queue.offer(sweeper);
+    queue.turn(true);
+    assertThat(sweeper.backlog).isZero();
+  }
+
   private Fake repaying(int runs) {
     Fake payer = withBacklog(runs, true);
     payer.repaying = true;

@@ -219,10 +219,10 @@ final class ChannelVersions {
    */
   private static boolean mayLieUnread(ChannelContext c, ChannelState channel) {
     long sentAt = channel.versions.sentAt();
-    if (sentAt == 0 || sentAt == c.height()) {
+    long overdue = channel.versions.overdueFor(c.height());
+    if (sentAt == 0 || overdue < 0) {
       return false;
     }
-    long overdue = channel.versions.overdueFor(c.height());
     boolean unread =
         overdue < c.margins.repeatWait()
             ? !c.credit.hasRead(channel.peer(), sentAt)
