@@ -24,6 +24,10 @@ is a measurement, investigation or review, which decides no design.
 - [python-client](python-client.md): A Python client. **Current.**
 - [promises-of-0.9.0](promises-of-0.9.0.md): The promises of 0.9.0, checked from outside. **Current.**
 - [a-hundred-machines-for-0.9.0](a-hundred-machines-for-0.9.0.md): The full market on 115 machines, for 0.9.0. **Current.**
+- [where-the-time-goes](where-the-time-goes.md): Each phase of the full market on 115 machines, beside its limit, and why the last machines were last. **Record.**
+- [late-peers](late-peers.md): Sending less to a peer that is behind with its mail. **Current.**
+- [late-repayments](late-repayments.md): Late repayments get most of a node's time, and old requests come back later. **Current.**
+- [large-scenarios-for-0.9.0](large-scenarios-for-0.9.0.md): The largest scenarios, each on eight cores. **Record.**
 - [compilers-on-one-core](compilers-on-one-core.md): Compilers on one core. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
 - [write-offs](write-offs.md): Telling a party what a stale close really paid. **Current.**

@@ -40,3 +40,7 @@ costs every machine a fifth of its core all day. So a restarted node on one full
 **Wrong guesses.** I expected a higher priority for C2 to be the cure. It has about 20 s of work, and whenever it does that, requests wait. I then expected
 less profiling to give C1's start and C2's end, but it only put the end off. [An earlier page](cold-processes.md) had dropped C1 alone for its warm cost, and was
 right. My trial compared it with nodes whose C2 had not finished, which hid half of that cost.
+
+**The rest of the run with C1 alone.** Its audit was clean, over 8.7 million operations. The exit took 104 s, with nine tenths repaid by 21 s and 99.6% by 43. At peak the p99 ended at 1,906 ms, with 14,864
+updates refused, and 113,030 more were refused in the exit. About 74,000 replies were still owed 100 s after the load had ended, for [reasons found later](late-peers.md).
+[Later runs](where-the-time-goes.md) traced the exit's tail to slow hubs, and not to restarted traders.

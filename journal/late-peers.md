@@ -102,7 +102,10 @@ The two changes were timed only together. `LatePeersTest` and `AdmissionTest` sh
 
 **These rules made the exit slower there.** Each late node of hubs got an ask and a ping a block from 110 nodes, for each of its five hubs. That was 700 messages a second for 60 signatures, and
 hubs that had taken 30 s took 55 to 95. We had reckoned the asks at a hundredth of a core, and counted no pings. The simulator showed an ask and a ping for each open, but charges nothing for them,
-and six real nodes were too few. All figures on this page are from before any change for that.
+and six real nodes were too few. All figures on this page are from before the change for that.
+
+A late peer is now asked every sixth block unless a round has ended, and a channel asks only once its proposal is overdue. So a lost proposal goes again one block later still.
+[Another page](where-the-time-goes.md) has the runs, in which these rules also cut the opens that never opened from 26,990 to 176.
 
 ## The checks of overload
 
@@ -118,7 +121,7 @@ They ran on ab1ba667 or a9e444e8, on four cores, and always beside another drill
 | `weekend`, nearly alone | 12 of 13. No channel closed and nothing failed, but one lease was handed off. We did not trace it. |
 | `naps`, beside two other drills in turn | 11 of 12. Nothing stayed frozen, but 86% of the updates after the nap were refused. We did not show that only the cores are to blame. |
 | `age` | Given up after five minutes, beside another drill. It showed the early refusals above. |
-| `swamp-2` | It had not finished when this was written. |
+| `swamp-2` | Holds. |
 | `storm` | Not run. |
 
 [The curve](../docs/performance.md#past-a-nodes-capacity) is back to normal 5 s after the load falls. At five times the capacity it does 79% of what it does at once the capacity, so the goal of 90% is missed.

@@ -1,0 +1,65 @@
+# Where the time goes on 115 machines
+
+**Question.** The full market misses its goals on small machines. Are they busy, is it a tail, or do they wait?
+
+**Method.** `many-machines.toml` ran twice on the same 115 virtual machines, which had 154 cores. `lab/sample` read each machine's counters every second and its metrics every five, which
+took 2 to 4% of a core. The drill dates each repayment to within about a second, and `lab/where` made the tables. Run A was on 3069123c. Run B was on f74ee46e, which adds
+[the pacing of late peers](late-peers.md), [late repayments first](late-repayments.md) and the fix of [paired-keepers](bugs/paired-keepers.md). Five of the six machines that lost power were the
+same. Both audits were clean, over 8.5 million operations each. These machines were slower than [the earlier ones](a-hundred-machines-for-0.9.0.md), on which much the same code as A's took half as long for the book.
+
+## The table
+
+Each cell has run A, and then run B. Shares are of all cores of the machines that host hubs or traders, until the 90% of their column.
+
+| | opening the book | updates at peak | the exit |
+|---|---|---|---|
+| Work | 1,473,010; 1,499,824 opens | 20,000 a second | 381,828; 392,078 leases |
+| **It took** | **2,138; 1,827 s** | p50 **97; 88 ms**, p99 **1,430; 1,343 ms** | **93; 98 s** |
+| The limit | 20 s | 15 ms | 10 s |
+| How that is counted | 1.9 ms of CPU an open, over 142 cores | Three saves in a row, one exchange and the API's, at 2.5 ms a round trip and 1 ms a sync | The ledger's five blocks. The CPU is 0.18 ms a lease, or half a second over those cores. |
+| A node has finished when it | holds 99% of its contracts | | has made 90% of its repayments |
+| Half of the nodes had | 1,945; 1,625 s | | 22; 24 s |
+| 90% had | 1,980; 1,665 s | | 27; 27 s |
+| The last had | 2,010; 1,810 s | | 92; 97 s |
+| Hubs: computing | 26; 28% | 17; 16% | 34; 37% |
+| Hubs: in the kernel, mostly for packets | 28; 29% | 23; 22% | 24; 25% |
+| Hubs: idle for the disk | 3; 3% | 5; 5% | 2; 2% |
+| Hubs: taken by the host | 14; 15% | 10; 10% | 13; 14% |
+| Hubs: waiting | 28; 26% | 45; 46% | 20; 17% |
+| Traders: computing | 19; 20% | 35; 34% | 39; 41% |
+| Traders: in the kernel | 14; 15% | 25; 24% | 22; 22% |
+| Traders: idle for the disk | 1; 1% | 0; 0% | 0; 0% |
+| Traders: taken by the host | 10; 10% | 11; 12% | 11; 11% |
+| Traders: waiting | 56; 54% | 29; 30% | 27; 25% |
+| Replicas: waiting | 87; 90% | 93; 94% | 55; 71% |
+| A trader's save at its keepers | 19; 20 ms | 13; 14 ms | 34; 35 ms |
+| The oldest mail at any hub | 759; 9 s | 0 | 12; 18 s |
+| What the waiting was for | The slowest machine of hubs | More load | Blocks, for the first 12 s, and then slow payers |
+
+Computing includes the machines' own network tunnels, which run in user space. On one slow machine, the tunnel and its helpers took 31% of the core and the parties' thread 11%.
+A machine's last repayment says little, because nearly every node shares a few leases with the slowest hub. By that measure all 110 finished within a second or so of the end.
+
+## Why the last were last
+
+| where | who | why |
+|---|---|---|
+| The book, in both runs | One machine with five hubs and a keeper | It was slower. A plain loop took 1.4 times as long there as on a twin, and its host took a fifth of its core. One open in twenty-five crosses it, and the drill's few places for waiting opens soon held only those. |
+| The same, in A | | It also made itself more work. Repeats put it over ten minutes behind with its mail, and 26,990 opens never opened. In B 176 did not. |
+| Updates at peak | One or two traders' machines | Their hosts took 28 to 39% of a core that the load needs 60% of. They queued for seconds, and refused 4,154 and 821 updates. |
+| The exit in A | A node of hubs, at 92 s | A fault. It had [no quorum](bugs/paired-keepers.md) until the lost hub's machines came back. |
+| | The slow machine of the book, at 78 s | Repeats again. It received 550 messages a second, and made 50 signatures. The next was at 38 s. |
+| The exit in B | Five slow machines of hubs, at 40 to 97 s | More work, of our own making. The new pacing had each of 110 nodes send each late hub an ask and a ping in every block. The last received 700 messages a second and sent 600, for 60 signatures. Two of them had finished within 30 s in A. |
+
+**Wrong guess.** We had blamed the tail on traders that were still cold after the power cut. No such node was among the last six of either run. The tail is hubs on one core, which share it
+with a keeper and the tunnel, and get a tenth of it for their parties.
+
+RUNC
+
+## What stands in the way
+
+- **Packets.** In the book a one-core machine of hubs sent 1,300 packets a second for 63 leases, at about 100 µs each. All machines together spent some 75 ms of CPU on an open, against 4.6 ms on one large machine, where
+  mail and commits share frames. Each party's message to a different node is its own packet, and each commit is eight. Tuning will not close that. It needs fewer, larger exchanges, such as
+  opens with no channel version, and a repayment that needs no round with every trader.
+- **A keeper beside each hub.** Its network thread takes as much of the core as the hubs' parties do. `plan` cannot know which machine will be slow, and nothing moves a keeper away from one that is.
+- **Work cannot move.** Only a hub's own node can sign for it, so the exit ends when the slowest payer does. The median node needs 23 s for nine tenths of its repayments, so even with no tail these machines miss 20 s.
+- A keeper's search for due notices takes 2 to 3% of a core all the time. We did not find why.
