@@ -4,7 +4,7 @@
 traders, and each needs a machine to itself. The 32-core machine was busy with other checks, so each got a virtual machine with 8 cores and 32 GiB. That is a quarter of what
 their lines of speed assume, so most of them also run far past their machine's capacity.
 
-**Answer.** Yes. Each ran once on f74ee46e, and every audit was clean. No deadline was missed, and every stale claim was answered in its window. The hosts took from 2% to
+**Answer.** Yes. Each ran once on ab1ba667, and every audit was clean. No deadline was missed, and every stale claim was answered in its window. The hosts took from 2% to
 56% of these machines' cores in the moments that we looked.
 
 | scenario | lines that hold | what was missed |

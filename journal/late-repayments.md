@@ -25,7 +25,16 @@ three fifths, and the load then uses 85% of the rest. It is killed, serves again
 | Before | 57.0 | 47,000 | 165 |
 | These changes alone, in a first form that began at 6 s and left the warnings alone | 65.6 | 55,000 | 185 |
 | That form, with the pacing of late peers | 34.9 | 4,700 | 25 |
-ABROWS
+
+The new share was then timed by itself, on a build with all the other changes. Two pairs ran side by side, and swapped their cores.
+
+| | repaid, s | updates done in the 45 s of the exit |
+|---|---|---|
+| A third of the time | 26.3, 32.4 | 8,325; 5,260 |
+| Four fifths when late | 15.6, 37.2 | 16,361; 2,616 |
+
+**So its own gain is not shown.** It lies within the spread, and nearly all that was gained came from the pacing of late peers. We kept it because issue 52 puts repayments before new work, and
+`RunQueueTest` shows that it does that. It may also be why [other updates' p99 in an exit doubled](cost-of-0.9.0.md) on one large machine, so time it there first. The other two changes were not timed alone.
 
 | option that was not built | why not |
 |---|---|

@@ -21,17 +21,11 @@
 | An operator's token that is replaced without a quorum may work again if the standby takes over before that is saved. | By reading |
 | `restore` in the middle of a change of keepers may go back to the old list with no warning. | By reading |
 | A serving copy that answers `NOT_READY` for a hung disk makes the console turn to the standby. | By reading |
-| A file of one day's fixings with its year first, and over 31 days old, still reads with its day first. | By reading |
 | An unanswered mark is never claimed, though under `forward.1` it sets the payout if no value is ever posted. | By reading |
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
 | A switchover reports failure if the takeover itself takes over three seconds. | By reading |
-| The first try of a mark with no `age_ms` is forgotten 90 days after that try, and not after its outcome. | By reading |
-| A try that waits for admission keeps the limits that its token had when it arrived. | By reading |
-| An index's first curve is not weighed against the index, so a price in the wrong unit passes. | Seen |
-| A curve's file that gives a quarter by a tenor, or by start and end dates, reads as its first month. A column of dates that contradicts `--date` is ignored. | Seen with `--dry-run` |
 | A slow ledger clock that runs through a midnight which the ledger had already passed moves that day's end. | By reading |
-| A hub never lists a channel that a trader opened and closed while it was away. It had no money there. | Seen once, in [the outside check](promises-of-0.9.0.md) |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
@@ -41,30 +35,45 @@
 | The ledger can wait for a dead candidate after a removal that 0.8.0 left unfinished, or if that candidate's settled seats are two changes old. | By reading |
 | A disk that hangs only in a sync is not reported. | By reading |
 | Damage that is found in `history/index` while a node runs is mended only at the next start, and raises no problem. | By reading |
-| A cell such as `C5 Apr-35` is not compared with its row's month. | By reading |
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
 | At that load a new node's standby served first, which `CutOffCopyTest` does not expect. | Seen once |
 | A node that was restarted on one core under 1,300 updates a second refused about 10,000 of them. A node's start still grows with its live book. | Seen |
 | Swamped keepers take 10 to 20 s to recover, and a bystander on a flooded node has four or five times its usual p99. | Seen |
 | The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
 | A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
-| An import of a blotter with 100,000 rows had not returned after several minutes. | Seen once |
-| The first report of a book after a start took 1.1 s for 42,200 trades. | Seen |
 | A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
+| In an exit, a hub on a slow core is still sent several times the mail that it needs, and is the last to pay. | Seen on [115 machines](where-the-time-goes.md) |
+| Other updates' p99 in an exit doubled against 0.8.0, from 305 to 623 ms. In one run of the full market, opens, marks and the book were slower too. | [Measured](cost-of-0.9.0.md). [The share of late repayments](late-repayments.md) is a suspect. |
+| After the second jump of `margin-day.toml` on eight cores, CPU for a signature rose sevenfold, and 87% of marks were refused for four minutes. A step that meets a call does not displace marks. | [Seen once](portfolios-in-the-drill.md) |
+| In `torn-exit.toml` a few armed leases took a whole window. | Seen once |
+| `weekend.toml` closed 27 channels on starved cores, and handed off one lease when nearly alone. `naps.toml` refused 86% of its updates after the nap. | [Seen once each](late-peers.md) |
+| A crowd of opens gets in before a hub can object, and opens that wait for a hub's credit are refused only after three minutes. A counterparty that stalls, with a flood at the hub, can hold a node to one open a window there. | In the simulator, and by reading |
+| While others on its node repay, a party's due contracts and bulk marks can wait 4 s between runs. | By reading |
+| A merge that is under way when a backup is copied into the `records` of a waiting node or a standby can probably delete a restored table. The node would then wait for the rest of the copy. | By reading, after [flake-1](bugs/flake-1.md) |
+| A hub's list lacked one of its channels, under heavy load and on a short clock. | Seen once |
+| `portfolio open` gives the move that may close it out from the target margin. Between margin steps about half of that can, and less after a hand-off. | By reading |
+| `CLOSING` is left out when a late trade dates a close-out earlier. | By reading |
+| A typed operation on added rules can be done and never answered, if the state does not parse as that type. | Seen for a mark before [roller-2](bugs/roller-2.md), and by reading for others |
+| `UpdateToken` may skip the second approval in the instant that a copy begins to serve. | By reading |
+| A proposal whose ask was granted another way stays listed until it expires, and an approved payment that is unsigned at a restart needs approval again. | By reading |
+| A treasury's payment that loses a race prints both "Nothing was paid" and "It may be paid". | Seen |
+| An open that a restart interrupts can take twice as long as the restart, and a re-route or a change of collateral can still time out on one. | Seen, and by reading |
+| `status` lists members as off while their nodes wait for keepers. | Seen |
+| A curve's length that is given as a bare number of days passes. | Seen |
+| The first `GetBook` after a start takes up to 2 s for 100,000 trades. | Seen |
+| `contract updated` does not say what changed, rows that match by themselves say `approval needed`, and an open's `NO_PATH` names no channel. | Seen |
 
 ## Checks that are not built or run
 
+- The full form of `RollingUpgradeTest` fails its limit of 10 s, on ends that restart with no standby. No command fails, and its audit is clean.
+- Of the scripts of earlier releases' bugs, [83 gave no verdict or were not run](closing-checks-of-0.9.0.md) on 0.9.0. `storm.toml` and `age.toml` were not judged.
+- Five replicas have not been tried with 30,000 clients.
+- The simulator's random schedules have no proposals, and its `FundsAudit` excuses any partial put-back by a party that sweeps.
+- The drill's portfolios never mature, reach a limit or cheat, and a portfolio's thaw has no test through the API.
+- Nothing tests trading on a folder of 0.7.0 under its own edition, or a real hub that starts minutes behind with its mail.
 - Outside `unaided.toml`, a drill's count of answered stale claims includes the cheats' own answers.
 - [The simulator of real processes](simulated-processes.md) takes about a minute a seed. It has no model of CPU cost or full disks, and its workloads have no tokens or notices.
 - The simulator's `ReplyAudit` excuses any signature that gets `TOO_OLD`, and `payout_in_doubt` is tested only where it is true.
-- The mutation `fast-r3-active` survives, as it does on 0.8.0. About ten others may no longer match their sources.
-- No tester has tried a portfolio's paying move, a rolling upgrade, the custodians or the second approver. The drill and the promise check have no portfolios.
-- The full form of `RollingUpgradeTest` fails: two opens ran out of time, a command took 19 s against a limit of 10, and its audit was not reached. The small
-  form failed once on such an open, at a load of 200.
-- The simulator's random schedules have no sweeps or proposals. A proposal's expiry and bounds, and a cost that rises after its approval, have no test.
-- Nothing tests that `replica upgrade` refuses on a ledger of 0.7.0 with a member away, or trades on such a folder under its own edition.
-- No test through the API has a portfolio's hand-off or freeze.
-- The scripts of the swamp bugs and the scenarios of overload have not been run since admission began to bear a queue of 10 s.
 - The container's image has not been built, and its example has not run on Kubernetes.
 - The dashboard's queries were run in Prometheus, but it has not been loaded into Grafana.
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.

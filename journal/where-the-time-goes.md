@@ -3,7 +3,7 @@
 **Question.** The full market misses its goals on small machines. Are they busy, is it a tail, or do they wait?
 
 **Method.** `many-machines.toml` ran twice on the same 115 virtual machines, which had 154 cores. `lab/sample` read each machine's counters every second and its metrics every five, which
-took 2 to 4% of a core. The drill dates each repayment to within about a second, and `lab/where` made the tables. Run A was on 3069123c. Run B was on f74ee46e, which adds
+took 2 to 4% of a core. The drill dates each repayment to within about a second, and `lab/where` made the tables. Run A was on 3069123c. Run B was on ab1ba667, which adds
 [the pacing of late peers](late-peers.md), [late repayments first](late-repayments.md) and the fix of [paired-keepers](bugs/paired-keepers.md). Five of the six machines that lost power were the
 same. Both audits were clean, over 8.5 million operations each. These machines were slower than [the earlier ones](a-hundred-machines-for-0.9.0.md), on which much the same code as A's took half as long for the book.
 
@@ -53,7 +53,23 @@ A machine's last repayment says little, because nearly every node shares a few l
 **Wrong guess.** We had blamed the tail on traders that were still cold after the power cut. No such node was among the last six of either run. The tail is hubs on one core, which share it
 with a keeper and the tunnel, and get a tenth of it for their parties.
 
-RUNC
+## After sparing late peers their asks
+
+Run C had d1be8fa7, which asks a late peer in every sixth block, and ran on the same machines. To save time it used [`exit-on-many.toml`](../scenarios/exit-on-many.toml), whose book is little more than the
+exit's 380,000 leases. No machine lost power, and by our mistake the disputed hub stayed up. **So it is an easier run, and compares only roughly.** Its audit was clean.
+
+| the exit | A | B | C |
+|---|---|---|---|
+| Nine tenths of the leases are repaid, s | 28 | 40 | 17 |
+| All are, s | 93 | 98 | 71 |
+| Half of the nodes have made 90% of their repayments; 90% of the nodes have; the last has, s | 22; 27; 92 | 24; 27; 97 | 17; 20; 67 |
+| Hubs: computing; in the kernel; idle for the disk; taken by the host; waiting, % | 34; 24; 2; 13; 20 | 37; 25; 2; 14; 17 | 41; 27; 2; 16; 15 |
+| Three slow machines have made 90%, s | 29, about 25, 78 | 97, 63, 46 | 30, 42, 67 |
+| The most messages that each of them received in a second, over 10 s | 580, 582, 663 | 839, 782, 779 | 495, 424, 526 |
+| Updates with no outcome in 30 s; others that failed | 5,123; 7,789 | 8; 22,424 | 0; 1,044 |
+
+The asks fell, but **the slowest machine is still sent several times the mail that its repayments need,** about 480 messages a second for a minute. We did not count them by kind. One guess is
+that a proposal which waits in the hub's own queue of repayments counts as read, and so is repeated. That machine alone is the tail from 43 s on.
 
 ## What stands in the way
 
@@ -61,5 +77,5 @@ RUNC
   mail and commits share frames. Each party's message to a different node is its own packet, and each commit is eight. Tuning will not close that. It needs fewer, larger exchanges, such as
   opens with no channel version, and a repayment that needs no round with every trader.
 - **A keeper beside each hub.** Its network thread takes as much of the core as the hubs' parties do. `plan` cannot know which machine will be slow, and nothing moves a keeper away from one that is.
-- **Work cannot move.** Only a hub's own node can sign for it, so the exit ends when the slowest payer does. The median node needs 23 s for nine tenths of its repayments, so even with no tail these machines miss 20 s.
+- **Work cannot move.** Only a hub's own node can sign for it, so the exit ends when the slowest payer does. In the full market the median node needs 23 s for nine tenths of its repayments, so even with no tail these machines miss 20 s.
 - A keeper's search for due notices takes 2 to 3% of a core all the time. We did not find why.

@@ -59,6 +59,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [roam-4](roam-4.md): April's price settled a quarter, and March.
 - [roam-5](roam-5.md): A disk with no inodes raised no problem, and one that hung was blamed on the ledger.
 
+## Bugs that the closing checks of 0.9.0 found
+
+- [finds-1](finds-1.md): A sweep took what a hub was to put back into a channel.
+- [flake-1](flake-1.md): A waiting node deleted a table of a backup that had been restored into its folder.
+- [paired-keepers](paired-keepers.md): A node's keepers were on a hub's machine and on its standby's.
+- [upgrade-1](upgrade-1.md): An open failed because a party on its path restarted.
+- [upgrade-2](upgrade-2.md): A portfolio was closed out with no event.
+
 ## Bugs of custody, found before its release
 
 - [roller-1](roller-1.md): A bulk update that was no mark stopped the node.

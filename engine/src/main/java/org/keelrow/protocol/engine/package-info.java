@@ -7,7 +7,8 @@
  * <p>Answers to claims come first, and are made from the saved records before any party sees the
  * block. Commands and mail are due when they arrive. The <i>backlog</i> is the work that blocks
  * bring or make due, and updates that are marked {@code bulk}. It gets all spare time, and a third
- * of the time under any load, or four fifths while repayments are late. Turns are short, so one busy party cannot hold up the others.
+ * of the time under any load, or four fifths while repayments are late. Turns are short, so one
+ * busy party cannot hold up the others.
  *
  * <p><i>Early</i> mail does not wait for a save, unless saves have stalled. It is an open's ask and
  * grant and its hubs' offers, which are unsigned, and signatures that an earlier write stands for.
