@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.keelrow</groupId>
     <artifactId>keelrow</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
   </parent>
 
   <artifactId>keelrow-deploy</artifactId>

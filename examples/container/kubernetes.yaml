@@ -53,13 +53,13 @@ spec:
       terminationGracePeriodSeconds: 60
       initContainers:
         - name: seed
-          image: keelrow:0.9.0
+          image: keelrow:0.10.0
           command: [sh, -c, "until [ -e /srv/keelrow/machine ]; do sleep 1; done"]
           volumeMounts:
             - {name: state, mountPath: /srv/keelrow}
       containers:
         - name: keelrow
-          image: keelrow:0.9.0
+          image: keelrow:0.10.0
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}

@@ -63,7 +63,7 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
     policiesAndTokensHold();
     theIssuersOrdersGoOn();
     theBackupBringsTheSleeperBack();
-    assertThat(keelrow("replica upgrade").done()).contains("edition 5");
+    assertThat(keelrow("replica upgrade").done()).contains("edition 6");
     awaitOutput("contract list --phase ended --as trader-0", 0, "NOTICED");
     assertThat(keelrow("contract show NOTICED --as trader-0").done()).contains("+$3,000.00");
     theWaitingRowOpens();
@@ -105,7 +105,7 @@ class KeptMachineOf07Test extends KeptMachineTestBase {
                   .get());
       theOldRulesStayWhileTheSleeperMayBeUndefended(operator.ledger());
     }
-    assertThat(keelrow("replica upgrade --leave-behind").done()).contains("edition 5");
+    assertThat(keelrow("replica upgrade --leave-behind").done()).contains("edition 6");
   }
 
   private void theOldRulesStayWhileTheSleeperMayBeUndefended(LedgerClient ledger) throws Exception {

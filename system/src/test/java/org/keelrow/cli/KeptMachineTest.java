@@ -53,7 +53,7 @@ class KeptMachineTest extends KeptMachineTestBase {
   @ValueSource(strings = {"0.5.0", "0.6.0"})
   void allThatALaterReleaseStoredIsThereAndTradingGoesOn(String release) throws Exception {
     start(release);
-    awaitStatus(0, "edition 5");
+    awaitStatus(0, "edition 6");
 
     assertThat(keelrow("money --as miller").done()).contains("49 handed-off leases are not judged");
     String settle = "contract settle CROWD-1 --price 24.65 --request-id crowd --as miller";
@@ -209,7 +209,7 @@ class KeptMachineTest extends KeptMachineTestBase {
         .containsPattern("FFA-1004 .* retrying");
     importThePoolsRow();
 
-    assertThat(keelrow("replica upgrade").done()).contains("edition 5 with forward.2");
+    assertThat(keelrow("replica upgrade").done()).contains("edition 6 with forward.2");
     // Until its node has seen a later block, the publisher would post values with no unit.
     keelrow("transfer london 1 --as publisher").done();
     Path values =

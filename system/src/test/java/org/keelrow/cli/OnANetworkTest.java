@@ -62,8 +62,8 @@ class OnANetworkTest {
 
   @Test
   void aNewLedgerAlreadyFollowsTheLatestRules() {
-    assertThat(keelrow("replica upgrade").done()).containsPattern("edition 5.* from block [01] on");
-    assertThat(keelrow("status").out()).containsPattern("block [0-9,]+, edition 5");
+    assertThat(keelrow("replica upgrade").done()).containsPattern("edition 6.* from block [01] on");
+    assertThat(keelrow("status").out()).containsPattern("block [0-9,]+, edition 6");
   }
 
   @Test

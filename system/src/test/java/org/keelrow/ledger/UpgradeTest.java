@@ -78,7 +78,7 @@ class UpgradeTest {
       assertThat(problems(net, 0)).map(Problem::cause).contains("old_edition");
 
       assertThatThrownBy(net.client.upgrade()::get).hasMessageContaining("only the operator");
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 5,");
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 6,");
       requireNonNull(servers.remove(2)).close();
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 does not say");
       assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);

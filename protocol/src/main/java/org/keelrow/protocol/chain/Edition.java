@@ -23,7 +23,7 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
   public static final Edition FIRST = new Edition(1, List.of());
 
   /** The highest number that this program can follow. */
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   /** The first whose pots pay what a contract's state names for a lease that it has moved off. */
   public static final int WITH_PAYING_MOVES = 5;
