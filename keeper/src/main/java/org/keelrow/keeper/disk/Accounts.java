@@ -16,7 +16,6 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.store.Records;
 
 /**
  * Which nodes have had records of each account. A keeper defends all of those, so a log's limit
@@ -114,8 +113,8 @@ final class Accounts {
     return byNode.computeIfAbsent(node, _ -> new IntOpenHashSet());
   }
 
-  /** The ledger gives no negative id. */
+  /** A node chooses its keys, and these numbers go into the keeper's request to the ledger. */
   private static boolean isParty(int account) {
-    return account >= 0 && account != Records.LOG_ACCOUNT;
+    return Request.Follow.mayBeAnAccount(account);
   }
 }

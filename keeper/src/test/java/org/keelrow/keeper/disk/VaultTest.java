@@ -29,6 +29,7 @@ import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.Signatures;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
@@ -240,6 +241,28 @@ class VaultTest {
     }
     try (Vault vault = new Vault(folder, TINY)) {
       assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
+    }
+  }
+
+  @Test
+  void aNodeCannotMakeItsKeeperFollowEveryAccount() throws IOException {
+    List<Write> reserved =
+        IntStream.of(
+                Request.Follow.EVERY_ACCOUNT,
+                Request.Follow.ONLY_WINDOWS,
+                Request.Follow.STANDING_BY,
+                Records.LOG_ACCOUNT,
+                7)
+            .mapToObj(account -> new Write(Records.key(account, Records.Kind.NOTE, 1), new byte[1]))
+            .toList();
+    try (Vault vault = new Vault(folder, TINY)) {
+      var entry = new Entry(vault.replica(NODE).head(), 1, Writes.encode(reserved));
+      send(vault, 1, Position.START, 1, List.of(entry));
+      vault.sync();
+      assertThat(vault.accounts()).containsExactly(7);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.accounts()).containsExactly(7);
     }
   }
 

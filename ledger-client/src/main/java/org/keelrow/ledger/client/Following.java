@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -326,7 +327,7 @@ public final class Following implements AutoCloseable {
     private void receive(In in) throws IOException {
       BlockPart part;
       List<Status> arrived = new ArrayList<>();
-      List<Alarm> alarms = new ArrayList<>();
+      List<Optional<Alarm>> alarms = new ArrayList<>();
       try {
         long id = Frames.readId(in);
         if (id == Frames.EDITION) {
@@ -389,7 +390,7 @@ public final class Following implements AutoCloseable {
         directory.add(arrived, part.statuses().length);
       }
       if (onlyWindows) {
-        follower.onAlarms(part.height(), alarms);
+        follower.onAlarms(part.height(), usable(alarms));
       } else if (part.last() || !follower.takeEarly(part.height(), arrived)) {
         statuses.addAll(arrived);
       }
@@ -409,6 +410,17 @@ public final class Following implements AutoCloseable {
           directory = null;
         }
       }
+    }
+
+    private List<Alarm> usable(List<Optional<Alarm>> all) {
+      List<Alarm> usable = all.stream().flatMap(Optional::stream).toList();
+      if (usable.size() < all.size()) {
+        LOG.warn(
+            "Skipped {} alarms from ledger replica {} that this release cannot use",
+            all.size() - usable.size(),
+            replica.endpoint());
+      }
+      return usable;
     }
 
     private static <T> void decode(byte[] all, Function<In, T> reader, List<T> into) {

@@ -117,6 +117,11 @@ public sealed interface Request extends Writable {
       this(accounts, after, seen, null);
     }
 
+    /** False for the numbers above, and for any other that the ledger gives to no account. */
+    public static boolean mayBeAnAccount(int number) {
+      return number >= 0 && number < STANDING_BY;
+    }
+
     public boolean isForWindows() {
       return accounts != null && accounts.contains(ONLY_WINDOWS);
     }

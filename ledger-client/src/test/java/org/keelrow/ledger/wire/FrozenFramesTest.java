@@ -49,7 +49,11 @@ class FrozenFramesTest {
     assertRead(
         "09 010000000000000004 02 0708 05 02 40",
         new Alarm(channel, List.of(7, 8), new Given(5, 2), 64),
-        Alarm::read);
+        in -> Alarm.read(in).orElseThrow());
+    assertRead(
+        "09 010000000000000004 00 808080808080808040 02 40",
+        new Alarm(channel, List.of(), new Given(Long.MAX_VALUE, 2), 64),
+        in -> Alarm.read(in).orElseThrow());
     assertRead(
         "06 01 00 00 0107 01",
         new BlockPart(6, true, List.of(), new byte[] {7}, true),

@@ -170,7 +170,7 @@ class WindowFeedTest {
   private static List<Alarm> decode(BlockPart part) {
     List<Alarm> alarms = new ArrayList<>();
     for (In in = new In(part.statuses()); !in.isDone(); ) {
-      alarms.add(Alarm.read(in));
+      alarms.add(Alarm.read(in).orElseThrow());
     }
     return alarms;
   }

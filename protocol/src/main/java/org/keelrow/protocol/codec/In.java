@@ -12,6 +12,9 @@ public final class In {
   /** The largest amount in cents, so that sums of many amounts cannot overflow. */
   public static final long MAX_CENTS = 1L << 53;
 
+  /** The largest count, which is small enough to add to safely. */
+  public static final long MAX_COUNT = 1L << 62;
+
   private final byte[] bytes;
   private int at;
 
@@ -74,9 +77,9 @@ public final class In {
     return upTo(1) == 1;
   }
 
-  /** A height, version number or other count; small enough to add to safely. */
+  /** A height, version number or other count. */
   public long count() {
-    return upTo(1L << 62);
+    return upTo(MAX_COUNT);
   }
 
   public long cents() {

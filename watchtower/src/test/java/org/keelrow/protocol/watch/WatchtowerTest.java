@@ -26,6 +26,7 @@ import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.store.Alarm;
 import org.keelrow.protocol.store.Records;
@@ -82,6 +83,24 @@ class WatchtowerTest {
     assertThat(block(101, handOff(extension))).isEmpty();
     assertThat(block(103)).isEmpty();
     assertThat(further(9)).containsExactly(encoded(onLease(active(2))));
+  }
+
+  @Test
+  void ranksThatAnAlarmCannotTellApartAreAnswered() {
+    long last = LeaseVersion.MAX_HEIGHT;
+    Status claim = handOff(new LeaseVersion.Active(1, 0, last - 1, List.of(), true));
+    LeaseVersion later =
+        new LeaseVersion.Active(1, 0, last, List.of(new LeaseVersion.Loan(0, 0)), true);
+    List<Signature> signatures = List.of(SIGNATURE, SIGNATURE, SIGNATURE);
+    List<Mandate> mandates = List.of(new Mandate(0, last), new Mandate(0, last));
+    Answer answer =
+        new Answer.OnLease(ADDRESS, new SignedLease(later, signatures, mandates), List.of());
+    hold(VICTIM, claim, answer);
+    byte[] sent = Alarm.allOf(List.of(claim)).getFirst().encode();
+
+    tower.onAlarms(100, List.of(In.decode(sent, Alarm::read).orElseThrow()));
+
+    assertThat(block(100)).containsExactly(encoded(answer));
   }
 
   @Test
