@@ -141,6 +141,7 @@ public final class ApiServer implements AutoCloseable {
     audit.start();
     tokenRecords.start();
     host.problems().watch(tokens::expiring);
+    host.problems().watch(tokens::unsavedRevocation);
     if (certificate != null) {
       certificate.keepFresh(limits.certificateGap(), host.problems());
     }

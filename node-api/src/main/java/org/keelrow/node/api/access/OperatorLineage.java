@@ -61,6 +61,10 @@ final class OperatorLineage {
     note(ANY);
   }
 
+  boolean hadAToken() {
+    return !replaced.isEmpty();
+  }
+
   boolean replacesAny() {
     return replaced.contains(ANY);
   }

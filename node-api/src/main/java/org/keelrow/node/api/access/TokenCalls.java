@@ -22,19 +22,16 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
         monitor
             ? ""
             : access.names().nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
-    permit(operator, party, "create_token", wanted.toBuilder().setParty(party).build());
+    permit(operator, "create_token", wanted.toBuilder().setParty(party).build());
     return recorded(
         operator, "create_token", records.create(wanted.toBuilder().setParty(party).build()));
   }
 
   public AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
-    records.catchUp();
-    if (tokens.withId(change.getId()) instanceof Caller known) {
-      AccessToken token = known.token();
-      var named = change.toBuilder().setLabel(token.getLabel()).setRole(token.getRole());
-      permit(operator, token.getParty(), "update_token", named.setParty(token.getParty()).build());
-    }
+    AccessToken token = ApiError.changing(() -> records.find(change.getId()));
+    var named = change.toBuilder().setLabel(token.getLabel()).setRole(token.getRole());
+    permit(operator, "update_token", named.setParty(token.getParty()).build());
     return recorded(
         operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
   }
@@ -71,14 +68,16 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
             access.names().nameOf(access.party(caller, query.getParty(), Role.ADMIN)), query);
   }
 
-  /** A revocation never asks, since it must stop a stolen token at once. */
-  private void permit(Caller operator, String party, String action, AccessToken wanted) {
-    if (access.names().find(party) instanceof Integer account
-        && access.host().accounts().contains(account)) {
+  /**
+   * Only the token's party knows whether this needs a second approval, so it is refused while that
+   * party is not loaded. A revocation never asks, since it must stop a stolen token at once.
+   */
+  private void permit(Caller operator, String action, AccessToken wanted) {
+    if (wanted.getRole() != Role.MONITOR) {
       new Askers(access.host())
           .permit(
               operator,
-              account,
+              access.party(operator, wanted.getParty(), Role.OPERATOR),
               action,
               () -> TextFormat.printer().printToString(wanted),
               _ -> Proposal.UNWEIGHED);

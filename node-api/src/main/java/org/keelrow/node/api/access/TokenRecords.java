@@ -3,7 +3,6 @@ package org.keelrow.node.api.access;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -135,6 +134,14 @@ public final class TokenRecords implements AutoCloseable {
         caughtUp && health.state() == Host.State.SERVING && health.keepers().hasQuorum();
     if (!isCurrent && host.otherCopy() != null) {
       throw new ApiError(ErrorCode.NOT_READY, "this copy of the node does not serve now");
+    }
+  }
+
+  /** Blocks. Gives the token with this id as the records have it. */
+  AccessToken find(String id) {
+    synchronized (changing) {
+      requireCaughtUp();
+      return tokens.find(id).token();
     }
   }
 
@@ -316,22 +323,23 @@ public final class TokenRecords implements AutoCloseable {
 
   /**
    * A new operator's token revokes all others, at both copies. A copy whose own is thus outdated
-   * gives itself another for its machine's tools, and that one revokes none.
+   * gives itself another for its machine's tools, and that one revokes none. A deleted file is
+   * written again only once the revocation is saved, since the new file is the operator's answer.
    */
   void keepOperator() {
     try {
       catchUp();
+      boolean isDeleted = tokens.awaitsOperator();
       if (!caughtUp || host.health().state() != Host.State.SERVING) {
         return;
       }
+      if (isDeleted && !host.health().keepers().hasQuorum()) {
+        return;
+      }
       synchronized (changing) {
-        if (tokens.lacksOperatorFile() && !closed) {
-          try {
-            tokens.replaceOperator();
-          } catch (UncheckedIOException unwritten) {
-            revokeOperators();
-            throw unwritten;
-          }
+        if (isDeleted) {
+          revokeOperators();
+          unlessClosed(tokens::replaceOperator);
         }
         settleLoss();
         succeedRevokedOperator();

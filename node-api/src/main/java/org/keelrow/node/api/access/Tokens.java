@@ -66,6 +66,10 @@ public final class Tokens {
   private volatile Runnable onUnknown = () -> {};
   private final Map<Hash, Caller> operators = new ConcurrentHashMap<>();
   private volatile Hash ownOperator;
+
+  /** From the deletion of the operator's file until a new one may be written. */
+  private volatile boolean awaitsOperator;
+
   private volatile boolean unwritten;
   private volatile Map<Hash, Caller> issued = Map.of();
   private volatile Map<String, Caller> byId = Map.of();
@@ -82,8 +86,10 @@ public final class Tokens {
     boolean isNew = Files.notExists(operatorFile);
     String secret = isNew ? newSecret() : readSecret(operatorFile);
     ownOperator = hashOf(secret);
+    // The other copy would still take the deleted token.
+    awaitsOperator = isNew && isPaired && lineage.hadAToken();
     lineage.onBoot(idOf(ownOperator), isNew, isPaired);
-    if (isNew) {
+    if (isNew && !awaitsOperator) {
       PrivateFiles.write(operatorFile, secret + "\n");
     }
     operators.put(ownOperator, callerWith(OPERATOR));
@@ -169,8 +175,23 @@ public final class Tokens {
     return lineage;
   }
 
-  boolean lacksOperatorFile() {
-    return Files.notExists(file.resolveSibling(OPERATOR_FILE));
+  /** Whether the operator's file was deleted, which stops every operator's token here at once. */
+  synchronized boolean awaitsOperator() {
+    awaitsOperator |= Files.notExists(file.resolveSibling(OPERATOR_FILE));
+    if (awaitsOperator) {
+      operators.values().forEach(Caller::revoke);
+      operators.clear();
+    }
+    return awaitsOperator;
+  }
+
+  public @Nullable Problem unsavedRevocation() {
+    return awaitsOperator
+        ? Problem.warning(
+            "token_unsaved",
+            "has no %s until it serves and has saved the old token's revocation: if its other copy serves, delete the file there too"
+                .formatted(OPERATOR_FILE))
+        : null;
   }
 
   /** Gives this copy a new operator's token. */
@@ -180,6 +201,7 @@ public final class Tokens {
     PrivateFiles.write(file.resolveSibling(OPERATOR_FILE), secret + "\n");
     ownOperator = hashOf(secret);
     adopt(ownOperator, OPERATOR);
+    awaitsOperator = false;
   }
 
   private Caller callerWith(AccessToken token) {
@@ -199,7 +221,8 @@ public final class Tokens {
     }
     Hash hash = hashOf(header.substring(scheme.length()).strip());
     catchUp.run();
-    Caller caller = operators.getOrDefault(hash, issued.get(hash));
+    Caller caller =
+        awaitsOperator ? issued.get(hash) : operators.getOrDefault(hash, issued.get(hash));
     if (caller == null || (caller.hasExpired() && !caller.isStopped())) {
       onUnknown.run();
     }
@@ -264,7 +287,7 @@ public final class Tokens {
     return Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
-  private Caller find(String id) {
+  Caller find(String id) {
     Caller caller = withId(id);
     if (caller == null) {
       throw new ApiError(ErrorCode.NOT_FOUND, "no token has id " + Inputs.quoted(id));
