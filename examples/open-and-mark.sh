@@ -4,9 +4,10 @@ set -eu
 node=$1 buyer=$2 seller=$3 publisher=$4 trade="trade-$(date +%s)-$$"
 
 # The token goes through standard input, since other users can read a command's arguments.
+# A proxy in the environment could read it too.
 call() {
   echo "Authorization: Bearer $KEELROW_TOKEN" |
-    curl -sS --fail-with-body -H @- -H 'Content-Type: application/json' \
+    curl -sS --noproxy '*' --fail-with-body -H @- -H 'Content-Type: application/json' \
       "$node/keelrow.v1.Keelrow/$1" -d "$2"
 }
 field() { sed -n "s/.*\"$1\":\"\([^\"]*\)\".*/\1/p"; }

@@ -30,10 +30,9 @@ class Copies:
     def __init__(self, urls: Sequence[str], token: str, certificates: bytes | None) -> None:
         if not urls:
             raise ValueError("give the address of a node")
+        bearer = _Token(token)
         self._channels = [_connect(url, certificates) for url in urls]
-        self._stubs = [
-            KeelrowStub(grpc.intercept_channel(c, _Token(token))) for c in self._channels
-        ]
+        self._stubs = [KeelrowStub(grpc.intercept_channel(c, bearer)) for c in self._channels]
         self._serving = self._stubs[0]
         self._chosen_at = -_CHOICE_LASTS_S
 
@@ -78,11 +77,13 @@ def _status(answer: grpc.Future) -> NodeStatus:
 
 def _connect(url: str, certificates: bytes | None) -> grpc.Channel:
     address = urlsplit(url.strip())
-    if address.scheme not in ("http", "https") or not address.hostname:
+    has_more = address.path not in ("", "/") or address.query or address.fragment
+    if address.scheme not in ("http", "https") or not address.hostname or has_more:
         raise ValueError(f"{url!r} is not an address such as https://host:port")
     if address.scheme == "http":
         target = address.netloc if address.port else f"{address.netloc}:80"
-        return grpc.insecure_channel(target, _OPTIONS)
+        # The environment's proxy would read the token. Under https it sees only TLS.
+        return grpc.insecure_channel(target, [*_OPTIONS, ("grpc.enable_http_proxy", 0)])
     return grpc.secure_channel(address.netloc, grpc.ssl_channel_credentials(certificates), _OPTIONS)
 
 
@@ -94,7 +95,11 @@ class _Token(
     """Adds the token to every call, and a time limit to all but streams."""
 
     def __init__(self, token: str) -> None:
-        self._header = ("authorization", f"Bearer {token.strip()}")
+        # gRPC's own complaint would quote the token.
+        token = token.removeprefix("\N{BYTE ORDER MARK}").strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("a token is one line of ASCII; if it is from a file, read it as UTF-8")
+        self._header = ("authorization", f"Bearer {token}")
 
     def _call(self, limit: float | None, proceed: Callable[..., object], *call: Any) -> object:  # noqa: ANN401
         details, request = call

@@ -1,6 +1,7 @@
 package org.keelrow.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -9,15 +10,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.ServerSocket;
+import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.Errors;
+import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.NodeQuery;
 
 class HttpChannelTest {
   @ParameterizedTest
@@ -41,6 +49,40 @@ class HttpChannelTest {
     } finally {
       gateway.stop(0);
     }
+  }
+
+  /** The JVM's settings for proxies, such as http.proxyHost, all act through this selector. */
+  @Test
+  void neitherClientAsksTheJvmForAProxy() throws IOException {
+    List<URI> asked = new CopyOnWriteArrayList<>();
+    ProxySelector usual = ProxySelector.getDefault();
+    ProxySelector.setDefault(
+        new ProxySelector() {
+          @Override
+          public List<Proxy> select(URI uri) {
+            asked.add(uri);
+            return usual.select(uri);
+          }
+
+          @Override
+          public void connectFailed(URI uri, SocketAddress proxy, IOException failure) {}
+        });
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    URI node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (var connections = KeelrowClient.connections().build()) {
+      for (KeelrowClient client :
+          List.of(
+              new KeelrowClient(new HttpChannel(node, "token", null)),
+              new KeelrowClient(node, "token", connections))) {
+        assertThatThrownBy(() -> client.calls().getNode(NodeQuery.getDefaultInstance()))
+            .isInstanceOf(StatusRuntimeException.class);
+      }
+    } finally {
+      ProxySelector.setDefault(usual);
+      server.stop(0);
+    }
+    assertThat(asked).noneMatch(uri -> uri.getPort() == node.getPort());
   }
 
   @Test
