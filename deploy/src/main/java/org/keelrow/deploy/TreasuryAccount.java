@@ -39,13 +39,20 @@ public final class TreasuryAccount implements AutoCloseable {
    * @param isCut whether there were earlier ones, beyond what the archive or this heap holds
    */
   public record Books(long height, Status.Balance balance, List<Payment> payments, boolean isCut) {
-    /** Those of its own that the balance counts. */
-    List<Payment> made() {
+    private List<Item.Transfer> made() {
       return payments.stream()
-          .filter(one -> one.from() == balance.account() && one.number() <= balance.transfers())
-          .filter(one -> one.kind() == Payment.Kind.TRANSFER)
+          .filter(one -> one.from() == balance.account() && one.kind() == Payment.Kind.TRANSFER)
+          .map(one -> new Item.Transfer(one.number() - 1, one.to(), one.amount(), one.reference()))
           .toList();
     }
+  }
+
+  /** How a run of {@link #pay} ended. */
+  public enum Outcome {
+    PAID,
+    PAID_BEFORE,
+    /** Nothing was paid, since another payment took its sequence number. */
+    OVERTAKEN
   }
 
   private final Treasury treasury;
@@ -109,72 +116,71 @@ public final class TreasuryAccount implements AutoCloseable {
   }
 
   /**
-   * Returns false if it was paid before. A transient {@link Refused} means that it may be paid.
+   * A transient {@link Refused} means that it may be paid.
    *
+   * @param confirmed whether to pay though some earlier payments are unknown
    * @param custodians opens the key, and is asked only if there is something to sign
    * @param sending runs once it is saved, and before it leaves
    */
-  public boolean pay(
+  public Outcome pay(
       int from,
       int to,
       long cents,
       String reference,
+      boolean confirmed,
       Function<Treasury, Signer> custodians,
       Runnable sending)
       throws InterruptedException {
-    if (isPaid(ownBooks(from), new Item.Transfer(0, to, cents, reference))) {
-      return false;
+    if (isPaid(ownBooks(from), new Item.Transfer(0, to, cents, reference), confirmed)) {
+      return Outcome.PAID_BEFORE;
     }
     Signer key = custodians.apply(treasury);
     Books books = ownBooks(from); // People may take long over their passphrases.
     var transfer = new Item.Transfer(books.balance().transfers(), to, cents, reference);
-    if (isPaid(books, transfer)) {
-      return false;
+    if (isPaid(books, transfer, confirmed)) {
+      return Outcome.PAID_BEFORE;
     }
     long expiry = books.height() + 2L * network.params().window();
     Tx tx = Tx.sign(network.id(), from, key, expiry, List.of(transfer));
     signed.add(tx);
     sending.run();
     send(tx, transfer);
-    Books after = ownBooks(from);
-    if (after.made().stream().noneMatch(one -> one.number() == transfer.sequence() + 1)) {
-      throw Refusal.NOT_READY.because("the ledger has not said which payment it took");
-    } else if (after.made().stream().noneMatch(one -> isSame(one, transfer))) {
-      throw new DeployException(
-          "Nothing was paid, since another payment came first. Run it again.");
+    PaymentHistory after = historyIn(ownBooks(from));
+    signed.remember(from, after);
+    Refusal.NOT_READY.unless(
+        after.knows(transfer.sequence()), "the ledger has not said which payment it took");
+    return after.has(transfer) ? Outcome.PAID : Outcome.OVERTAKEN;
+  }
+
+  private PaymentHistory historyIn(Books books) {
+    if (signed.all().stream().anyMatch(tx -> tx.sender() != books.balance().account())) {
+      throw new DeployException(signed.file() + " is another treasury's. Move it away.");
     }
-    return true;
+    return new PaymentHistory(books.balance().transfers(), signed.remembered(), books.made());
   }
 
   /** Refuses a payment that is not made, and must not be signed now. */
-  private boolean isPaid(Books books, Item.Transfer wanted) {
-    List<Payment> made = books.made();
-    for (Payment one : made) {
-      if (isSame(one, wanted)) {
-        return true;
-      } else if (one.reference().equals(wanted.reference())) {
-        throw new DeployException("An earlier payment has that reference. Give each its own.");
-      }
+  private boolean isPaid(Books books, Item.Transfer wanted, boolean confirmed) {
+    PaymentHistory history = historyIn(books);
+    if (history.has(wanted)) {
+      return true;
     }
     long next = books.balance().transfers();
     for (Tx tx : signed.all()) {
       Item.Transfer earlier = SignedPayments.transferIn(tx);
       var again = new Item.Transfer(next, wanted.to(), wanted.amount(), wanted.reference());
-      if (tx.sender() != books.balance().account()) {
-        throw new DeployException(signed.file() + " is another treasury's. Move it away.");
-      } else if (earlier.sequence() >= next
-          && tx.expiry() >= books.height()
-          && !earlier.equals(again)) {
+      if (earlier.sequence() >= next && tx.expiry() >= books.height() && !earlier.equals(again)) {
         throw new DeployException(
             "Nothing was signed, since the payment '%s' may still happen. Run that again, or wait until block %d."
                 .formatted(earlier.reference(), tx.expiry() + 1));
       } else if (earlier.sequence() < next
-          && earlier.reference().equals(wanted.reference())
-          && made.stream().noneMatch(one -> one.number() == earlier.sequence() + 1)) {
+          && !history.knows(earlier.sequence())
+          && PaymentHistory.areAlike(earlier.reference(), wanted.reference())) {
         throw Refusal.NOT_READY.because(
             "it was signed before, and the ledger no longer says which payment it took then");
       }
     }
+    history.requireUnused(wanted.reference(), confirmed);
     long most = Math.max(0, books.balance().free() - network.params().fee());
     if (wanted.amount() > most) {
       throw new DeployException(
@@ -204,12 +210,6 @@ public final class TreasuryAccount implements AutoCloseable {
 
   private Held balanceOf(int account) {
     return ledger.lookUp(new Subject.Account(account)).join().orElseThrow();
-  }
-
-  private static boolean isSame(Payment made, Item.Transfer wanted) {
-    return made.to() == wanted.to()
-        && made.amount() == wanted.amount()
-        && made.reference().equals(wanted.reference());
   }
 
   @Override

@@ -59,6 +59,7 @@ class TreasuryTest extends OnAMachineTestBase {
     assertThat(meet(pay + "first" + two).done()).contains("already paid");
     assertThat(meet(pay.replace("@vault", "@copy") + "first" + two).done()).contains("already");
     assertThat(meet(pay.replace("alice", "bob") + "first" + two).failed(1)).contains("reference");
+    assertThat(meet(pay + "First" + two).failed(1)).contains("'first'");
     dieBeforeSending("second");
     assertThat(meet(pay + "second" + two).done()).startsWith("Paid");
     assertThat(meet("treasury show" + place, false).done()).contains("vault has $897,");
@@ -91,9 +92,9 @@ class TreasuryTest extends OnAMachineTestBase {
             throw new IllegalStateException("power cut");
           };
       assertThatThrownBy(
-              () -> account.pay(own, 0, 1_000_00, reference, it -> it.open(two), powerCut))
+              () -> account.pay(own, 0, 1_000_00, reference, false, it -> it.open(two), powerCut))
           .hasMessage("power cut");
-      assertThatThrownBy(() -> account.pay(own, 0, 1, "other", it -> it.open(two), powerCut))
+      assertThatThrownBy(() -> account.pay(own, 0, 1, "other", false, it -> it.open(two), powerCut))
           .hasMessageContaining("may still happen");
     }
   }

@@ -135,6 +135,11 @@ public final class TreasuryCommands {
               required = true,
               description = "This payment's own reference, which the payee sees")
           String reference,
+      @Option(
+              names = "--confirm",
+              description =
+                  "Even if some earlier payments are unknown, and one may have had this reference")
+          boolean confirmed,
       @Mixin TwoCustodians present,
       @Mixin SiteOption folder,
       @Mixin Screen screen)
@@ -157,18 +162,24 @@ public final class TreasuryCommands {
               .findAny()
               .orElseThrow(() -> Failure.refused("No other party is called " + to + "."))
               .account();
-      boolean now =
+      TreasuryAccount.Outcome outcome =
           account.pay(
               own,
               payee,
               amount.cents(),
               reference,
+              confirmed,
               _ -> {
                 screen.note("Your passphrases will pay " + payment + ".");
                 return treasury.open(present.unlock(treasury.sealed().cards()));
               },
               () -> screen.effects().sending("It may be paid. Run the same command again."));
+      if (outcome == TreasuryAccount.Outcome.OVERTAKEN) {
+        screen.effects().answered();
+        throw Failure.refused("Nothing was paid, since another payment came first. Run it again.");
+      }
       screen.effects().allDone();
+      boolean now = outcome == TreasuryAccount.Outcome.PAID;
       screen.say((now ? "Paid " : "It had already paid ") + payment + ".");
     } catch (CompletionException | Refused e) {
       throw unavailable(e);

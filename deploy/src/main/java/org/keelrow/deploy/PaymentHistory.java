@@ -1,0 +1,82 @@
+package org.keelrow.deploy;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.keelrow.protocol.chain.IssuerOrder;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.rules.Labels;
+
+/** What is known of a treasury's payments. The ledger counts them, so it knows what it lacks. */
+final class PaymentHistory {
+  private static final Pattern UNSEEN_CHARACTERS = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]");
+
+  private final long count;
+  private final Map<Long, Item.Transfer> bySequence = new TreeMap<>();
+
+  /**
+   * @param count how many the ledger has taken
+   * @param remembered those that the ledger showed to earlier runs
+   * @param shown those that it shows now
+   */
+  PaymentHistory(long count, List<Item.Transfer> remembered, List<Item.Transfer> shown) {
+    this.count = count;
+    Stream.concat(remembered.stream(), shown.stream())
+        .filter(one -> one.sequence() < count)
+        .forEach(one -> bySequence.put(one.sequence(), one));
+  }
+
+  /** Oldest first. */
+  Collection<Item.Transfer> known() {
+    return bySequence.values();
+  }
+
+  boolean knows(long sequence) {
+    return bySequence.containsKey(sequence);
+  }
+
+  /** Whether this is known to be paid, under any sequence number. */
+  boolean has(Item.Transfer wanted) {
+    return known().stream()
+        .anyMatch(
+            one ->
+                one.to() == wanted.to()
+                    && one.amount() == wanted.amount()
+                    && Labels.match(one.reference(), wanted.reference()));
+  }
+
+  /**
+   * Refuses a reference that has been paid, or may have been.
+   *
+   * @param confirmed whether the custodians vouch that no unknown payment had it
+   */
+  void requireUnused(String reference, boolean confirmed) {
+    for (Item.Transfer one : known()) {
+      if (areAlike(one.reference(), reference)) {
+        throw new DeployException(
+            "An earlier payment has the reference '%s'. Give each its own, which differs by more than case and spaces."
+                .formatted(one.reference()));
+      }
+    }
+    if (bySequence.size() < count && !confirmed) {
+      throw new DeployException(
+          """
+          Nothing was signed, since this reference may have been paid. The ledger's archive lacks %d of the treasury's %d payments, \
+          and this copy has no record of them.
+          Pay from the copy that made them, or check with the payee and add --confirm."""
+              .formatted(count - bySequence.size(), count));
+    }
+  }
+
+  /** Custodians retype a reference, so it is compared as a bank's is. */
+  static boolean areAlike(String one, String other) {
+    return Labels.match(plain(one), plain(other));
+  }
+
+  private static String plain(String reference) {
+    return IssuerOrder.plain(UNSEEN_CHARACTERS.matcher(reference).replaceAll(""));
+  }
+}
