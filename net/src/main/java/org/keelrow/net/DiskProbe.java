@@ -6,9 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,8 +21,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether a folder takes a new file by making one, since free bytes do not prove that.
- * The disk may hang, so another thread does it.
+ * Finds out whether a folder takes a new file by making and syncing one, since free bytes do not
+ * prove that. The disk may hang, so another thread does it.
  */
 final class DiskProbe {
   static final String FILE = ".probe";
@@ -64,8 +65,9 @@ final class DiskProbe {
   }
 
   private @Nullable Problem write() {
-    try (var file = Files.newOutputStream(folder.resolve(FILE), CREATE, WRITE, DELETE_ON_CLOSE)) {
-      file.write(0);
+    try (var file = FileChannel.open(folder.resolve(FILE), CREATE, WRITE, DELETE_ON_CLOSE)) {
+      file.write(ByteBuffer.allocate(1));
+      file.force(false);
       return null;
     } catch (NoSuchFileException | AccessDeniedException notTheDisk) {
       // The folder is not made yet, or another user asks after the process.

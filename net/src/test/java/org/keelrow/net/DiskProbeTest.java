@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,17 @@ class DiskProbeTest {
 
     assertThat(probe.problem(LONG)).isNull();
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileThatTakesAWriteButNoSyncIsAFault(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve(DiskProbe.FILE);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    try (var reader = new RandomAccessFile(pipe.toFile(), "rw")) {
+      assertThat(new DiskProbe(folder, nanos::get).problem(LONG)).isNotNull();
+      assertThat(reader.read()).isZero();
+    }
   }
 
   @Test
