@@ -1,10 +1,5 @@
 package org.keelrow.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Edition;
@@ -18,10 +13,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class EditionInForce {
   private static final Logger LOG = LoggerFactory.getLogger(EditionInForce.class);
-  private static final String FILE = "edition";
 
   private static volatile int number = 1;
-  private static @Nullable Path file;
+  private static @Nullable EditionNote note;
 
   private EditionInForce() {}
 
@@ -34,12 +28,8 @@ public final class EditionInForce {
     if (inForce <= number) {
       return;
     }
-    if (file != null) {
-      try {
-        PlainFiles.write(file, (Math.min(inForce, Edition.LATEST) + "\n").getBytes(US_ASCII));
-      } catch (UncheckedIOException e) {
-        LOG.warn("Cannot note the ledger's edition on disk: {}", Causes.inWords(e));
-      }
+    if (note != null) {
+      note.raiseTo(Math.min(inForce, Edition.LATEST));
     }
     number = inForce;
     if (problem() instanceof Problem tooOld) {
@@ -62,24 +52,7 @@ public final class EditionInForce {
 
   /** Refuses a data folder that may hold the formats of a later edition, and keeps the note. */
   static synchronized void keepIn(Path data) {
-    Path note = data.resolve(FILE);
-    int written = read(note);
-    if (written > Edition.LATEST) {
-      throw new ConfigException(
-          data,
-          "was written under edition %d, for which release %s is too old: upgrade it again"
-              .formatted(written, Version.CURRENT));
-    }
-    number = Math.max(number, written);
-    file = note;
-  }
-
-  /** A note that is lost or damaged is written again once the ledger is heard. */
-  private static int read(Path note) {
-    try {
-      return Integer.parseInt(Files.readString(note).strip());
-    } catch (IOException | NumberFormatException unread) {
-      return 0;
-    }
+    note = new EditionNote(data);
+    number = Math.max(number, note.read());
   }
 }

@@ -1,19 +1,13 @@
 package org.keelrow.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.keelrow.protocol.chain.Edition;
 
 class GreetingTest {
   @Test
@@ -54,14 +48,5 @@ class GreetingTest {
     byte[] bytes = new Greeting(5, 5, "1.0\u001b[2J\n").bytes();
 
     assertThat(Greeting.take(ByteBuffer.wrap(bytes))).isEqualTo(new Greeting(5, 5, "1.02J"));
-  }
-
-  @Test
-  void aFolderThatALaterEditionHasWrittenIsRefused(@TempDir Path data) throws IOException {
-    Files.writeString(data.resolve("edition"), Edition.LATEST + 1 + "\n");
-
-    assertThatThrownBy(() -> EditionInForce.keepIn(data))
-        .isInstanceOf(ConfigException.class)
-        .hasMessageContaining("upgrade it");
   }
 }
