@@ -157,6 +157,9 @@ public final class Proofs implements Witness {
           Writes part = new Writes(run);
           for (List<Write> records; !(records = part.take(RECORDS_AT_ONCE)).isEmpty(); ) {
             for (Write record : records) {
+              if (record.value() == null) { // It has no tag, so the sink could not refuse it.
+                throw new IOException("a copy has a deletion");
+              }
               if (!atStart[0]) {
                 found.add(record);
               }

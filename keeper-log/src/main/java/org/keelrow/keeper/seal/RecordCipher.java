@@ -90,6 +90,7 @@ public final class RecordCipher {
         Malformed.unless(key.length - KIND_AT - 1 >= LEAST_WRAPPED, "a hidden key is cut short");
         key = unwrap.doFinal(key, KIND_AT + 1, key.length - KIND_AT - 1);
       }
+      Malformed.unless(isKeyOfARecord(key), "a key is not that of a record");
       byte[] value = sealed.value();
       return new Write(key, value == null ? null : openValue(key, value));
     } catch (GeneralSecurityException e) {
@@ -97,8 +98,13 @@ public final class RecordCipher {
     }
   }
 
+  /** A cache keeps its own notes under the others. */
+  private static boolean isKeyOfARecord(byte[] key) {
+    return key.length > KIND_AT && key.length <= Records.MAX_KEY && Records.account(key) >= 0;
+  }
+
   private byte[] sealKey(byte[] key) throws GeneralSecurityException {
-    if (key.length <= KIND_AT || key.length > Records.MAX_KEY || Records.account(key) < 0) {
+    if (!isKeyOfARecord(key)) {
       throw new IllegalArgumentException("not the key of a record: " + Arrays.toString(key));
     }
     // A party's own record has no id to hide.

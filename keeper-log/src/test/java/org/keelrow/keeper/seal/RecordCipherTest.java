@@ -93,6 +93,13 @@ class RecordCipherTest {
     }
   }
 
+  @Test
+  void aDeletionOutsideAllAccountsIsRefused() {
+    Write ofALink = new Write(new byte[] {(byte) 0x80, 'l', 0, 0, 0, 0, 0, 0, 0, 1}, null);
+
+    assertThatThrownBy(() -> cipher.open(ofALink)).isInstanceOf(Malformed.class);
+  }
+
   private static byte[] bytes(Write write) {
     return Writes.encode(List.of(write));
   }
