@@ -452,9 +452,13 @@ public final class Writer {
     return adoption.disk().end();
   }
 
-  /** Sends a keeper what it lacks, as far as its window allows. */
+  /**
+   * Sends a keeper what it lacks, as far as its window allows. A spare one's entries gather to half
+   * a window at most, or under load it would fall ever further behind.
+   */
   private void stream(Follower keeper) {
-    if (keeper.isSpare || keeper.sent + 1 < backlog.oldest()) {
+    if (keeper.sent + 1 < backlog.oldest()
+        || (keeper.isSpare && backlog.bytesAfter(keeper.sent) < windowBytes / 2)) {
       return;
     }
     long unanswered = backlog.bytesAfter(Math.min(keeper.state.matched(), saved));

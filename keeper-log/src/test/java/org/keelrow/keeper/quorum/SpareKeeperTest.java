@@ -8,9 +8,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.State;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.store.Write;
 
 /** A running node whose last keeper has been the slowest. */
 class SpareKeeperTest implements Writer.Network {
@@ -58,6 +60,18 @@ class SpareKeeperTest implements Writer.Network {
     writer.tick();
     writer.tick();
     assertThat(behind()).isEmpty();
+  }
+
+  @Test
+  void itKeepsUpWithManyWindowsBetweenTwoTicks() {
+    byte[] writes = Writes.encode(List.of(new Write(new byte[5], new byte[100_000])));
+    for (int i = 0; i < 200; i++) {
+      writer.append(writer.draft(), writes);
+      answer(0, 1, 2, 3);
+    }
+
+    assertThat(received[0] - received[3]).isLessThanOrEqualTo(6);
+    assertThat(writer.inStep()).isEqualTo(KEEPERS);
   }
 
   @Test
