@@ -56,6 +56,9 @@ final class Database implements AutoCloseable {
   /** In the default family, before all spaces. */
   private static final byte[] TABLE_LIST = {0};
 
+  /** Stored with that list, which cannot name the accounts' tables since RocksDB makes those. */
+  private static final byte[] ACCOUNT_COUNT = {0, 0};
+
   private static final String NEW_FILE = ".new";
   private static final int RECORDS_BETWEEN_YIELDS = 4096;
 
@@ -127,16 +130,6 @@ final class Database implements AutoCloseable {
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
     ColumnFamilyHandle counts = handles.get(Family.COUNT + 1);
-    if (Rocks.call(() -> db.get(TABLE_LIST)) instanceof byte[] stored) {
-      TableList last = TableList.decode(stored);
-      if (last.tables().equals(TableList.of(db, families, sound).tables())) {
-        sound.addAll(last.sound());
-      } else {
-        listTables(); // At once, since new tables may get the names of lost ones.
-      }
-    }
-    merges = new Merges(db, families, counts, tuning, limits, this::listTables);
-    merges.makeFit();
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();
@@ -144,6 +137,19 @@ final class Database implements AutoCloseable {
         noteAccount(ByteBuffer.wrap(key).getLong());
       }
     }
+    boolean lacksAccounts =
+        Rocks.call(() -> db.get(ACCOUNT_COUNT)) instanceof byte[] count
+            && ByteBuffer.wrap(count).getLong() > accountCount();
+    if (Rocks.call(() -> db.get(TABLE_LIST)) instanceof byte[] stored) {
+      TableList last = TableList.decode(stored);
+      if (!lacksAccounts && last.tables().equals(TableList.of(db, families, sound).tables())) {
+        sound.addAll(last.sound());
+      } else {
+        listTables(); // At once, since new tables may get the names of lost ones.
+      }
+    }
+    merges = new Merges(db, families, counts, tuning, limits, this::listTables);
+    merges.makeFit();
   }
 
   /** For {@link OldFolder}. */
@@ -190,12 +196,7 @@ final class Database implements AutoCloseable {
       }
     }
     // First, so that no space holds records unnoticed.
-    write(
-        batch -> {
-          for (long account : found) {
-            batch.put(accountKeys, ByteBuffer.allocate(Long.BYTES).putLong(account).array(), EMPTY);
-          }
-        });
+    storeAccounts(found);
     synchronized (this) {
       files.forEach(
           (family, path) ->
@@ -212,9 +213,10 @@ final class Database implements AutoCloseable {
   /** Stores the checkpoints and drops the spaces, in one step and on disk. */
   synchronized void commit(List<Checkpoint> checkpoints, Collection<Integer> dropped) {
     sound.removeAll(dropped);
+    dropped.forEach(accountsBySpace::remove);
     write(
         batch -> {
-          batch.put(TABLE_LIST, TableList.of(db, families, sound).encode());
+          listTables(batch);
           for (Checkpoint checkpoint : checkpoints) {
             batch.put(key(CHECKPOINTS, checkpoint.node().bytes()), checkpoint.encode());
           }
@@ -225,7 +227,6 @@ final class Database implements AutoCloseable {
           }
         });
     for (int space : dropped) {
-      accountsBySpace.remove(space);
       for (int family = 0; family < Family.COUNT; family++) {
         merges.noteGarbage(family, bytes(space, families.get(family)));
       }
@@ -243,6 +244,15 @@ final class Database implements AutoCloseable {
     sound.add(space);
   }
 
+  /** Stores those of a space's accounts that its list had lost. */
+  synchronized void noteAccounts(int space, Collection<Integer> accounts) {
+    storeAccounts(
+        accounts.stream()
+            .map(account -> (long) space << 32 | Integer.toUnsignedLong(account))
+            .filter(this::noteAccount)
+            .toList());
+  }
+
   void noteCompared(int space, boolean matches) {
     if (matches ? sound.add(space) : sound.remove(space)) {
       listTables();
@@ -250,7 +260,25 @@ final class Database implements AutoCloseable {
   }
 
   private synchronized void listTables() {
-    write(batch -> batch.put(TABLE_LIST, TableList.of(db, families, sound).encode()));
+    write(this::listTables);
+  }
+
+  private void listTables(WriteBatch batch) throws RocksDBException {
+    batch.put(TABLE_LIST, TableList.of(db, families, sound).encode());
+    batch.put(ACCOUNT_COUNT, ByteBuffer.allocate(Long.BYTES).putLong(accountCount()).array());
+  }
+
+  private long accountCount() {
+    return accountsBySpace.values().stream().mapToLong(IntSet::size).sum();
+  }
+
+  private void storeAccounts(List<Long> found) {
+    write(
+        batch -> {
+          for (long account : found) {
+            batch.put(accountKeys, ByteBuffer.allocate(Long.BYTES).putLong(account).array(), EMPTY);
+          }
+        });
   }
 
   /** Makes a database of the same files in a new folder. No {@link #commit} comes in between. */

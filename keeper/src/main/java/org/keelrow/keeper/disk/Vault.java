@@ -431,7 +431,17 @@ public final class Vault implements AutoCloseable {
       return () -> {};
     }
     // The list of accounts has no seal, and may have lost a table too.
-    boolean sound = contents.matchesSeal(account -> accounts.note(shelf, account), yieldPoint);
+    Set<Integer> found = new HashSet<>();
+    boolean sound =
+        contents.matchesSeal(
+            account -> {
+              accounts.note(shelf, account);
+              if (found.size() < Accounts.MOST_PER_NODE) {
+                found.add(account);
+              }
+            },
+            yieldPoint);
+    database.noteAccounts(contents.checkpoint().space(), found);
     database.noteCompared(contents.checkpoint().space(), sound);
     return () -> {
       if (shelf.space() == contents.checkpoint().space()) {
