@@ -24,6 +24,7 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.seal.Digested;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Sealer;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.Deltas;
@@ -70,7 +71,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private final Deltas deltas =
       new Deltas(
           Runtime.getRuntime().maxMemory() / 64,
-          key -> Objects.requireNonNull(this.log).lastSealed(key));
+          key -> Objects.requireNonNull(this.log).lastSealed(key),
+          EditionInForce::number);
 
   private final NavigableMap<Long, CompletableFuture<Boolean>> awaited =
       new ConcurrentSkipListMap<>();
@@ -114,7 +116,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   boolean open(Transport transport, LogKey key, WantedKeepers keepers, Cache cache, Takeover from)
       throws InterruptedException {
     log = KeeperLog.open(transport, key, keepers, cache, from, store.stored(), this);
-    List<Write> folds = deltas.restore(store.stored());
+    List<Write> folds = deltas.restore(store.stored(), store::requireWhole);
     if (!folds.isEmpty()) {
       from.observer().onWrites(folds, () -> saveToDisk(folds));
     }

@@ -84,7 +84,7 @@ public final class LogFollower {
     this.cache = cache;
     this.backoff = backoff;
     this.isPaired = isPaired;
-    this.restore = new Restore(key, cache, !hasJustBooted);
+    this.restore = new Restore(key, cache);
     this.tail = new UnsavedTail(key.proofs(), restore::watermark);
     this.note = LastSave.decode(key.id(), cache.lastSave());
     this.caughtUpAt = host.millis() - CAUGHT_UP_MILLIS;
@@ -104,6 +104,7 @@ public final class LogFollower {
   public boolean keepsUp() {
     return standby.isInTouch()
         && restore.reached().isSealed()
+        && !restore.isAtOdds()
         && host.millis() - caughtUpAt < CAUGHT_UP_MILLIS;
   }
 

@@ -35,6 +35,7 @@ public final class Restore {
   private static final int ENTRIES_A_PART = 16;
   private static final int WRITES_A_PART = 64;
   private static final String FORGED = "an entry is not one that this node wrote";
+  private static final String OTHER_DIGEST = "its entries do not lead to the digest that they name";
   private static final String CHOICE =
       "To go on from the keepers' records, move this node's data away. To go on from this disk's,"
           + " move the data of all its keepers away, and run keelrow recover. Keep what you move";
@@ -53,20 +54,16 @@ public final class Restore {
   private final LogKey key;
   private final Cache cache;
   private Watermark at;
+
+  /** Where the records passed a comparison, after entries from there had led to another digest. */
+  private @Nullable Position atOdds;
+
   private Observer observer = new Observer() {};
 
   /**
    * @throws StartRefused if the cache is of another log
    */
   public Restore(LogKey key, Cache cache) {
-    this(key, cache, false);
-  }
-
-  /**
-   * @param wasChecked whether this process has compared the records with their digest, and has run
-   *     on them since
-   */
-  Restore(LogKey key, Cache cache, boolean wasChecked) {
     this.key = key;
     this.cache = cache;
     try {
@@ -83,7 +80,7 @@ public final class Restore {
     }
     if (reached().equals(Position.START)) {
       cache.clear(); // It may hold part of a copy that was never proven.
-    } else if (at.position().isSealed() && !wasChecked) {
+    } else if (at.position().isSealed()) {
       checkCache();
     }
   }
@@ -91,6 +88,11 @@ public final class Restore {
   /** Where the log in the cache ends. */
   public Position reached() {
     return at.position();
+  }
+
+  /** Whether the cache is sound, and the log goes on from it under a wrong digest. */
+  boolean isAtOdds() {
+    return reached().equals(atOdds);
   }
 
   /**
@@ -133,7 +135,7 @@ public final class Restore {
   void follow(List<Entry> saved) throws IOException {
     try {
       if (!apply(saved, true)) {
-        throw new IOException("this node's disk was damaged");
+        throw new IOException(OTHER_DIGEST);
       }
     } catch (Malformed e) {
       throw new IOException(e.getMessage(), e);
@@ -200,6 +202,23 @@ public final class Restore {
         .equals(then.digest().total());
   }
 
+  /** Either these records are wrong or those of the entry's writer, and these may be the last. */
+  private void onOtherDigest() {
+    if (isAtOdds()) {
+      return;
+    }
+    if (matches(cache, at.encode())) {
+      atOdds = reached();
+      LOG.error(
+          "This disk is sound, but the log goes on from {} under a wrong digest, so another copy has"
+              + " served from damaged records. This disk is kept as it is. Keep a copy of it, and"
+              + " see 'A log under a wrong digest' in the runbook",
+          atOdds);
+    } else {
+      setAsideDamaged();
+    }
+  }
+
   /** The note then remembers how far those records were saved. */
   private void setAsideDamaged() {
     LOG.error("This node's disk is not as it was saved, so a full copy will replace it");
@@ -216,7 +235,7 @@ public final class Restore {
     return apply(unproven, false);
   }
 
-  /** Returns false if the cache is not what its watermark says, and has been set aside. */
+  /** Returns false if they do not lead to their digest, so that only a full copy can help. */
   private boolean apply(List<Entry> entries, boolean areSaved) throws IOException {
     if (entries.isEmpty()) {
       return true;
@@ -244,7 +263,7 @@ public final class Restore {
             .collect(StateDigest::new, StateDigest::add, StateDigest::add)
             .add(at.digest());
     if (!digest.total().equals(seal.state())) {
-      setAsideDamaged();
+      onOtherDigest();
       return false;
     }
     Watermark next = watermarkOf(seal, digest);
@@ -302,9 +321,9 @@ public final class Restore {
       if (at.saved() || reached().isRekeyed() || !first.position().isRekeyed()) {
         requireSameLog(origin, sealed && lineage.isForked());
       }
-      replace(staged, copied, sealed && lineage.continues());
+      replace(staged, copied, sealed && lineage.continues() && !isAtOdds());
       if (!entries.isEmpty() && !apply(entries)) {
-        throw new IOException("the copy changed on this node's disk");
+        throw new IOException(OTHER_DIGEST);
       }
     }
   }

@@ -64,7 +64,8 @@
  * keeper's {@code TableList} or a node's {@code WriteChain}. If those are whole the process goes on
  * at once, and compares in the background.
  *
- * <p>A node whose own disk differs from that digest sets it aside as damaged. Otherwise it keeps
+ * <p>A node sets its disk aside as damaged only if it differs from the digest that was stored with
+ * it. If a later entry leads to another digest, its writer may be the one at fault. So a node keeps
  * its records until a later copy is proven, which takes room for a second set in {@code
  * data/records.copy}.
  */

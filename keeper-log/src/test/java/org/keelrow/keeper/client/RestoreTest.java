@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.keeper.quorum.Backoff;
+import org.keelrow.keeper.quorum.Draft;
+import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Copy;
@@ -31,6 +34,7 @@ import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
@@ -83,6 +87,83 @@ class RestoreTest {
     assertThatThrownBy(() -> start(disk).from(keeper(1, copyOf(NODE, 1)), position(3)))
         .isInstanceOf(IOException.class);
     assertThat(disk.records).isEqualTo(diskAt(2).records);
+  }
+
+  @Test
+  void noDeletionInACopyReachesAnEmptyDisk() {
+    List<Write> copy = copyOf(NODE, 2);
+    copy.set(3, new Write(copy.get(3).key(), null));
+    Disk disk = new Disk();
+
+    assertThatThrownBy(() -> start(disk).from(keeper(2, copy), position(2)))
+        .hasMessage("a copy has a deletion");
+    assertThat(disk.watermark()).isNull();
+  }
+
+  @Test
+  void aSoundDiskOutlastsAnEntryThatWasSignedOverDamagedRecords() throws Exception {
+    Disk disk = diskAt(1);
+    Restore restore = start(disk);
+    disk.mayScan = true;
+
+    assertThatThrownBy(() -> restore.follow(List.of(entryWithAWrongDigest())))
+        .isInstanceOf(IOException.class);
+
+    assertThat(disk.records).isEqualTo(diskAt(1).records).hasSize(3);
+    assertThat(restore.reached()).isEqualTo(position(1));
+    assertThat(restore.isAtOdds()).isTrue();
+
+    restore.from(keeper(2, copyOf(NODE, 2)), position(2));
+    assertThat(restore.isAtOdds()).isFalse();
+  }
+
+  @Test
+  void aDiskThatDiffersFromItsOwnDigestTooIsSetAside() throws Exception {
+    Disk disk = diskAt(1);
+    Restore restore = start(disk);
+    disk.mayScan = true;
+    disk.records.remove(new Blob(records(1).getFirst().key()));
+
+    assertThatThrownBy(() -> restore.follow(List.of(entryWithAWrongDigest())))
+        .isInstanceOf(IOException.class);
+
+    assertThat(disk.records).isEmpty();
+    assertThat(restore.reached()).isEqualTo(Position.START);
+  }
+
+  @Test
+  void aCopyThatHasServedChecksItsDiskBeforeItStandsBy() throws Exception {
+    Disk disk = diskAt(1);
+    disk.mayScan = true;
+    disk.records.remove(new Blob(records(1).getFirst().key()));
+    var alone =
+        new LogFollower.Host() {
+          @Override
+          public boolean send(Endpoint keeper, Message message) {
+            return false;
+          }
+
+          @Override
+          public Source connect(Endpoint keeper) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public long millis() {
+            return 0;
+          }
+        };
+
+    var follower = new LogFollower(alone, new LogKey(NODE), disk, new Backoff(), true, false);
+
+    assertThat(follower.restore().reached()).isEqualTo(Position.START);
+    assertThat(disk.records).isEmpty();
+  }
+
+  private static Entry entryWithAWrongDigest() {
+    Draft draft = new Draft(position(1), position(1).epoch(), 1, Membership.NONE);
+    byte[] writes = new LogKey(NODE).notary().entry(draft, 0, new byte[0], new StateDigest());
+    return new Entry(draft.previous(), draft.epoch(), writes);
   }
 
   @Test

@@ -1,12 +1,16 @@
 package org.keelrow.node.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.node.store.Deltas.Change;
 import org.keelrow.protocol.codec.Blob;
@@ -21,6 +25,9 @@ import org.keelrow.protocol.store.Write;
  * The stored form of {@link Deltas}. Each entry of the log adds <em>pages</em> of them, and
  * rewrites a <em>table</em> that says which ones still hold. Both are ordinary sealed records, so
  * the digest covers them. One thread at a time.
+ *
+ * <p>A page ends with a checksum of each delta's base. Those have the form of one more delta, with
+ * an empty key, which never holds. So 0.9.0, whose own pages lack them, steps over them.
  */
 final class DeltaPages {
   /** Keepers reuse the room that small records leave, so a page ends once it has this much. */
@@ -30,6 +37,7 @@ final class DeltaPages {
   private static final int MOST_A_PAGE = 48;
 
   private static final int TABLE = 0;
+  private static final byte[] NONE = {};
 
   /** A record of deltas. */
   static final class Page {
@@ -54,6 +62,22 @@ final class DeltaPages {
     }
   }
 
+  /** A delta as a page has it. */
+  private record Stored(Blob key, Blob delta, @Nullable Integer checksumOfBase) {
+    /** Null if it was not made for this base. One with no checksum can only be seen not to fit. */
+    byte @Nullable [] onto(byte[] base) {
+      if (checksumOfBase != null) {
+        return checksumOfBase == checksumOf(base) ? Delta.apply(base, delta.bytes()) : null;
+      }
+      try {
+        byte[] value = Delta.apply(base, delta.bytes());
+        return Records.haveTheSameAnswer(key.bytes(), base, value) ? value : null;
+      } catch (Malformed beyondTheBase) {
+        return null;
+      }
+    }
+  }
+
   /** The oldest first. */
   private final SequencedSet<Page> pages = new LinkedHashSet<>();
 
@@ -64,8 +88,12 @@ final class DeltaPages {
 
   private long entries;
 
-  /** Reads the deltas that hold, and goes on from them. */
-  List<Change> restore(Store store) {
+  /**
+   * Reads the deltas that hold, and goes on from them.
+   *
+   * @param misfits gets the key of each that was made for another base. It changes nothing.
+   */
+  List<Change> restore(Store store, Consumer<Blob> misfits) {
     byte[] table = store.get(key(TABLE));
     if (table == null) {
       return List.of();
@@ -74,19 +102,43 @@ final class DeltaPages {
     for (In rows = contentOf(table); !rows.isDone(); ) {
       Page page = open(rows.id());
       long holding = rows.count();
-      for (In in = contentOf(present(store, key(page.slot))); !in.isDone(); ) {
-        byte[] key = in.bytes(Records.MAX_KEY);
-        byte[] delta = in.bytes(2 * Delta.LONGEST);
+      for (Stored each : read(present(store, key(page.slot)))) {
         if ((holding >> page.changes.size() & 1) == 0) {
           page.changes.add(null);
-        } else {
-          byte[] base = present(store, key);
-          found.add(new Change(new Blob(key), base, Delta.apply(base, delta), delta));
-          page.add(found.getLast());
+          continue;
         }
+        byte[] base = store.get(each.key.bytes());
+        byte[] value = base == null ? null : each.onto(base);
+        if (value == null) {
+          misfits.accept(each.key);
+          value = base;
+        }
+        found.add(new Change(each.key, requireNonNullElse(base, NONE), value, each.delta.bytes()));
+        page.add(found.getLast());
       }
     }
     return found;
+  }
+
+  private static List<Stored> read(byte[] page) {
+    List<Stored> all = new ArrayList<>();
+    for (In in = contentOf(page); !in.isDone(); ) {
+      Blob key = Blob.read(in, Records.MAX_KEY);
+      Blob delta = Blob.read(in, 2 * Delta.LONGEST);
+      if (key.size() > 0) {
+        all.add(new Stored(key, delta, null));
+      } else {
+        ByteBuffer checksums = ByteBuffer.wrap(delta.bytes());
+        all.replaceAll(each -> new Stored(each.key, each.delta, checksums.getInt()));
+      }
+    }
+    return all;
+  }
+
+  private static int checksumOf(byte[] base) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(base);
+    return (int) checksum.getValue();
   }
 
   /** From the entry that is being made, this delta no longer holds. */
@@ -128,7 +180,9 @@ final class DeltaPages {
         page.add(change);
         out.put(change.key).bytes(change.delta);
       }
-      writes.add(new Write(key(page.slot), out.toBytes()));
+      ByteBuffer checksums = ByteBuffer.allocate(page.changes.size() * Integer.BYTES);
+      page.changes.forEach(change -> checksums.putInt(checksumOf(requireNonNull(change).base)));
+      writes.add(new Write(key(page.slot), out.bytes(NONE).bytes(checksums.array()).toBytes()));
     }
     ended.andNot(taken);
     ended.stream().forEach(slot -> writes.add(new Write(key(slot), null)));

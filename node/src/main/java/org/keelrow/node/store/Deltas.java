@@ -8,11 +8,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Saves a {@linkplain Write#passing passing} write as its difference from the stored record, which
@@ -23,6 +26,11 @@ import org.keelrow.protocol.store.Write;
  * start finds, is <em>folded</em>: its record is written whole. See journal/deltas.md.
  */
 public final class Deltas {
+  private static final Logger LOG = LoggerFactory.getLogger(Deltas.class);
+
+  /** Until it is in force, a release that knows no deltas can still run on these records. */
+  private static final int FIRST_EDITION = 5;
+
   /** A busy node makes so many entries in about two seconds. */
   static final int ENTRIES_UNTIL_FOLDED = 256;
 
@@ -85,6 +93,7 @@ public final class Deltas {
 
   private final long mostHeapBytes;
   private final Function<byte[], byte @Nullable []> lastWhole;
+  private final IntSupplier edition;
   private final DeltaPages pages = new DeltaPages();
 
   /** Each record's delta as of the batches that have been split. A key's lock orders its fold. */
@@ -96,20 +105,31 @@ public final class Deltas {
   /**
    * @param mostHeapBytes beyond this, writes go whole
    * @param lastWhole a record as it was last sealed, whether or not that is saved yet
+   * @param edition the one in force
    */
-  public Deltas(long mostHeapBytes, Function<byte[], byte @Nullable []> lastWhole) {
+  public Deltas(
+      long mostHeapBytes, Function<byte[], byte @Nullable []> lastWhole, IntSupplier edition) {
+    this.edition = edition;
     this.mostHeapBytes = mostHeapBytes;
     this.lastWhole = lastWhole;
   }
 
   /**
-   * Goes on from the deltas in a store.
+   * Goes on from the deltas in a store. One that was made for another base is dropped, since its
+   * record was written by a program that did not see it.
    *
+   * @param requireWhole is run before that, and throws if the store is at fault instead
    * @return the writes that fold them, which must be saved before anything else reads the records
    */
-  public List<Write> restore(Store store) {
+  public List<Write> restore(Store store, Runnable requireWhole) {
+    List<Blob> misfits = new ArrayList<>();
+    List<Change> holding = pages.restore(store, misfits::add);
+    if (!misfits.isEmpty()) {
+      requireWhole.run();
+      LOG.warn("Dropping unfinished changes that later writes have overtaken, to {}", misfits);
+    }
     List<Write> folds = new ArrayList<>();
-    for (Change found : pages.restore(store)) {
+    for (Change found : holding) {
       latest.put(found.key, found);
       heapBytes.addAndGet(found.heapBytes());
       folds.add(found.write());
@@ -194,6 +214,7 @@ public final class Deltas {
       Write write, Blob key, @Nullable Change last, @Nullable Write unsealed) {
     if (!write.passing()
         || !(write.value() instanceof byte[] value)
+        || edition.getAsInt() < FIRST_EDITION
         || heapBytes.get() > mostHeapBytes
         || unpagedBytes.get() > MOST_UNPAGED_BYTES) {
       return null;

@@ -9,7 +9,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -20,26 +19,19 @@ import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.ConfigException;
-import org.keelrow.net.Descriptors;
+import org.keelrow.net.EditionInForce;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.StoreClosed;
 import org.keelrow.protocol.store.Write;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -57,24 +49,23 @@ public final class RocksCache implements Cache, AutoCloseable {
   static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
   private static final byte[] EPOCH_KEY = {(byte) 0x80, 'e'};
   private static final byte[] FORMAT_KEY = {(byte) 0x80, 'f'};
-  private static final byte[] FORMAT = {1};
+
+  /** Format 2 has the same layout, and only keeps out the releases before this edition. */
+  private static final int EDITION_OF_FORMAT_2 = 6;
 
   /** An empty file among records that took the place of damaged ones, until a node runs on them. */
   private static final String UNUSED = "unused";
 
-  /** They hold 64 GB. With room for so many it keeps all open, so that a start finds any damage. */
-  private static final int AMPLE_TABLES = 1024;
+  /** Each opening adds a new table, so starts that come to no write must not add them for ever. */
+  private static final int MOST_UNMERGED_TABLES = 32;
 
   static {
     RocksDB.loadLibrary();
   }
 
   private final Path folder;
-  private final BloomFilter filter = new BloomFilter(10);
+  private final CacheOptions tuning = new CacheOptions();
   private final WriteOptions unsynced = new WriteOptions();
-  private final RateLimiter pace = new RateLimiter(96 << 20, 8_000);
-  private final SstFileManager deletions = gradualDeletions();
-  private final Options options;
   private final Damage damage;
   private final LastSaveFile lastSave;
   private volatile Scrubber scrubber;
@@ -84,6 +75,8 @@ public final class RocksCache implements Cache, AutoCloseable {
   private volatile @Nullable BiPredicate<Store, byte[]> putOff;
 
   private volatile @Nullable OpenFiles guarded;
+  private volatile boolean merges;
+  private volatile byte format;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -91,30 +84,6 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   public RocksCache(Path folder) {
     this.folder = folder;
-    this.options =
-        stoppingAtAGap()
-            .setCreateIfMissing(true)
-            .setCompressionType(CompressionType.NO_COMPRESSION) // Mostly hashes and signatures.
-            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION) // It spares 15%.
-            .setWriteBufferSize(32 << 20)
-            .setMaxWriteBufferNumber(3)
-            .setMemtablePrefixBloomSizeRatio(0.02)
-            .setMemtableWholeKeyFiltering(true)
-            // A burst of writes would hold up the sync of any keeper on the same disk.
-            .setBytesPerSync(1 << 20)
-            .setWalBytesPerSync(1 << 20)
-            .setRateLimiter(pace)
-            .setSstFileManager(deletions)
-            .setLevel0FileNumCompactionTrigger(8)
-            .setAllowFAllocate(false)
-            .setAvoidFlushDuringShutdown(true)
-            .setKeepLogFileNum(2)
-            // A hot record is in the write-behind buffer, and its neighbours are not hot.
-            .setTableFormatConfig(
-                new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
-    if (Descriptors.forTables() < AMPLE_TABLES) {
-      options.setMaxOpenFiles(Descriptors.forTables()).setTableCacheNumshardbits(2);
-    }
     this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
     this.lastSave = LastSaveFile.in(damage.data());
     RocksDB opened = openUndamaged();
@@ -125,7 +94,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   /** The watermark that a start would find in a folder which no node has open, or null. */
   public static byte @Nullable [] watermarkIn(Path folder) {
-    try (Options options = stoppingAtAGap()) {
+    try (Options options = CacheOptions.stoppingAtAGap()) {
       return watermarkIn(folder, () -> RocksDB.openReadOnly(options, folder.toString()));
     }
   }
@@ -250,6 +219,16 @@ public final class RocksCache implements Cache, AutoCloseable {
     return true;
   }
 
+  /** Makes the comparison that was put off, if there is one. Nothing may be written meanwhile. */
+  void requireWhole() {
+    if (putOff instanceof BiPredicate<Store, byte[]> comparison
+        && !Cache.super.passes(comparison)) {
+      Damage.Found found = notAsSaved();
+      damage.note(found);
+      throw new UncheckedIOException(found.getMessage(), found);
+    }
+  }
+
   @Override
   public Path spareFile() {
     return folder.resolveSibling(folder.getFileName() + ".copy");
@@ -271,7 +250,13 @@ public final class RocksCache implements Cache, AutoCloseable {
             if (watermark != null) {
               batch.put(WATERMARK_KEY, watermark);
             }
+            if (format < dueFormat()) {
+              writeFormat(db, dueFormat());
+            }
             chain.write(unsynced, batch);
+          }
+          if (!merges) {
+            beginMerges(db);
           }
           return null;
         });
@@ -340,9 +325,15 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public void noteEpoch(long epoch) {
-    apply(
-        List.of(new Write(EPOCH_KEY, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array())),
-        null);
+    requireOwnFiles();
+    use(
+        db -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            batch.put(EPOCH_KEY, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array());
+            chain.write(unsynced, batch);
+          }
+          return null;
+        });
     sync();
   }
 
@@ -374,42 +365,11 @@ public final class RocksCache implements Cache, AutoCloseable {
       } else if (db != null) {
         db.close();
         db = null;
-        List.of(options, unsynced, filter, pace, deletions).forEach(resource -> resource.close());
+        unsynced.close();
+        tuning.close();
       }
     } finally {
       lock.writeLock().unlock();
-    }
-  }
-
-  /**
-   * By default, if one log file has lost its end at the edge of a record, recovery goes on with the
-   * next. The watermark would then be ahead of the records. Java has no setter for this option.
-   */
-  static Options stoppingAtAGap() {
-    Properties named = new Properties();
-    named.setProperty("track_and_verify_wals", "true");
-    try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
-        ColumnFamilyOptions family = notMergingAfterASnapshot()) {
-      return new Options(database, family);
-    }
-  }
-
-  /**
-   * By default the end of a snapshot has the oldest tables written anew and deleted by name, even
-   * if a restore has meanwhile given those names to other tables. Java has no setter here either.
-   */
-  private static ColumnFamilyOptions notMergingAfterASnapshot() {
-    Properties named = new Properties();
-    named.setProperty("bottommost_file_compaction_delay", "4294967295"); // Seconds, so never.
-    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(named);
-  }
-
-  /** Where the file system discards freed blocks, deleting a large file at once stalls the disk. */
-  private static SstFileManager gradualDeletions() {
-    try {
-      return new SstFileManager(Env.getDefault(), null, 128 << 20, 1, 2 << 20);
-    } catch (RocksDBException e) {
-      throw new IllegalStateException(e);
     }
   }
 
@@ -433,7 +393,7 @@ public final class RocksCache implements Cache, AutoCloseable {
       try (var records = new PacedSnapshot(opened, pace)) {
         if (records.get(WATERMARK_KEY) instanceof byte[] watermark) {
           if (!comparison.test(records, watermark)) {
-            throw new Damage.Found(folder + ": its records are not those that it saved");
+            throw notAsSaved();
           }
           putOff = null;
         }
@@ -441,6 +401,10 @@ public final class RocksCache implements Cache, AutoCloseable {
         throw Objects.requireNonNull(e.getCause());
       }
     }
+  }
+
+  private Damage.Found notAsSaved() {
+    return new Damage.Found(folder + ": its records are not those that it saved");
   }
 
   /** Without a watermark no records count, so none can be missing. */
@@ -496,13 +460,19 @@ public final class RocksCache implements Cache, AutoCloseable {
     try {
       PlainFiles.createFolder(folder);
       ensureALog();
-      RocksDB opened = RocksDB.open(options, folder.toString());
+      RocksDB opened = RocksDB.open(tuning.options, folder.toString());
       try {
-        byte[] format = opened.get(FORMAT_KEY);
-        if (format != null && !Arrays.equals(format, FORMAT)) {
-          throw new IOException("another release wrote it in format " + format[0]);
+        byte found = opened.get(FORMAT_KEY) instanceof byte[] stored ? stored[0] : 1;
+        if (found != 1 && found != 2) {
+          throw new IOException("another release wrote it in format " + found);
         }
-        opened.put(FORMAT_KEY, FORMAT);
+        writeFormat(opened, (byte) Math.max(found, dueFormat()));
+        leaveFirstLog(opened);
+        merges = false;
+        if (opened.getColumnFamilyMetaData().levels().getFirst().files().size()
+            > MOST_UNMERGED_TABLES) {
+          beginMerges(opened);
+        }
         return opened;
       } catch (RocksDBException | IOException e) {
         opened.close();
@@ -512,6 +482,34 @@ public final class RocksCache implements Cache, AutoCloseable {
       throw new UncheckedIOException(
           "cannot open " + folder + ": " + e.getMessage(), new IOException(e));
     }
+  }
+
+  private static byte dueFormat() {
+    return (byte) (EditionInForce.number() < EDITION_OF_FORMAT_2 ? 1 : 2);
+  }
+
+  private void writeFormat(RocksDB opened, byte next) throws RocksDBException {
+    opened.put(FORMAT_KEY, new byte[] {next});
+    format = next;
+  }
+
+  /**
+   * Each log file names the one before it, except the first of an opening. Writes there would
+   * outlast tables that a damaged manifest has dropped. The file must not be empty, or it stays.
+   */
+  private static void leaveFirstLog(RocksDB opened) throws RocksDBException {
+    try (FlushOptions now = new FlushOptions().setAllowWriteStall(true)) {
+      opened.flush(now);
+    }
+  }
+
+  /**
+   * A merge deletes tables by name. So none runs at a node that waits and writes nothing, whose
+   * operator may be putting a backup in its folder.
+   */
+  private void beginMerges(RocksDB opened) throws RocksDBException {
+    merges = true;
+    opened.enableAutoCompaction(List.of(opened.getDefaultColumnFamily()));
   }
 
   /** RocksDB cannot look for a gap without a log file, and a power cut may have left none. */

@@ -81,6 +81,13 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     flush();
   }
 
+  /** Returns once the disk is known to have the records of its digest, and otherwise throws. */
+  public void requireWhole() {
+    synchronized (flushing) {
+      disk.requireWhole();
+    }
+  }
+
   /** Whether the disk has fallen so far behind that the node must hold back new work. */
   public boolean isFull() {
     return layers.newer.bytes() > FULL_BYTES;

@@ -2,6 +2,7 @@ package org.keelrow.node.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -14,13 +15,17 @@ import org.rocksdb.WriteOptions;
 /**
  * Shows whether a database has lost writes and kept later ones, without reading its records. Each
  * batch adds a link and deletes the one before. So a gap leaves a link too many, and a gap at the
- * very start takes the anchor with it. See journal/keeper-restarts.md.
+ * very start takes the anchor with it. An anchor must not be in the first log file of an opening,
+ * which outlasts any gap before it. See journal/checked-where-used.md.
  */
 final class WriteChain {
   private static final byte[] ANCHOR = {(byte) 0x80, 'a'};
   private static final byte[] LINKS = {(byte) 0x80, 'l'};
   private static final byte[] AFTER_LINKS = {(byte) 0x80, 'm'};
   private static final byte[] EMPTY = {};
+
+  /** An empty anchor is that of 0.9.0, which may hide a gap. */
+  private static final byte[] FIRM = {1};
 
   private final RocksDB db;
 
@@ -31,7 +36,7 @@ final class WriteChain {
 
   WriteChain(RocksDB db) throws RocksDBException {
     this.db = db;
-    anchored = db.get(ANCHOR) != null;
+    anchored = Arrays.equals(db.get(ANCHOR), FIRM);
     try (Slice end = new Slice(AFTER_LINKS);
         ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
         RocksIterator each = db.newIterator(bounded)) {
@@ -50,7 +55,7 @@ final class WriteChain {
   /** The records are known to be right, so earlier gaps no longer matter. */
   synchronized void anchor(WriteOptions options) throws RocksDBException {
     try (WriteBatch batch = new WriteBatch()) {
-      batch.put(ANCHOR, EMPTY);
+      batch.put(ANCHOR, FIRM);
       write(options, batch, List.copyOf(links));
     }
     anchored = true;

@@ -15,6 +15,8 @@
  *       entry's batches share. See {@code Saver.endEntry}.
  *   <li>A delta holds until its record is next written. That entry also rewrites the <i>table</i>
  *       of those that hold. See {@code DeltaPages}.
+ *   <li>A delta names its base by a checksum, and is folded onto no other. See {@code
+ *       Deltas.restore}.
  *   <li>Readers see a delta once it is saved. See {@code WithDeltas}.
  *   <li>One that has outlived 256 entries with others is <i>folded</i>, which writes its record
  *       whole. A start folds all before any party loads. See {@code Deltas.endEntry}, {@code
@@ -29,7 +31,8 @@
  *
  * <p>All of a node's parties share each commit, and commits are paced by how long a save usually
  * takes. The cache is not synced. After a power cut it keeps the writes up to the first that was
- * lost, and the keepers give back the rest.
+ * lost, and the keepers give back the rest. The same holds if its manifest is damaged. Every
+ * opening looks for a gap all the same, by the {@code WriteChain}.
  */
 @NullMarked
 package org.keelrow.node.store;

@@ -1,6 +1,8 @@
 package org.keelrow.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -17,6 +19,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -94,8 +97,67 @@ class DeltasTest {
         new Write(key(2), value(2, 1, new byte[1]), true));
     run.saveAll(base);
 
-    assertThat(new Deltas(0, disk::get).restore(disk).stream().map(Write::key))
-        .containsExactly(key(2));
+    assertThat(folds().stream().map(Write::key)).containsExactly(key(2));
+  }
+
+  @Test
+  void aDeltaIsDroppedAndNotFoldedOntoAnotherBaseOnceTheStoreIsKnownToBeWhole() {
+    byte[] own = value(3, 1, new byte[1]);
+    for (int id = 1; id <= 3; id++) {
+      run.saveAll(new Write(key(id), value(id, 1, new byte[0])));
+    }
+    run.saveAll(
+        new Write(key(1), value(1, 1, new byte[1]), true),
+        new Write(key(2), value(2, 1, new byte[1]), true),
+        new Write(key(3), own, true));
+    byte[] later = value(1, 2, new byte[0]);
+    disk.records.put(key(1), later);
+    disk.records.remove(key(2));
+
+    assertThatThrownBy(() -> new Run(disk, 0).deltas.restore(disk, () -> fail("not whole")))
+        .hasMessage("not whole");
+    run = new Run(disk, 0);
+    run.deltas.restore(disk, () -> {}).forEach(run::saveAll);
+
+    assertThat(disk.records.values()).containsExactly(later, own);
+  }
+
+  @Test
+  void aPageOf090IsFoldedUnlessItsDeltaPlainlyDoesNotFit() {
+    byte[] base = value(1, 1, new byte[40]);
+    byte[] next = value(1, 1, new byte[41]);
+    run.saveAll(new Write(key(1), base));
+    run.saveAll(new Write(key(1), next, true));
+    byte[] asIn090 = Records.begin(null).bytes(key(1)).bytes(Delta.between(base, next)).toBytes();
+    byte[] page =
+        disk.records.put(Records.key(Records.LOG_ACCOUNT, Records.Kind.DELTAS, 1), asIn090);
+    assertThat(page)
+        .as("one more delta, with no key")
+        .startsWith(asIn090)
+        .hasSize(asIn090.length + 6);
+
+    assertThat(folds()).map(Write::value).containsExactly(next);
+
+    byte[] shorter = value(1, 2, new byte[0]);
+    disk.records.put(key(1), shorter);
+    assertThat(new Run(disk, 0).deltas.restore(disk, () -> {}))
+        .map(Write::value)
+        .containsExactly(shorter);
+  }
+
+  @Test
+  void noneIsWrittenUnderAnEditionThat080CanServe() {
+    run.edition = 4;
+    byte[] next = value(1, 1, new byte[1]);
+    run.saveAll(new Write(key(1), value(1, 1, new byte[0])));
+
+    run.saveAll(new Write(key(1), next, true));
+
+    assertThat(disk.records.values()).containsExactly(next);
+  }
+
+  private List<Write> folds() {
+    return new Run(disk, 0).deltas.restore(disk, () -> fail("a delta does not fit"));
   }
 
   @Test
@@ -127,7 +189,7 @@ class DeltasTest {
       run.saveAll(new Write(key(i), value(i, 1, new byte[1]), true));
     }
 
-    assertThat(new Deltas(0, disk::get).restore(disk)).hasSizeBetween(5, 20);
+    assertThat(folds()).hasSizeBetween(5, 20);
     assertThat(disk.get(key(99))).isEqualTo(value(99, 1, new byte[1]));
   }
 
@@ -236,6 +298,7 @@ class DeltasTest {
 
     final Map<Integer, Long> numbers = new HashMap<>();
     final WithDeltas records;
+    int edition = Edition.LATEST;
     private final Disk disk;
     private final Deltas deltas;
     private final Map<Blob, Write> lastSealed = new HashMap<>();
@@ -254,12 +317,13 @@ class DeltasTest {
               key ->
                   lastSealed.get(new Blob(key)) instanceof Write last
                       ? last.value()
-                      : disk.get(key));
+                      : disk.get(key),
+              () -> edition);
     }
 
     /** Says whether so many saves were enough. */
     boolean start(int saves) {
-      List<Write> folds = deltas.restore(disk);
+      List<Write> folds = deltas.restore(disk, () -> fail("a delta does not fit"));
       folds.stream().limit(saves).forEach(this::saveAll);
       if (saves < folds.size()) {
         return false;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,8 @@ import org.keelrow.protocol.store.Write;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 class RocksCacheTest {
   private static final byte[] KEPT = {0, 1};
@@ -88,7 +91,7 @@ class RocksCacheTest {
 
   @Test
   void keepsNothingThatFollowsALostWrite() throws Exception {
-    try (Options options = RocksCache.stoppingAtAGap().setCreateIfMissing(true);
+    try (Options options = CacheOptions.stoppingAtAGap().setCreateIfMissing(true);
         FlushOptions switchLog =
             new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
         RocksDB db = RocksDB.open(options.setMaxWriteBufferNumber(3), running.toString())) {
@@ -213,10 +216,63 @@ class RocksCacheTest {
   }
 
   @Test
-  void oneThatHasLostATableComparesThemAtOnceUntilTheyPass() throws IOException {
+  @Timeout(60)
+  void noTableIsMergedAwayAtANodeThatOnlyWaits() throws Exception {
+    Path records = running.resolve("records");
+    for (int start = 0; start < 6; start++) {
+      try (RocksCache cache = new RocksCache(records)) {
+        cache.noteEpoch(start);
+      }
+    }
+    try (RocksCache cache = new RocksCache(records)) {
+      Thread.sleep(500); // RocksDB would merge on a thread of its own, in a few milliseconds.
+      assertThat(tables(records)).isGreaterThan(8);
+
+      cache.apply(List.of(new Write(KEPT, KEPT)), KEPT);
+      while (tables(records) > 8) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private static long tables(Path records) throws IOException {
+    return files(records).stream().filter(file -> file.toString().endsWith(".sst")).count();
+  }
+
+  @Test
+  void aManifestThatIsDamagedWhileItIsOpenIsMendedAtTheClose() throws IOException {
     Path records = startedThrice();
     try (RocksCache cache = new RocksCache(records)) {
       cache.apply(List.of(), LATER);
+      Path manifest = records.resolve(Files.readString(records.resolve("CURRENT")).strip());
+      byte[] bytes = Files.readAllBytes(manifest);
+      bytes[5] ^= 4;
+      Files.write(manifest, bytes);
+    }
+
+    assertThat(RocksCache.watermarkIn(records)).isEqualTo(LATER);
+  }
+
+  @Test
+  void aComparisonThatWasPutOffCanBeAskedForAtOnce() {
+    try (RocksCache cache = new RocksCache(startedThrice())) {
+      cache.passes((_, _) -> false);
+
+      assertThatThrownBy(cache::requireWhole).hasMessageContaining("not those that it saved");
+      assertThat(cache.damage().isNoted()).isTrue();
+    }
+  }
+
+  @Test
+  void oneThatHasLostATableComparesThemAtOnceUntilTheyPass() throws Exception {
+    Path records = startedThrice();
+    // As in 0.9.0, the later write is in a log file that outlasts the table before it.
+    try (Options options = CacheOptions.stoppingAtAGap().setDisableAutoCompactions(true);
+        RocksDB db = RocksDB.open(options, records.toString());
+        WriteOptions unsynced = new WriteOptions();
+        WriteBatch batch = new WriteBatch()) {
+      batch.put(RocksCache.WATERMARK_KEY, LATER);
+      new WriteChain(db).write(unsynced, batch);
     }
     Path manifest = records.resolve(Files.readString(records.resolve("CURRENT")).strip());
     try (FileChannel file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
