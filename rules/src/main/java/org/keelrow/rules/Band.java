@@ -4,9 +4,13 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Gains;
 
 /** The prices near a value. */
 record Band(long middle, long reach) {
@@ -16,6 +20,11 @@ record Band(long middle, long reach) {
   record Middle(ToLongBiFunction<Pricing, Long> expected) {
     long of(StripState.Holding month, Fixings fixings) {
       return band(month, fixings, 0).middle;
+    }
+
+    /** What the buyer gains on the whole month. */
+    long worth(StripState.Holding month, Fixings fixings) {
+      return month.lots() == 0 ? month.realised() : month.buyerGainAt(of(month, fixings));
     }
 
     /** A month that has matured has one price. */
@@ -39,20 +48,48 @@ record Band(long middle, long reach) {
   record Centre(long price, boolean matured) {}
 
   static final Middle NEWEST = new Middle((pricing, _) -> pricing.expectedByNewest());
+  static final Middle COUNTED = new Middle((pricing, _) -> pricing.expected());
   static final Middle TIMELY = new Middle(Pricing::expectedInTime);
 
   /**
-   * Money may move unseen only near the settlement price that each of these implies: the newest
-   * value may be a slip, the latest that counts may be stale, a coarse step can round either far
-   * from the index, and some dates may never get a value. The last mark is not among them, since it
-   * could be walked anywhere.
+   * Money may move unseen only near the settlement price that each of these implies, and counts at
+   * the worst of them: the newest value or curve may be a slip, the latest that counts may be
+   * stale, a coarse step can round either far from the index, and some dates may never get a value.
+   * The last mark is not among them, since it could be walked anywhere.
    */
   static final List<Middle> MIDDLES =
       List.of(
           NEWEST,
-          new Middle((pricing, _) -> pricing.expected()),
+          COUNTED,
           new Middle((pricing, _) -> pricing.unrounded().expectedByNewest()),
           TIMELY);
+
+  /** Each price at which a month may be expected to settle. */
+  static LongStream prices(StripState.Holding month, Fixings fixings) {
+    return MIDDLES.stream().mapToLong(by -> by.of(month, fixings));
+  }
+
+  /**
+   * What the next state is worth above this one, with each month at any of those prices. A slip in
+   * one month can hide a true move in another, so no two months need go the same way.
+   *
+   * @param next null for a settlement
+   */
+  static Gains possibleGains(
+      StripTerms terms, StripState state, @Nullable StripState next, Fixings fixings) {
+    List<StripState.Holding> before = state.holdings(terms);
+    List<StripState.Holding> after = next == null ? null : next.holdings(terms);
+    Gains buyers = Gains.exactly(0);
+    for (int n = 0; n < before.size(); n++) {
+      StripState.Holding from = before.get(n);
+      StripState.Holding to = after == null ? null : after.get(n);
+      LongStream changes =
+          MIDDLES.stream()
+              .mapToLong(by -> (to == null ? 0 : by.worth(to, fixings)) - by.worth(from, fixings));
+      buyers = buyers.plus(Gains.spanning(changes));
+    }
+    return terms.first().buyer() == Side.FIRST ? buyers : buyers.negated();
+  }
 
   static Band around(long middle, long ppm) {
     if (ppm == ContractRules.ANY_PRICE) {

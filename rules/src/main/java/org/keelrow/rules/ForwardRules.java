@@ -3,12 +3,14 @@ package org.keelrow.rules;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Gains;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Leg;
@@ -236,6 +238,12 @@ public final class ForwardRules implements ContractRules {
 
   static long publishedValue(StripTerms terms, StripState state, Fixings fixings) {
     return state.gainAt(terms, month -> Band.NEWEST.of(month, fixings));
+  }
+
+  @Override
+  public Gains possibleGains(Blob params, Blob state, @Nullable Blob next, Fixings fixings) {
+    return Band.possibleGains(
+        alone(params), StripState.of(state), next == null ? null : StripState.of(next), fixings);
   }
 
   @Override

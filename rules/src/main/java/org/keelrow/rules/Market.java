@@ -4,7 +4,6 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Curves;
@@ -30,28 +29,28 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
 
   /**
    * Whether an open is far from the market, to an end's loss. Its price is also weighed with no cap
-   * by collateral, since the end could add to that later.
+   * by collateral, since the end could add to that later. If holidays have taken the place of all
+   * the index's values, there is a market but nothing tells where, so any price may be far from it.
    */
   public boolean isOpenAgainst(Side end) {
-    return Stream.of(Band.NEWEST, Band.TIMELY)
-        .anyMatch(
-            by -> {
-              long gain = terms.opening().gainAt(terms, month -> by.of(month, fixings));
-              return (end.pick(gain, -gain) < 0 && !hasOpen())
-                  || (isPricePastTheBand(end) && loses(end, by, 0));
-            });
+    long gain = Band.possibleGains(terms, terms.opening(), null, fixings).negated().worstFor(end);
+    return (gain < 0 && !hasOpen())
+        || isPricePastTheBand(end)
+        || terms.months().stream()
+            .anyMatch(
+                month -> new Pricing(month, fixings).isAllHolidays() && !month.isPriced(fixings));
   }
 
   /** With no cap by collateral. */
   boolean isPricePastTheBand(Side loser) {
-    return Band.MIDDLES.stream().anyMatch(by -> loses(loser, by, bandPpm));
+    return Band.MIDDLES.stream().anyMatch(by -> loses(loser, by));
   }
 
-  /** Whether an end loses by an open even if each month settles at its better edge of a band. */
-  private boolean loses(Side end, Band.Middle by, long ppm) {
+  /** Whether an end loses by an open even if each month settles at its better edge of the band. */
+  private boolean loses(Side end, Band.Middle by) {
     long price = terms.first().price();
     return terms.opening().holdings(terms).stream()
-            .map(month -> by.band(month, fixings, ppm))
+            .map(month -> by.band(month, fixings, bandPpm))
             .mapToLong(
                 band -> end == terms.first().buyer() ? band.high() - price : price - band.low())
             .sum()
@@ -96,7 +95,7 @@ public record Market(StripTerms terms, Fixings fixings, long bandPpm) {
   public List<Long> settlementPrices(StripState now) {
     return now.holdings(terms).stream()
         .filter(month -> month.lots() > 0)
-        .flatMap(month -> Band.MIDDLES.stream().map(by -> by.of(month, fixings)))
+        .flatMap(month -> Band.prices(month, fixings).boxed())
         .distinct()
         .sorted()
         .toList();

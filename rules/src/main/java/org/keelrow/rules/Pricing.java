@@ -49,6 +49,14 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
         .anyMatch(date -> fixings.startOf(date - 1) <= fixings.height());
   }
 
+  /** Whether the index has been posted, and every value is now a holiday. */
+  boolean isAllHolidays() {
+    return datesWithValues().findAny().isEmpty()
+        && StreamSupport.stream(
+                fixings.dates(terms.publisher(), terms.index()).spliterator(), false)
+            .anyMatch(date -> !postings(date).isEmpty());
+  }
+
   /** The same values, with their average rounded only to a cent. */
   Pricing unrounded() {
     return new Pricing(terms.unrounded(), fixings);
@@ -84,8 +92,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
 
   /**
    * The price at which it is expected to settle, by the values and the curve that count by now.
-   * With no curve, the latest value stands in for each date that has none. A month's first curve is
-   * taken at once, as an index's first value is.
+   * With no curve, the latest value stands in for each date that has none.
    */
   long expected() {
     Waits waits = terms.waits();
@@ -95,9 +102,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
         waits == null
             ? CurveValues.NONE
             : CurveValues.of(terms, fixings, curves().counted(waits.correction()), choice);
-    return expected(
-            latest(), curve.date().isEmpty() ? newestCurve(choice) : curve, choice, _ -> true)
-        .orElse(terms.price());
+    return expected(latest(), curve, choice, _ -> true).orElse(terms.price());
   }
 
   /** The same, by values and a curve that may still be corrected. */

@@ -13,6 +13,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Gains;
 import org.keelrow.protocol.rules.Leg;
 
 /**
@@ -237,6 +238,12 @@ public final class StripRules implements ContractRules {
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
     return ForwardRules.publishedValue(terms(params), StripState.of(state), fixings);
+  }
+
+  @Override
+  public Gains possibleGains(Blob params, Blob state, @Nullable Blob next, Fixings fixings) {
+    return Band.possibleGains(
+        terms(params), StripState.of(state), next == null ? null : StripState.of(next), fixings);
   }
 
   @Override

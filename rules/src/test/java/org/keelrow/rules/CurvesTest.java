@@ -44,6 +44,7 @@ class CurvesTest {
   @Test
   void manyDealsOfAMonthAreWeighedAlikeAndItsPricesAreReadOnce() {
     curve("2030-01-07", 24_000_00);
+    pass(4);
     Fixings unpublished = new FixingBook();
     for (Fixings fixings : List.of(book, unpublished)) {
       KnownMonths known = new KnownMonths(fixings);
@@ -82,6 +83,7 @@ class CurvesTest {
   @Test
   void aTradeAtTheCurveGainsNothingAndRaisesNoDoubt() {
     curve("2030-01-07", 24_000_00);
+    pass(4);
     Blob terms = BOUGHT.toBlob();
     Blob state = BOUGHT.opening().toBlob();
 
@@ -198,6 +200,7 @@ class CurvesTest {
     price(april, 18_000_00);
     price(april.plusMonths(1), 24_000_00);
     curve("2030-01-07", 30_000_00);
+    pass(4);
     var strip = new StripTerms(month(april, 24_000_00), List.of(CUT_OFF + 1, CUT_OFF + 2));
     Market market = new Market(strip, book, TENTH);
 

@@ -1,12 +1,14 @@
 package org.keelrow.protocol.command;
 
-import java.util.function.ToLongFunction;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Gains;
 import org.keelrow.protocol.rules.MarginRules;
 
 /**
@@ -17,8 +19,7 @@ import org.keelrow.protocol.rules.MarginRules;
  * @param stakes the same afterwards
  * @param collateralBefore the most that each end can lose now, beyond what is final
  * @param collateral the same afterwards
- * @param gain what the first end gains by it, at the published prices
- * @param timelyGain the same, without the dates whose values will not come in time
+ * @param gains what the first end gains by it
  */
 public record AskEffect(
     Blob state,
@@ -26,13 +27,38 @@ public record AskEffect(
     Amounts stakes,
     Amounts collateralBefore,
     Amounts collateral,
-    long gain,
-    long timelyGain) {
-  /** Throws as the rules do, if they refuse the step. */
+    Gains gains) {
+  /**
+   * At every price that may still stand, which is how limits count it. Throws as the rules do, if
+   * they refuse the step.
+   */
   public static AskEffect of(
       ContractRules rules, Blob params, ContractVersion version, Step step, Fixings fixings) {
-    ToLongFunction<Blob> published = state -> rules.publishedValue(params, state, fixings);
-    ToLongFunction<Blob> timely = state -> rules.timelyValue(params, state, fixings);
+    return of(
+        rules,
+        params,
+        version,
+        step,
+        (now, next) -> rules.possibleGains(params, now, next, fixings));
+  }
+
+  /** The same at the latest published prices alone, so that it agrees with a desk's book. */
+  public static AskEffect asPublished(
+      ContractRules rules, Blob params, ContractVersion version, Step step, Fixings fixings) {
+    return of(
+        rules,
+        params,
+        version,
+        step,
+        (now, next) -> Gains.asPublished(rules, params, now, next, fixings));
+  }
+
+  private static AskEffect of(
+      ContractRules rules,
+      Blob params,
+      ContractVersion version,
+      Step step,
+      BiFunction<Blob, @Nullable Blob, Gains> change) {
     if (version.lease().isZero()) {
       Blob first = rules.start(params);
       return new AskEffect(
@@ -41,8 +67,7 @@ public record AskEffect(
           rules.stakes(params, first),
           Amounts.NONE,
           rules.collateral(params, first),
-          published.applyAsLong(first),
-          timely.applyAsLong(first));
+          change.apply(first, null).negated());
     }
     Blob now = version.state();
     boolean settles = step.kind() == Step.Kind.SETTLE;
@@ -50,16 +75,13 @@ public record AskEffect(
         settles || step.isPathOnly() ? now : rules.apply(params, now, step.by(), step.operation());
     long paid =
         rules instanceof MarginRules margined ? margined.paid(next) - margined.paid(now) : 0;
-    ToLongFunction<ToLongFunction<Blob>> gainBy =
-        value -> paid + (settles ? step.gain() : value.applyAsLong(next)) - value.applyAsLong(now);
     return new AskEffect(
         next,
         rules.stakes(params, now),
         settles ? Amounts.NONE : rules.stakes(params, next),
         rules.collateral(params, now),
         settles ? Amounts.NONE : rules.collateral(params, next),
-        gainBy.applyAsLong(published),
-        gainBy.applyAsLong(timely));
+        change.apply(now, settles ? null : next).plus(Gains.exactly(settles ? step.gain() : paid)));
   }
 
   /** How much more it lets an end lose, whether of its stake or of a gain that was final. */
@@ -77,8 +99,8 @@ public record AskEffect(
     return Math.max(0, collateralBefore.of(side) - collateral.of(side));
   }
 
-  /** What an end gains by it, by the measure that is worse for that end. */
+  /** What an end gains by it, at the prices that are worst for it. */
   public long gainOf(Side side) {
-    return side.pick(Math.min(gain, timelyGain), -Math.max(gain, timelyGain));
+    return gains.worstFor(side);
   }
 }

@@ -190,6 +190,17 @@ public interface ContractRules {
     return publishedValue(params, state, fixings);
   }
 
+  /**
+   * What the next state is worth above this one, at any prices that may still stand. That takes in
+   * the newest values, and those that would be left if the newest were corrected. Trust, trading
+   * tokens and second approvals count a step at the worst of this.
+   *
+   * @param next null for a settlement, after which the contract is worth nothing
+   */
+  default Gains possibleGains(Blob params, Blob state, @Nullable Blob next, Fixings fixings) {
+    return Gains.asPublished(this, params, state, next, fixings);
+  }
+
   /** What the published prices can still move. An end is warned as these use up a collateral. */
   default List<Leg> legs(Blob params, Blob state) {
     return List.of();

@@ -60,7 +60,7 @@ record AskMapping(Names names, Fixings fixings, int blockMs) {
   private ContractAsk.Effect effect(Step step, ContractView view) {
     String rules = view.terms().rules();
     AskEffect effect =
-        AskEffect.of(
+        AskEffect.asPublished(
             StandardRules.BOOK.named(rules), view.terms().params(), view.version(), step, fixings);
     boolean settles = step.kind() == Step.Kind.SETTLE;
     long gain = settles ? step.gain() : 0;

@@ -16,7 +16,7 @@ import org.keelrow.protocol.rules.ContractRules;
  *
  * @param staked what the end puts up
  * @param exposed a gain that was final, and that the end could then lose again
- * @param conceded what it gives up against the published price, or can no longer win
+ * @param conceded what it gives up at the worst price that may still stand, or can no longer win
  * @param interest what it may pay the hubs because of the step, until its last mandate ends
  */
 public record StepCost(long staked, long exposed, long conceded, long interest) {
