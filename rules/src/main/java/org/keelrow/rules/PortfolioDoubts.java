@@ -3,7 +3,7 @@ package org.keelrow.rules;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.protocol.doc.Amounts;
@@ -61,54 +61,66 @@ public record PortfolioDoubts(PortfolioTerms terms, Fixings fixings) {
   }
 
   /**
-   * A settlement is near the market if prices within a fifth of the published ones would give it.
-   * One at the portfolio's own value is out of date once a newer curve is sealed.
+   * A settlement names no price, so it is in doubt unless it is what a desk's book shows. Even then
+   * it is, if that is far from the value without what may still be corrected.
    */
   public String ofSettlement(PortfolioState state, long firstsGain) {
     PortfolioPrices prices = new PortfolioPrices(terms, fixings);
-    long height = fixings.height();
-    long value = prices.publishedValue(state);
-    long room =
-        state.lots().bySlot().entrySet().stream()
-            .filter(held -> !prices.hasMatured(held.getKey(), height))
-            .mapToLong(
-                held -> {
-                  long price = prices.published(held.getKey());
-                  return Math.abs(held.getValue())
-                      * (Band.around(price, Market.FAR_PPM).high() - price);
-                })
-            .sum();
-    String gains =
-        "the %s end gains %s"
-            .formatted(
-                value < 0 ? "second" : "first", Amounts.dollars(Math.abs(state.within(value))));
-    if (firstsGain < state.within(value - room) || firstsGain > state.within(value + room)) {
-      return "it is far from the market: at the curve " + gains;
+    long value = state.within(prices.publishedValue(state));
+    if (!isNear(state, firstsGain, prices, Band.NEWEST)) {
+      return "it is far from the market: at the curve " + gains(value);
     }
-    long curve = prices.curveBy(height);
-    return prices.curves().firstFrom(curve + 1) <= height
-            && firstsGain != state.within(value)
-            && firstsGain == state.within(prices.worth(state, curve, height).value())
-        ? "it leaves out the newest curve, which does not count yet, and at which " + gains
-        : "";
+    // A book and a margin round half a cent in opposite ways.
+    long oddCents = state.lots().bySlot().values().stream().mapToLong(Math::abs).sum();
+    if (Math.abs(firstsGain - value) > oddCents) {
+      long height = fixings.height();
+      return prices.curves().firstFrom(prices.curveBy(height) + 1) <= height
+          ? "it leaves out the newest curve, which does not count yet, and at which " + gains(value)
+          : "it is not the portfolio's value: at the published prices " + gains(value);
+    }
+    return isNear(state, firstsGain, prices, Band.COUNTED)
+        ? ""
+        : "it goes by prices that may still be corrected, and that are far from those before them";
+  }
+
+  /** Whether prices within a fifth of these would give the gain. */
+  private boolean isNear(PortfolioState state, long gain, PortfolioPrices prices, Band.Middle way) {
+    long value = state.cash();
+    long room = 0;
+    for (Map.Entry<Lots.Slot, Long> held : state.lots().bySlot().entrySet()) {
+      long price = prices.by(way, held.getKey());
+      value += held.getValue() * price;
+      if (!prices.hasMatured(held.getKey(), fixings.height())) {
+        room += Math.abs(held.getValue()) * Band.around(price, Market.FAR_PPM).reach();
+      }
+    }
+    return gain >= state.within(value - room) && gain <= state.within(value + room);
+  }
+
+  private static String gains(long firsts) {
+    return "the %s end gains %s"
+        .formatted(firsts < 0 ? "second" : "first", Amounts.dollars(Math.abs(firsts)));
   }
 
   /** A month with no price is refused, so it raises no doubt. */
   private String ofTrade(PortfolioTrade trade) {
     Refusal.INVALID.unless(terms.has(trade.slots().getLast()), "the portfolio has no such month");
-    LongSummaryStatistics prices =
-        trade.slots().stream()
-            .map(slot -> MonthValue.of(terms.month(slot.index(), slot.month()), fixings))
-            .flatMapToLong(value -> value.price().stream())
-            .summaryStatistics();
-    if (prices.getCount() < trade.months()) {
+    PortfolioPrices prices = new PortfolioPrices(terms, fixings);
+    if (trade.slots().stream().anyMatch(slot -> prices.published(slot) == 0)) {
       return "";
     }
-    long usual = prices.getSum() / prices.getCount();
-    return Band.around(usual, Market.FAR_PPM).has(trade.price())
-        ? ""
-        : "it is far from the market: the curve is at "
-            + terms.indexes().get(trade.first().index()).unit().quote(usual);
+    LotUnit unit = terms.indexes().get(trade.first().index()).unit();
+    for (Band.Middle way : List.of(Band.NEWEST, Band.COUNTED)) {
+      long usual =
+          trade.slots().stream().mapToLong(slot -> prices.by(way, slot)).sum() / trade.months();
+      if (!Band.around(usual, Market.FAR_PPM).has(trade.price())) {
+        return "it is far from the market: %sthe curve is at %s"
+            .formatted(
+                way.equals(Band.COUNTED) ? "without what may still be corrected, " : "",
+                unit.quote(usual));
+      }
+    }
+    return "";
   }
 
   private static String together(String... doubts) {

@@ -157,7 +157,21 @@ public final class PortfolioPrices {
         expected.orElseGet(() -> price(slot, curveBy(height), height).orElse(0)), 0, HIGHEST);
   }
 
-  /** A state's value for the first end at those prices. */
+  /**
+   * A lot's price by one of the ways in which a forward is weighed. The margin's price stands in
+   * for what that way lacks.
+   */
+  long by(Band.Middle way, Lots.Slot slot) {
+    long height = fixings.height();
+    long counted = price(slot, curveBy(height), height).orElseGet(() -> published(slot));
+    if (hasMatured(slot, height)) {
+      return counted;
+    }
+    ForwardTerms month = terms.month(slot.index(), slot.month(), counted);
+    return Math.clamp(way.centre(month, counted, fixings).price(), 0, HIGHEST);
+  }
+
+  /** A state's value for the first end at the book's prices. */
   long publishedValue(PortfolioState state) {
     long value = state.cash();
     for (Map.Entry<Lots.Slot, Long> held : state.lots().bySlot().entrySet()) {

@@ -153,6 +153,13 @@ public record PortfolioTerms(
 
   /** One lot of a month as a {@code forward.2}, which says when and at what it matures. */
   public ForwardTerms month(int index, int month) {
+    return month(index, month, 0);
+  }
+
+  /**
+   * @param price what stands in while nothing is published
+   */
+  ForwardTerms month(int index, int month, long price) {
     return new ForwardTerms(
         Side.FIRST,
         indexes.get(index).name,
@@ -161,7 +168,7 @@ public record PortfolioTerms(
         cutOff(month),
         1,
         indexes.get(index).unit,
-        0,
+        price,
         1,
         leastStake,
         leastStake,

@@ -137,10 +137,21 @@ class PortfolioRulesTest {
     assertThat(doubts.ofSettlement(PortfolioState.of(state), 0))
         .contains("leaves out the newest curve", "the second end gains $10,000.00");
 
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -1)).contains("leaves out");
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -9_000_00)).contains("leaves out");
+
     curve(31, PRICE * 75 / 100);
-    assertThat(doubts.ofSettlement(PortfolioState.of(state), -50_000_00)).isEmpty();
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -50_000_00))
+        .contains("may still be corrected");
+    assertThat(doubts.ofOrder(trade(0, 1, PRICE * 75 / 100))).contains("may still be corrected");
     assertThat(doubts.ofSettlement(PortfolioState.of(state), 1))
         .contains("far from the market", "the second end gains $50,000.00");
+
+    book.reach(35);
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -50_000_00)).isEmpty();
+    assertThat(doubts.ofOrder(trade(0, 1, PRICE * 75 / 100))).isEmpty();
+    assertThat(doubts.ofSettlement(PortfolioState.of(state), -49_000_00))
+        .contains("not the portfolio's value", "the second end gains $50,000.00");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.api.v1.DoubtQuery;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RequestOrBuilder;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
 import picocli.CommandLine.Option;
@@ -24,6 +25,14 @@ final class Confirmation {
     return confirmed;
   }
 
+  /** Whether the node may have doubts about it. {@link Order} sends none that was not weighed. */
+  static boolean isADeal(RequestOrBuilder request) {
+    return request.hasOpen()
+        || request.hasUpdate()
+        || request.hasSettle()
+        || request.getDecide().getApprove();
+  }
+
   /** Returns only if the request may be sent. */
   void require(String label, Request.Builder request, Order order) {
     require(List.of(new Order.Part(label, "", request)), order);
@@ -32,6 +41,7 @@ final class Confirmation {
   /** Returns only if all may be sent. */
   void require(List<Order.Part> parts, Order order) {
     Session session = order.session();
+    order.noteWeighed();
     int doubts =
         confirmed ? 0 : noteDoubts(parts.stream().map(order::underItsId).toList(), session);
     if (doubts == 0) {

@@ -261,15 +261,15 @@ public final class ContractCommands {
               () -> ContractText.firstsGainAt(contract, perLot)));
       Settling.show(
           List.of(Settling.Line.whole(contract, perLot, settle.getGain())), order.session());
-      confirmation.require(ContractText.label(contract), request.setSettle(settle), order);
     } else if (contract.getTerms().hasPortfolio()) {
       throw Failure.usage("That is a portfolio, which 'keelrow portfolio settle' ends.");
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
           "Give the --price to settle at. The last mark is not used, since the other end can move it.");
     }
+    confirmation.require(ContractText.label(contract), request.setSettle(settle), order);
     order.send(
-        request.setSettle(settle),
+        request,
         _ ->
             "Settled. Your gain is "
                 + Dollars.change(Lookup.contract(order.session(), contract.getId()).getValue())

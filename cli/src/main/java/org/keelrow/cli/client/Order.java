@@ -72,6 +72,13 @@ public final class Order {
   /** Whether its requests' ids come from the state, so that the node cannot be asked about them. */
   private boolean inParts;
 
+  /** Whether the node has been asked for its doubts, or they have been confirmed away. */
+  private boolean weighed;
+
+  void noteWeighed() {
+    weighed = true;
+  }
+
   Session session() {
     return session;
   }
@@ -311,6 +318,9 @@ public final class Order {
   }
 
   private Request identified(Request.Builder request, String part) {
+    if (!weighed && Confirmation.isADeal(request)) {
+      throw new IllegalStateException("a command must have its deal weighed before it sends that");
+    }
     // With the node down or the token wrong, nothing is sent and so nothing is pending.
     session.status();
     if (choices != null && !choices.save()) {

@@ -141,6 +141,7 @@ public final class PortfolioCommands {
       @Mixin AskOptions ask,
       @Mixin Order order) {
     Contract contract = portfolio(Lookup.contract(order, name));
+    noteGain(contract, unpaid(contract), order.session());
     send(contract, Portfolio.Order.newBuilder().setTopUp(true), new Confirmation(), ask, order);
   }
 
@@ -160,6 +161,7 @@ public final class PortfolioCommands {
       @Parameters(paramLabel = LABEL, description = Lookup.CONTRACT) String name,
       @Option(names = "--first-gain", paramLabel = "CENTS", hidden = true)
           Optional<Long> pinnedGain,
+      @Mixin Confirmation confirmation,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = portfolio(Lookup.contract(order, name));
@@ -171,12 +173,28 @@ public final class PortfolioCommands {
                 order.chooseOption(
                     "--first-gain",
                     contract.getId() + " " + request.getSeenVersion(),
-                    () -> sign * (contract.getValue() - contract.getMargin().getPaid())));
+                    () -> sign * unpaid(contract)));
+    request.setSettle(SettleContract.newBuilder().setContract(contract.getId()).setGain(gain));
+    noteGain(contract, sign * gain, order.session());
+    confirmation.require(ContractText.label(contract), request, order);
     order.send(
-        request.setSettle(SettleContract.newBuilder().setContract(contract.getId()).setGain(gain)),
+        request,
         _ ->
             "Settled. Your gain is %s, beyond what has been paid."
                 .formatted(Dollars.change(sign * gain)));
+  }
+
+  /** The party's gain at the curve that counts, beyond what has been paid. */
+  private static long unpaid(Contract contract) {
+    return contract.getValue() - contract.getMargin().getPaid();
+  }
+
+  private static void noteGain(Contract contract, long gain, Session session) {
+    session
+        .screen()
+        .note(
+            "%s: this asks for %s for you, beyond what has been paid."
+                .formatted(ContractText.label(contract), Dollars.change(gain)));
   }
 
   private static void send(
