@@ -56,4 +56,4 @@ Sweeps at first also switched off `FundingAudit` for each hub that had one, whic
 - `p9-stale-outcome` passed its scripted test, since the other end's settlement came first. A new test loses that one, and `p9-stale-maturity` has the rule's other half.
 - `sweep-all` and `sweep-advances` are new. About a quarter of the schedules now have sweeps, which found [finds-1](bugs/finds-1.md) in their first 160.
 
-[sifter-5](bugs/sifter-5.md#the-ledger-is-asked-too) is narrower, and still open.
+[sifter-5](bugs/sifter-5.md) is narrower, and still open.

@@ -35,6 +35,6 @@ the verdict on the keepers' records, and `recover` must agree that it is needed.
 
 A node needs `recover` if half of its keepers are replaced before its first start, or if 0.7.0 planned it and it never ran.
 
-An old copy of `data` is still believed when a quorum of its keepers have lost their disks too, which is beyond what keepers promise. So is a copy that was
-taken between a `recover` and the next start, unless it [has a standby](bugs/porter-2.md). Neither has been run. A copy that is restored from a backup older than its
+An old copy of `data` is still believed when a quorum of its keepers have lost their disks too, which is beyond what keepers promise. That has not been run.
+An operator's permission is [no longer on any disk](permissions-in-memory.md). A copy that is restored from a backup older than its
 standby [learns of that from its log](bugs/sifter-6.md).

@@ -16,5 +16,4 @@ time limit needs a clock and a new format. A note that covers only the disks tha
 
 **Cost.** If the machine stops between the decision and the node's start, the operator must run `recover` again.
 
-**What is left.** The note stays while the supervisor runs but the node cannot start or reach its keepers. If the standby goes on in that time, and a
-quorum of keepers then lose their disks, the loss can recur. That has not been run.
+**What that left** showed as [chaser-6](chaser-6.md), whose fix replaced this one and its test.

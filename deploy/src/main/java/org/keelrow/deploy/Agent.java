@@ -77,8 +77,12 @@ final class Agent implements AutoCloseable {
 
   private MachineReport answer(byte[] frame) {
     try {
-      apply(AgentCall.decode(frame, AgentCall.class));
-      return MachineReport.of(site, settingsOf(site).listen.host());
+      AgentCall call = AgentCall.decode(frame, AgentCall.class);
+      apply(call);
+      MachineReport report = MachineReport.of(site, settingsOf(site).listen.host());
+      return call.begin() == null
+          ? report
+          : new MachineReport(report.processes(), null, new Beginning(site).hasSeenTheLedger());
     } catch (RuntimeException e) {
       LOG.warn("A call of the operator has failed", e);
       return new MachineReport(List.of(), requireNonNullElse(e.getMessage(), e.toString()));
@@ -104,5 +108,8 @@ final class Agent implements AutoCloseable {
       }
     }
     call.forget().forEach(rewiring::forget);
+    if (call.begin() != null) {
+      new Beginning(site).tellAll(call.begin());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 
 /**
@@ -16,9 +18,24 @@ import org.keelrow.net.ProcessConfig.Served;
  * @param serve nodes for its keepers to serve
  * @param use the keepers that its nodes are to have
  * @param forget nodes for its keepers to serve no more
+ * @param begin which processes to tell to begin. Null is left out, since 0.9 would refuse the
+ *     field.
  */
 record AgentCall(
-    @Nullable Size newKeeper, List<Served> serve, List<Served> use, List<Fingerprint> forget) {
+    @Nullable Size newKeeper,
+    List<Served> serve,
+    List<Served> use,
+    List<Fingerprint> forget,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Role> begin) {
+  AgentCall(
+      @Nullable Size newKeeper, List<Served> serve, List<Served> use, List<Fingerprint> forget) {
+    this(newKeeper, serve, use, forget, null);
+  }
+
+  static AgentCall toBegin(List<Role> roles) {
+    return new AgentCall(null, List.of(), List.of(), List.of(), roles);
+  }
+
   /** Only numbers, since a JVM's flags can run any command on the host. */
   record Size(int threads, int heapMb) {
     static Size of(Resources resources) {

@@ -13,6 +13,7 @@ import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Transport;
 
 /** The operator's way to the agents of an {@link Inventory}. */
@@ -43,6 +44,11 @@ public final class Agents implements AutoCloseable {
   /** Asks them all at once. One that cannot be reached gets a report with a failure. */
   public Map<Machine, MachineReport> reports(Collection<Machine> machines) {
     return call(machines, _ -> AgentCall.REPORT);
+  }
+
+  /** The same, once each has told its processes of these roles to begin, if they answered. */
+  public Map<Machine, MachineReport> begin(Collection<Machine> machines, List<Role> roles) {
+    return call(machines, _ -> AgentCall.toBegin(roles));
   }
 
   Map<Machine, MachineReport> call(

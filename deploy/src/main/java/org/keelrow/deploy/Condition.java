@@ -13,6 +13,7 @@ import org.keelrow.net.ConfigException;
 import org.keelrow.net.DiskSpace;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
+import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
@@ -26,7 +27,8 @@ import org.keelrow.node.NodeSettingsCheck;
  * @param version empty unless it answers
  */
 public record Condition(boolean runs, long pid, String version, List<Problem> problems) {
-  private static final List<String> WITHOUT_ITS_LOG = List.of("fenced", "start_refused");
+  private static final List<String> WITHOUT_ITS_LOG =
+      List.of("fenced", "start_refused", OperatorsWord.NOT_BEGUN);
 
   public static Condition of(Site site, Home home) {
     Condition own = own(site, home);
@@ -90,6 +92,11 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
 
   public boolean standsBy() {
     return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
+  }
+
+  /** Whether it waits for {@code up --begin}. */
+  public boolean waitsToBegin() {
+    return problems.stream().anyMatch(problem -> problem.cause().equals(OperatorsWord.NOT_BEGUN));
   }
 
   /** Whether it waits for nothing, so that only an operator would change its condition. */

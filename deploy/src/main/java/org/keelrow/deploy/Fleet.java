@@ -2,21 +2,28 @@ package org.keelrow.deploy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.ProcessConfig.Role;
 
-/** The processes of one {@link Site}. Closing it kills them. */
+/** The processes of one {@link Site} that has just been laid out. Closing it kills them. */
 public final class Fleet implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final List<Child> children;
   private final Readiness readiness;
 
+  /** Each is told once, so that none begins again after a fault. */
+  private final Set<Child> untold = ConcurrentHashMap.newKeySet();
+
   private Fleet(List<Child> children, Readiness readiness) {
     this.children = children;
     this.readiness = readiness;
+    children.stream().filter(child -> child.config().role() != Role.KEEPER).forEach(untold::add);
   }
 
   /** Starts them all, and does not wait. */
@@ -50,7 +57,10 @@ public final class Fleet implements AutoCloseable {
     return child.isAlive() && readiness.hasStarted(child.config());
   }
 
-  /** Waits until all serve. Throws, with the end of its log, if one exits or takes too long. */
+  /**
+   * Tells them to begin, and waits until all serve. Throws, with the end of its log, if one exits
+   * or takes too long.
+   */
   public void awaitReady(Duration patience) {
     await(children, patience);
   }
@@ -62,7 +72,8 @@ public final class Fleet implements AutoCloseable {
   private void await(List<Child> awaited, Duration patience) {
     long started = System.nanoTime();
     for (Child child : awaited) {
-      while (!isReady(child)) {
+      while (untold.contains(child) || !isReady(child)) {
+        untold.removeIf(each -> Beginning.tell(each.config()));
         for (Child any : awaited) {
           if (!any.isAlive()) {
             throw failure(any, "stopped while it was starting");

@@ -190,7 +190,7 @@ public final class Layout {
             + PartyKeys.lineOf(logKey)
             + "\n");
     home.noteLogKeys(List.of(logKey));
-    new NodeData(home.data()).beginLog(logKey.fingerprint(), keepers, Instant.now());
+    new NodeData(home.data()).planLog(logKey.fingerprint(), keepers, Instant.now());
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");

@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +88,8 @@ public final class Listings {
   private static boolean isJustPlanned(ProcessConfig config) {
     return new NodeData(config.data())
         .unbegunLog()
-        .filter(note -> note.asOf(Instant.now()).isOfNewLog())
+        .map(note -> Duration.between(Instant.ofEpochSecond(note.plannedAt()), Instant.now()))
+        .filter(age -> age.abs().compareTo(Duration.ofHours(1)) <= 0)
         .isPresent();
   }
 

@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,16 @@ import org.keelrow.net.ProcessConfig.Served;
  * What a machine tells its operator.
  *
  * @param failure why it could not, in which case there are no processes
+ * @param sawLedger as {@link Beginning#hasSeenTheLedger}, and only in the answer to a call to begin
  */
-public record MachineReport(List<Entry> processes, @Nullable String failure) {
+public record MachineReport(
+    List<Entry> processes,
+    @Nullable String failure,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sawLedger) {
+  public MachineReport(List<Entry> processes, @Nullable String failure) {
+    this(processes, failure, false);
+  }
+
   /**
    * One process.
    *

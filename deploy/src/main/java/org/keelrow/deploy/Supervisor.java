@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Warnings;
-import org.keelrow.node.NodeData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -226,10 +225,6 @@ public final class Supervisor {
               : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
       startedAt = System.nanoTime();
       new Upgrade(site, LOG::info).beforeStartOf(home);
-      if (startedAs == null && home.config().standby() != null) {
-        // The other copy may have gone on while nothing here kept this one running.
-        new NodeData(home.config().data()).forgetLoss();
-      }
       startedAs = home.endpoint().fingerprint();
       Child next = new Child(home, resourcesOf(home));
       next.start();

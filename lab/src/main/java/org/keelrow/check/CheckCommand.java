@@ -88,7 +88,8 @@ public final class CheckCommand implements Callable<Integer> {
         names = "--lay-out",
         paramLabel = "FOLDER",
         required = true,
-        description = "Run nothing: write a folder there for each machine, for 'keelrow run'.")
+        description =
+            "Run nothing: write a folder there for each machine, for 'keelrow up --begin'.")
     Path folder;
 
     @Option(

@@ -98,7 +98,8 @@ public final class DrillCommand implements Callable<Integer> {
         names = "--lay-out",
         paramLabel = "FOLDER",
         required = true,
-        description = "Run nothing: write a folder there for each machine, for 'keelrow run'.")
+        description =
+            "Run nothing: write a folder there for each machine, for 'keelrow up --begin'.")
     Path folder;
 
     @Option(

@@ -136,26 +136,39 @@ public final class Rig implements AutoCloseable {
   }
 
   /**
-   * Does as {@code keelrow recover} for a node that is held killed, and says yes.
+   * Does as {@code keelrow recover} for a node that is held killed, says yes, and lets it run.
    *
    * @return false if a keeper did not answer, in which case nothing is done
    */
   public boolean recover(Member node) {
     var recovery = new NodeRecovery(node.child().home(), List.of());
     Recovery found = recovery.survey();
-    if (found.absent().isEmpty() && found.isNeeded()) {
-      String token = recovery.node().operatorToken();
-      recovery.accept(found);
-      if (found.givesUpSaves()) {
-        // Its clients outlive the node, so it makes their token the new one at each copy.
-        for (Member copy : pair(node.name()).map(Pair::copies).orElse(List.of(node))) {
-          Home home = copy.child().home();
-          Tokens.renewOperator(home.config().nodeSettings().tokens());
-          PrivateFiles.write(home.operatorTokenFile(), token + "\n");
-        }
-      }
+    if (!found.absent().isEmpty()) {
+      return false;
     }
-    return found.absent().isEmpty();
+    if (!found.isNeeded()) {
+      node.release(Member.Hold.KILLED);
+      return true;
+    }
+    String token = recovery.node().operatorToken();
+    recovery.accept(
+        found,
+        () -> {
+          if (found.givesUpSaves()) {
+            keepToken(node, token);
+          }
+          node.release(Member.Hold.KILLED);
+        });
+    return true;
+  }
+
+  /** Its clients outlive the node, so it makes their token the new one at each copy. */
+  private void keepToken(Member node, String token) {
+    for (Member copy : pair(node.name()).map(Pair::copies).orElse(List.of(node))) {
+      Home home = copy.child().home();
+      Tokens.renewOperator(home.config().nodeSettings().tokens());
+      PrivateFiles.write(home.operatorTokenFile(), token + "\n");
+    }
   }
 
   /** A second copy of a node, not yet started, with its keys, other ports and an empty disk. */

@@ -23,7 +23,7 @@ public final class LedgerMain {
     // Or a host that cannot load it would fail only when the first records leave the heap.
     RocksDB.loadLibrary();
     try {
-      var server = new LedgerServer(config);
+      var server = LedgerServer.heedingItsOperator(config);
       // So that a replica can be replaced with no restart.
       var reloader = new ConfigWatch(file, edited -> server.reseat(edited.ledger()));
       return () -> {

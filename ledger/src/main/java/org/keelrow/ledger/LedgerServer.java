@@ -23,6 +23,7 @@ import org.keelrow.ledger.share.SenderQuotas;
 import org.keelrow.net.EditionInForce;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
+import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
@@ -64,7 +65,16 @@ public final class LedgerServer implements AutoCloseable {
   private boolean led;
   private @Nullable Seats told;
 
-  /** Starts serving at once. Requests are answered when the replica has caught up. */
+  /**
+   * Starts serving at once. Requests are answered when the replica has caught up. If no replica has
+   * a ledger, it waits for its operator's word.
+   */
+  static LedgerServer heedingItsOperator(ProcessConfig config) {
+    var archiving = Archive.Settings.keeping(config.archiveDays());
+    return new LedgerServer(config, ENTRIES_PER_SNAPSHOT, StandardRules.BOOK, archiving, false);
+  }
+
+  /** The same, for a caller that is itself the operator, and lets a new ledger begin. */
   public LedgerServer(ProcessConfig config) {
     this(config, ENTRIES_PER_SNAPSHOT);
   }
@@ -80,6 +90,15 @@ public final class LedgerServer implements AutoCloseable {
 
   LedgerServer(
       ProcessConfig config, int entriesPerSnapshot, RuleBook book, Archive.Settings archiving) {
+    this(config, entriesPerSnapshot, book, archiving, true);
+  }
+
+  private LedgerServer(
+      ProcessConfig config,
+      int entriesPerSnapshot,
+      RuleBook book,
+      Archive.Settings archiving,
+      boolean mayBegin) {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
@@ -114,6 +133,9 @@ public final class LedgerServer implements AutoCloseable {
       transport.close();
       throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
     }
+    if (mayBegin) {
+      log.begin();
+    }
     var signer = new BlockSigner(attestor, links, archive);
     var batcher = new Batcher(log, signer, chain.applying::nanos);
     var intake = new Intake(genesis.params(), chain, batcher, quotas, config.threads());
@@ -145,7 +167,8 @@ public final class LedgerServer implements AutoCloseable {
         .watch(admission::problem)
         .watch(this::oldEdition)
         .watch(archive::problem);
-    this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
+    this.monitor =
+        Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()), this::hear);
     var allowances = new Allowances(Runtime.getRuntime().maxMemory());
     this.port =
         new Port(
@@ -166,6 +189,13 @@ public final class LedgerServer implements AutoCloseable {
     loops.repeat("health", this::checkHealth);
     loops.repeat("cold-scrub", cold::scrubNext);
     archive.start(chain::ageOf);
+  }
+
+  private String hear(String word) {
+    if (word.equals(OperatorsWord.BEGIN)) {
+      log.begin();
+    }
+    return "heard";
   }
 
   private @Nullable Problem problem() {

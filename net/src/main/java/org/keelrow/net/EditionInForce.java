@@ -50,6 +50,11 @@ public final class EditionInForce {
         .formatted(release, inForce);
   }
 
+  /** Whether the process of this data folder has ever heard of an edition after the first. */
+  public static boolean isNotedIn(Path data) {
+    return new EditionNote(data).exists();
+  }
+
   /** Refuses a data folder that may hold the formats of a later edition, and keeps the note. */
   static synchronized void keepIn(Path data) {
     note = new EditionNote(data);

@@ -26,6 +26,10 @@ final class EditionNote {
     this.file = data.resolve("edition");
   }
 
+  boolean exists() {
+    return Files.exists(file);
+  }
+
   /**
    * Gives 0 if it is lost or damaged. It is then written again once the ledger is heard.
    *

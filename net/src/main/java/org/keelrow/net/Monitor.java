@@ -22,15 +22,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code /health}, {@code /ready}, {@code /metrics}, {@code /status} and {@code /usage} over
- * plain HTTP. It asks for no token, so it must be given nothing private.
+ * plain HTTP. Those ask for no token, so it must be given nothing private.
  */
 public final class Monitor implements AutoCloseable {
   static final int MAX_CONNECTIONS = Descriptors.MONITOR.fit(256);
 
-  private static final String TEXT = "text/plain; charset=utf-8";
+  static final String TEXT = "text/plain; charset=utf-8";
   private static final String ADDRESS_FILE = "monitor.url";
   private static final int PATIENCE_MS = 2000;
   private static final int DISK_WATCH_S = 5;
@@ -75,6 +77,15 @@ public final class Monitor implements AutoCloseable {
    * @param metrics may block
    */
   public static Monitor start(ProcessConfig config, Problems problems, Consumer<Scrape> metrics) {
+    return start(config, problems, metrics, null);
+  }
+
+  /** The same, for a process that takes an {@link OperatorsWord}. */
+  public static Monitor start(
+      ProcessConfig config,
+      Problems problems,
+      Consumer<Scrape> metrics,
+      @Nullable UnaryOperator<String> words) {
     Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
     problems.watch(() -> DiskSpace.problem(config));
     NetworkProblems.OF_PROCESS.reportTo(problems, config.listen());
@@ -83,6 +94,9 @@ public final class Monitor implements AutoCloseable {
       var monitor = new Monitor(config, problems, metrics, HttpServer.create(own, 0));
       monitor.server.setExecutor(Thread::startVirtualThread);
       monitor.server.createContext("/", monitor::answer);
+      if (words != null) {
+        monitor.server.createContext(OperatorsWord.PATH, new OperatorsWord(config, words));
+      }
       monitor.server.start();
       // With no name in it, so that the process can be asked while names do not resolve.
       Files.writeString(
@@ -100,19 +114,21 @@ public final class Monitor implements AutoCloseable {
 
   /** The report of a process on this machine, unless it does not answer. */
   public static Optional<Report> ask(ProcessConfig process) {
-    try {
-      URI monitor = URI.create(Files.readString(process.data().resolve(ADDRESS_FILE)));
-      URLConnection request = monitor.resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
-      request.setConnectTimeout(PATIENCE_MS);
-      request.setReadTimeout(PATIENCE_MS);
-      try (InputStream body = request.getInputStream()) {
-        // The file outlives its process, and another may have got the port since.
-        return Optional.of(JSON.readValue(body, Report.class))
-            .filter(report -> report.name.equals(process.name()));
-      }
+    try (InputStream body = connect(process, "/status").getInputStream()) {
+      // The file outlives its process, and another may have got the port since.
+      return Optional.of(JSON.readValue(body, Report.class))
+          .filter(report -> report.name.equals(process.name()));
     } catch (IOException | IllegalArgumentException down) {
       return Optional.empty();
     }
+  }
+
+  static URLConnection connect(ProcessConfig process, String path) throws IOException {
+    URI monitor = URI.create(Files.readString(process.data().resolve(ADDRESS_FILE)));
+    URLConnection request = monitor.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    request.setConnectTimeout(PATIENCE_MS);
+    request.setReadTimeout(PATIENCE_MS);
+    return request;
   }
 
   /** The port that it really got. */
@@ -153,8 +169,7 @@ public final class Monitor implements AutoCloseable {
     }
   }
 
-  private static void send(HttpExchange exchange, int status, String type, String text)
-      throws IOException {
+  static void send(HttpExchange exchange, int status, String type, String text) throws IOException {
     byte[] body = text.getBytes(UTF_8);
     exchange.getResponseHeaders().set("Content-Type", type);
     exchange.sendResponseHeaders(status, body.length);

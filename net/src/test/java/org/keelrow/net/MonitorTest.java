@@ -41,6 +41,24 @@ class MonitorTest {
   }
 
   @Test
+  void aWordIsTakenOnlyWithTheKeyOfThatRun(@TempDir Path folder) throws Exception {
+    ProcessConfig config = keeper("one", folder);
+    Path key = config.data().resolve("monitor.key");
+    String earlier;
+    try (var _ = Monitor.start(config, problems, _ -> {}, word -> "heard " + word)) {
+      assertThat(OperatorsWord.tell(config, "begin")).contains("heard begin");
+      earlier = PrivateFiles.read(key);
+    }
+
+    try (HttpClient http = HttpClient.newHttpClient();
+        Monitor monitor = Monitor.start(config, problems, _ -> {}, word -> "heard " + word)) {
+      assertThat(get(http, monitor, OperatorsWord.PATH)).startsWith("403");
+      PrivateFiles.write(key, earlier);
+      assertThat(OperatorsWord.tell(config, "begin")).isEmpty();
+    }
+  }
+
+  @Test
   void everyProblemShowsInReadinessStatusAndMetrics(@TempDir Path folder) throws Exception {
     ProcessConfig config = keeper("one", folder);
     Problem waiting = Problem.waitingFor("keepers", "its peers");

@@ -86,14 +86,15 @@ public final class NodeMain implements AutoCloseable {
     FutureTask<Node> started =
         new FutureTask<>(
             () -> {
-              new RestoredKeepers(configFile).await(booted, node.problems());
+              new RestoredKeepers(configFile).await(booted, node.problems(), node.permissions());
               node.start();
               return node;
             });
     Thread.ofPlatform().name("start").daemon().start(started);
     portIsFree.get();
     ApiServer api = ApiServer.start(node);
-    Monitor monitor = Monitor.start(node.config(), node.problems(), _ -> {});
+    Monitor monitor =
+        Monitor.start(node.config(), node.problems(), _ -> {}, node.permissions()::hear);
     try {
       started.get();
     } catch (ExecutionException e) {
@@ -148,7 +149,8 @@ public final class NodeMain implements AutoCloseable {
   private static void stopToRefill(Node node) {
     LoggerFactory.getLogger(NodeMain.class)
         .error(
-            "Its keepers have lost its records, so this node stops. Its next start refills them");
+            "Its keepers have lost its records, so this node stops. Its next start refills them,"
+                + " unless it has a standby");
     try {
       node.close();
     } catch (InterruptedException e) {

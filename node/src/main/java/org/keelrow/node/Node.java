@@ -107,7 +107,8 @@ public final class Node implements Host, AutoCloseable {
   private final NodeData data;
   private final LogKey logKey;
   private final RocksCache cache;
-  private final BegunLog begun;
+  private final FirstStart firstStart;
+  private final Permissions permissions;
   private final StartAttempts attempts;
   private final WriteBehindStore store;
   private final History history;
@@ -117,7 +118,6 @@ public final class Node implements Host, AutoCloseable {
   private final Saver saver;
   private final Credits credits;
   private final LedgerClient ledger;
-  private final LedgerWitness witness;
   private final Bookmarks bookmarks;
   private final LedgerFeed feed;
   private final WindowWatch windowWatch;
@@ -162,8 +162,7 @@ public final class Node implements Host, AutoCloseable {
 
     this.data = new NodeData(config.data());
     this.cache = new RocksCache(data.records());
-    this.begun = BegunLog.of(config, logKey.id());
-    begun.voidLeaveIn(cache);
+    cache.note().amend(logKey.id(), LastSave::withoutPermission);
     this.attempts = new StartAttempts(cache);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.transport = new Transport(identity, config.proxy(), 1);
@@ -192,7 +191,9 @@ public final class Node implements Host, AutoCloseable {
     Store forParties = new WithArchive(store, history.archive(), false);
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, KnownSeats.of(config), network);
-    this.witness = new LedgerWitness(ledger, signers.keySet());
+    this.firstStart =
+        new FirstStart(config, logKey.id(), cache, new LedgerWitness(ledger, signers.keySet()));
+    this.permissions = new Permissions(firstStart, cache.note(), attempts::tryAgain);
 
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();
@@ -283,16 +284,17 @@ public final class Node implements Host, AutoCloseable {
   public synchronized void useStandby(ProcessConfig.@Nullable OtherCopy other) {
     if (other != null) {
       data.notePaired();
+      cache.note().amend(logKey.id(), LastSave::besideAnotherCopy);
     }
     otherCopy = other;
-    LastSave note = LastSave.decode(logKey.id(), cache.lastSave());
-    if (other != null && !note.equals(note.besideAnotherCopy())) {
-      cache.noteLastSave(note.besideAnotherCopy().encode());
-    }
     checkup.useStandby(other == null ? null : other.address());
     if (other != null && state.get() == State.SERVING) {
       peers.announce(saver.epoch());
     }
+  }
+
+  public Permissions permissions() {
+    return permissions;
   }
 
   void readConfigWith(Runnable reader) {
@@ -333,7 +335,8 @@ public final class Node implements Host, AutoCloseable {
     try (standbyView) {
       attempts.untilAccepted(this::openLog);
     }
-    begun.note();
+    permissions.end();
+    firstStart.noteBegun();
     data.forgetRestored();
     pairing.read(store);
     bookmarks.restore(store);
@@ -373,14 +376,14 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void openLog() throws InterruptedException {
-    begun.voidLeaveIfSeen(cache, witness);
+    firstStart.await(transport, () -> keepers);
     Takeover due = standingBy.untilDue(transport, logKey, cache);
     if (due.why() == Standby.Verdict.GIVE_UP) {
       onFenced();
       return;
     }
     try {
-      if (saver.open(transport, logKey, history, cache, due)) {
+      if (saver.open(transport, logKey, history, cache, due.under(permissions.consent()))) {
         standingBy.onReplaced();
       }
     } catch (IllegalStateException e) {
@@ -627,10 +630,8 @@ public final class Node implements Host, AutoCloseable {
     stopShards();
     trail.stop();
     history.close();
-    // Another copy may save more, unless the keepers can save nothing.
-    boolean isLast =
-        (was == State.LOADING || was == State.SERVING)
-            && (pairing.isOnlyCopy() || (otherCopy != null && saver.keepersLost().isDone()));
+    // Another copy may save more, or may have while this one hung.
+    boolean isLast = (was == State.LOADING || was == State.SERVING) && pairing.isOnlyCopy();
     saver.close();
     transport.close();
     store.close();
@@ -708,8 +709,8 @@ public final class Node implements Host, AutoCloseable {
     if (refusal != null) {
       return refusal;
     }
-    if (witness.problem() instanceof Problem unanswered) {
-      return unanswered;
+    if (firstStart.problem() instanceof Problem unbegun) {
+      return unbegun;
     }
     if (standingBy.problem() instanceof Problem standby) {
       return standby;

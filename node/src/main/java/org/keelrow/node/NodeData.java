@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,23 +21,14 @@ import org.keelrow.protocol.codec.Malformed;
 
 /** A node's data folder, as an operator's commands use it. They may read while the node runs. */
 public record NodeData(Path folder) {
-  /** Lets a start that comes soon begin a log on these empty keepers. None does so unasked. */
-  public void beginLog(Fingerprint log, List<Endpoint> keepers, Instant now) {
-    replaceLastSave(LastSave.ofNewLog(log, keepers).withLeave(now).encode());
+  /** Notes that a log is to begin on these keepers, once its operator tells the running node so. */
+  public void planLog(Fingerprint log, List<Endpoint> keepers, Instant now) {
+    replaceLastSave(LastSave.planned(log, keepers, now).encode());
   }
 
   /** Its note, if that is from before the log began. */
   public Optional<LastSave> unbegunLog() {
     return Optional.ofNullable(lastSave()).map(LastSave::decode).filter(LastSave::isOfUnbegunLog);
-  }
-
-  /** Lets its log begin once more, if it has not. The node must be down. */
-  public void renewLeave(Instant now) {
-    try (var _ = DataFolder.claim(folder)) {
-      unbegunLog().ifPresent(note -> replaceLastSave(note.withLeave(now).encode()));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot unlock " + folder, e);
-    }
   }
 
   public byte @Nullable [] lastSave() {
@@ -59,17 +49,6 @@ public record NodeData(Path folder) {
   /** The node must not be running. */
   public void replaceLastSave(byte[] note) {
     LastSaveFile.in(folder).replace(note);
-  }
-
-  /** Takes back any leave to refill its keepers that a loss gave it. The node must be down. */
-  public void forgetLoss() {
-    if (lastSave() instanceof byte[] note && !Arrays.equals(note, LastSave.lapsed(note))) {
-      try (var _ = DataFolder.claim(folder)) {
-        replaceLastSave(LastSave.lapsed(note));
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot unlock " + folder, e);
-      }
-    }
   }
 
   /** Where its records stand in the log, or null if it has none. The node must be down. */

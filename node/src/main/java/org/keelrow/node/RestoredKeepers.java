@@ -53,7 +53,8 @@ public record RestoredKeepers(Path configFile) {
   }
 
   /** Returns once the list is confirmed, or its owner has chosen other keepers or has recovered. */
-  void await(ProcessConfig booted, Problems problems) throws IOException, InterruptedException {
+  void await(ProcessConfig booted, Problems problems, Permissions operators)
+      throws IOException, InterruptedException {
     ProcessConfig config = booted;
     if (!isUnconfirmed(config)) {
       return;
@@ -66,7 +67,9 @@ public record RestoredKeepers(Path configFile) {
             "the keepers of its backup to say where its log is. If it has left them all, name today's"
                 + " with keelrow keeper use. If half of today's are gone for good, run keelrow recover");
     problems.raise(waiting);
-    for (; isUnconfirmed(config); config = ProcessConfig.read(configFile)) {
+    for (;
+        isUnconfirmed(config) && !operators.consent().isHeld();
+        config = ProcessConfig.read(configFile)) {
       follow(config, logKeys);
       Thread.sleep(PAUSE);
     }

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.StartRefused;
@@ -33,6 +35,7 @@ final class StartAttempts {
 
   private final RocksCache cache;
   private final CompletableFuture<Boolean> lookoutEnded = new CompletableFuture<>();
+  private final Semaphore news = new Semaphore(0);
   private volatile @Nullable Problem refusal;
 
   StartAttempts(RocksCache cache) {
@@ -43,6 +46,12 @@ final class StartAttempts {
   /** Why the last attempt was refused, or null. */
   @Nullable Problem refusal() {
     return refusal;
+  }
+
+  /** Its operator has said something that the last refusal did not know of. */
+  void tryAgain() {
+    refusal = null;
+    news.release();
   }
 
   void untilAccepted(Attempt attempt) throws InterruptedException {
@@ -71,6 +80,7 @@ final class StartAttempts {
   private void repeat(Attempt attempt) throws InterruptedException {
     while (!cache.isReplaced()) {
       try {
+        news.drainPermits();
         attempt.run();
         refusal = null;
         return;
@@ -78,7 +88,7 @@ final class StartAttempts {
         cache.requireOwnFiles();
         report(why);
       }
-      Thread.sleep(PAUSE);
+      var _ = news.tryAcquire(PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 

@@ -17,7 +17,7 @@ class ContainersTest extends OnAMachineTestBase {
   @Test
   void commandsWorkAndSignalNoStranger() throws Exception {
     Site site = Layout.write(TwoDesks.blueprint(ports, 1_000_000), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     ProcessHandle supervisor = RunLock.holder(site).orElseThrow();
     ProcessHandle keeper = RunLock.process(site, site.home("keeper-0")).orElseThrow();
     ProcessHandle node = RunLock.process(site, site.home("alice")).orElseThrow();

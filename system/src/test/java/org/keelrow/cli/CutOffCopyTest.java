@@ -40,7 +40,7 @@ class CutOffCopyTest extends OnAMachineTestBase {
     Address own = wires.proxyFor("alice-standby", home("alice-standby").config().listen());
     Path config = home("alice-standby").configFile();
     Files.writeString(config, Files.readString(config).replace(copied + "'", own + "'"));
-    keelrow("up").done();
+    keelrow("up --begin").done();
     awaitStatus(0, "alice-standby is the standby");
   }
 

@@ -32,6 +32,7 @@ class HardenedHostTest extends OnAMachineTestBase {
     String unpack = "tar xzf '%s' --strip-components=1".formatted(System.getProperty("archive"));
     assertThat(shell(unpack, "tar").waitFor()).isZero();
     Process supervisor = shell("ulimit -n 1024; exec nice -n 1 ./keelrow run \"$0\"", "run");
+    begin();
     awaitStatus(0, "ready");
     assertThat(shell("./keelrow status --dir \"$0\"", "status").waitFor()).isZero();
 

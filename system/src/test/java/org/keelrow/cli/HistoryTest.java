@@ -68,7 +68,7 @@ class HistoryTest extends OnAMachineTestBase {
   @Test
   void itOutlastsEveryDiskInTurnAndIsNeverAnsweredShort() throws Exception {
     Layout.write(blueprint(), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     String contract = done(OPEN).getId();
     done("settle { contract: '%s' gain: 4321 }".formatted(contract));
     done("transfer { to: 'bob' amount: 7 }");

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Beginning;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
 import org.keelrow.deploy.Layout;
@@ -43,6 +44,10 @@ class ImageCommandTest extends OnAMachineTestBase {
             .start();
     try {
       await("its health", () -> answer(port, "/health") == 200);
+      // As 'up --begin' does in the container, whose environment trusts the group.
+      for (Home home : new Beginning(site).homesOf(Beginning.roles(false))) {
+        await(home.name(), () -> Beginning.tell(home.config()));
+      }
       await("its readiness", () -> answer(port, "/ready") == 200);
 
       long memoryMb =

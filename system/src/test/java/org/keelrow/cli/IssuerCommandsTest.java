@@ -16,7 +16,7 @@ class IssuerCommandsTest extends OnAMachineTestBase {
   @Test
   void moneyComesInAndGoesOutOnceWhileReplicasAreKilled() throws Exception {
     Site site = Layout.write(TwoDesks.blueprint(ports, 1_000_000), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     assertThat(keelrow("redeem bob 5 --as alice").failed(1)).contains("not an issuer");
     assertThat(keelrow("replica upgrade --issuer bob").failed(2)).contains("NAME=M:");
     assertThat(keelrow("replica upgrade --issuer bob=1:eve").failed(1)).contains("'eve'");

@@ -30,6 +30,7 @@ class JdkUpdateTest extends OnAMachineTestBase {
     supervisor.environment().put("KEELROW_LAUNCHER", launcher.toString());
     supervisor.environment().put("JAVA_HOME", JDK.toString());
     supervisor.redirectOutput(folder.resolve("run.log").toFile()).start();
+    begin();
     awaitStatus(0, "ready");
 
     // One of another version would refuse the supervisor, which comes to the same.

@@ -52,7 +52,7 @@ class JoinTest extends OnAMachineTestBase {
   @Test
   void aMemberJoinsTradesSleepsPastAMaturityAndIsRestoredToTheCent() throws Exception {
     Layout.write(blueprint(), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     joinInThreeCommands();
     Path backup = elsewhere.resolve("acme.backup");
     Path passphrase = Files.writeString(elsewhere.resolve("words"), "correct horse battery\n");

@@ -19,7 +19,7 @@ class NameOutageTest extends OnAMachineTestBase {
     var blueprint =
         TwoDesks.blueprint(ports, 1_000_000, "machine.test", new Resources(1, 384, flags));
     Site site = Layout.write(blueprint, folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     keelrow("channel withdraw bob 5 --as alice").done();
     awaitStatus(0, "bob cannot be dialled from another machine, since machine.test is 127.0.0.1");
 

@@ -36,6 +36,12 @@ abstract class OnAMachineTestBase {
     return Outcome.of(line + " --dir " + folder);
   }
 
+  /** For a new machine whose supervisor a test has launched itself. */
+  void begin() throws Exception {
+    await("the supervisor", () -> RunLock.isHeld(new Site(folder)));
+    keelrow("up --begin");
+  }
+
   /** Has the supervisor stop these processes in good order, and leave them down. */
   void takeAway(Home... homes) throws IOException {
     List<ProcessHandle> running =

@@ -34,14 +34,10 @@ abstract class OnOneNodeTestBase extends OnAMachineTestBase {
             List.of()),
         folder);
     beforeTheFirstStart();
-    startForTheFirstTime();
+    keelrow("up --begin").done();
   }
 
   void beforeTheFirstStart() {}
-
-  void startForTheFirstTime() {
-    keelrow("up").done();
-  }
 
   Home node() {
     return new Site(folder).home("alice");

@@ -99,7 +99,7 @@ final class Operators implements AutoCloseable {
   }
 
   void start() throws Exception {
-    up(hosts.machines());
+    Hosts.onEach(hosts.machines(), "up --begin");
     awaitRest();
     on(ledger, "invite " + folder.resolve("invitation")).done();
   }

@@ -46,7 +46,7 @@ class PortfolioOnProcessesTest extends OnAMachineTestBase {
   @Test
   void roundTripsLeaveNothingLockedARisePaysInFullAndAnUnmetCallClosesOut() throws Exception {
     Layout.write(blueprint(), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     postCurve(20_000);
     await(
         "a curve that counts",

@@ -56,7 +56,7 @@ class ProceduresTest extends OnAMachineTestBase {
   void theyWorkAsWritten() throws Exception {
     Site site = Layout.write(blueprint(), folder);
     buildTheExampleJar();
-    keelrow("up").done();
+    keelrow("up --begin").done();
     addedRulesComeIntoForceAndTheLedgerPaysByThem();
     String live = aNodeGoesOnUnderANewIdentity(site.home("alice"));
     aNodeThatLacksTheJarIsNotReady();
@@ -66,7 +66,7 @@ class ProceduresTest extends OnAMachineTestBase {
   @Test
   void noDiskOrBackupMakesAChangeOfIdentityLoseASave() throws Exception {
     Home alice = Layout.write(blueprint(), folder).home("alice");
-    keelrow("up").done();
+    keelrow("up --begin").done();
     byte[] first = Files.readAllBytes(alice.identityFile());
 
     aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing(alice);
@@ -162,7 +162,7 @@ class ProceduresTest extends OnAMachineTestBase {
   void noPartyIsListedAnewWhileAnotherOfItsNodeCannotPayTheFee() throws Exception {
     Home others =
         Layout.write(blueprint(new Party("carol", "others", 0, null)), folder).home("others");
-    keelrow("up").done();
+    keelrow("up --begin").done();
 
     Fingerprint old = others.endpoint().fingerprint();
     assertThat(keelrow("keys new-identity others").failed(1)).contains("carol cannot pay");

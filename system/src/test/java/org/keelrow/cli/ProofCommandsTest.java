@@ -23,7 +23,7 @@ class ProofCommandsTest extends OnAMachineTestBase {
   @Test
   void aMemberProvesTheLedgerWhileItPaysAndAReplicaIsKilled() throws Exception {
     Site site = Layout.write(TwoDesks.blueprint(ports, 1_000_000), folder);
-    keelrow("up").done();
+    keelrow("up --begin").done();
     keelrow("transfer bob 1 --as alice").done();
     var paying =
         CompletableFuture.runAsync(

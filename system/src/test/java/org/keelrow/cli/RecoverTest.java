@@ -1,23 +1,26 @@
 package org.keelrow.cli;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.cli.network.Background;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.NodeRecovery;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Recovery;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.NodeData;
-import org.opentest4j.MultipleFailuresError;
 
 /** More is lost than a quorum can bear, so the node goes by its own disk or asks its operator. */
 class RecoverTest extends OnOneNodeTestBase {
@@ -82,41 +85,65 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
-  void besideAStandbyNoDecisionOutlastsTheMachinesRun() throws Exception {
+  void aYesIsOnNoDiskAndOnlyARunningNodeTakesOne() throws Exception {
     String confirmed = save();
     takeAway(node());
     emptyTheKeepers();
+    var other = new ProcessConfig.OtherCopy(ports.next(), null);
     keelrow("down").done();
     bringBack(node());
-    keelrow("recover alice " + consent()).done();
-    var other = new ProcessConfig.OtherCopy(ports.next(), null);
     node().config().withStandby(other).write(node().configFile());
+    assertThat(keelrow("recover alice").failed(1)).contains("only a running node");
 
+    // As 0.9.0 left a yes.
+    var data = new NodeData(node().data());
+    LastSave closed = LastSave.decode(requireNonNull(data.lastSave()));
+    data.replaceLastSave(LastSave.afterLoss(closed.log(), closed.position(), List.of()).encode());
     assertThat(keelrow("up").out()).contains("start_refused");
+    assertThat(keelrow("recover alice --show").done())
+        .contains(other.address() + ", may hold more");
+
     recover();
     assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+  }
 
-    keelrow("down").done();
-    assertThat(keelrow("recover alice " + consent()).failed(1)).contains("could save more");
+  @Test
+  void aYesEndsIfTheKeepersRestartBeforeTheNodeUsesIt() throws Exception {
+    String confirmed = save();
+    takeAway(node());
+    emptyTheKeepers();
+    Files.delete(node().data().resolve("last-save"));
+    bringBack(node());
+    awaitStatus(4, "[start_refused]");
+
+    assertThatThrownBy(() -> accept(this::restartTheKeepers)).hasMessageContaining("have changed");
+
+    awaitStatus(4, "[start_refused]");
+    keelrow("recover alice " + consent()).done();
+    awaitWholeWith(confirmed);
   }
 
   @Test
   void keepersThatWereDeclaredLostComeBackEmpty() throws Exception {
     String confirmed = save();
-    keelrow("down").done();
-    for (Home keeper : keepers(0, 1, 2, 3)) {
+    Home[] all = keepers(0, 1, 2, 3);
+    takeAway(node());
+    takeAway(all);
+    for (Home keeper : all) {
       Folders.delete(keeper.data());
     }
-    keelrow("recover alice " + consent()).done();
+    bringBack(node());
+    awaitStatus(4, "run keelrow recover");
+    accept(() -> {});
 
-    var _ = Background.detach(folder.resolve("run.log"), "run", folder.toString());
-    awaitStatus(4, "recover to be run again");
-    recover();
+    bringBack(all);
+
+    // The yes ends, and the node goes by its own note that it had stopped in good order.
     awaitWholeWith(confirmed);
   }
 
   @Test
-  void aWholeFolderFromOverAnHourAgoBeginsNoSecondLogAtABootOrAnUp() throws Exception {
+  void aWholeFolderFromBeforeTheFirstStartBeginsNoSecondLogAtABootOrAnUp() throws Exception {
     String confirmed = save();
     Home node = node();
     keelrow("down").done();
@@ -124,22 +151,21 @@ class RecoverTest extends OnOneNodeTestBase {
     for (Home keeper : all) {
       Files.move(keeper.data(), keeper.folder().resolve("unmounted"));
     }
-    Path disk = goBackToThePlan(node);
+    var _ = goBackToThePlan(node);
+    // As 0.9.0 planned it.
     var data = new NodeData(node.data());
-    data.renewLeave(Instant.now().minus(Duration.ofMinutes(61)));
+    data.replaceLastSave(data.unbegunLog().orElseThrow().withPermissionToBegin().encode());
 
     var _ = Background.detach(folder.resolve("run.log"), "run", folder.toString());
     awaitStatus(4, "keelrow up --begin");
     keelrow("down").done();
-    assertThat(keelrow("up").out()).contains("[start_refused]");
+    assertThat(keelrow("up").out()).contains("[not_begun]");
 
     keelrow("down").done();
     for (Home keeper : all) {
       Folders.delete(keeper.data());
       Files.move(keeper.folder().resolve("unmounted"), keeper.data());
     }
-    Folders.delete(node.data());
-    Files.move(disk, node.data());
     keelrow("up --begin").done();
     awaitWholeWith(confirmed);
   }
@@ -153,7 +179,7 @@ class RecoverTest extends OnOneNodeTestBase {
     emptyTheKeepers();
     Path disk = goBackToThePlan(node);
     bringBack(node);
-    awaitStatus(4, "[start_refused]");
+    awaitStatus(4, "[not_begun]");
     keelrow("up --begin");
     awaitStatus(4, "[start_refused]");
 
@@ -165,21 +191,20 @@ class RecoverTest extends OnOneNodeTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "sifter-5: within an hour of the plan, only a transaction tells that it has served",
-      withExceptions = MultipleFailuresError.class)
   void norDoesOneThatWasJustPlanned() throws Exception {
     String confirmed = save();
     Home node = node();
     takeAway(node);
     emptyTheKeepers();
-    var _ = goBackToThePlan(node);
+    Path disk = goBackToThePlan(node);
     bringBack(node);
+    awaitStatus(4, "[not_begun]");
 
-    // A fix would have it refuse to start, and this would then wait for [start_refused].
-    awaitOutput("policy --as alice", 0, "");
-    String served = keelrow("policy --as alice").done();
-    assertAll(() -> assertThat(served).isEqualTo(confirmed));
+    takeAway(node);
+    Folders.delete(node.data());
+    Files.move(disk, node.data());
+    bringBack(node);
+    awaitWholeWith(confirmed);
   }
 
   /** Returns where its data now is. */
@@ -243,6 +268,7 @@ class RecoverTest extends OnOneNodeTestBase {
     emptyTheKeepers();
     bringBack(node());
     awaitStatus(4, "[start_refused]");
+    assertThat(keelrow("up --begin").out()).contains("[start_refused]");
 
     takeAway(node());
     Folders.delete(node().data());
@@ -270,6 +296,22 @@ class RecoverTest extends OnOneNodeTestBase {
     bringBack(node());
     awaitStatus(0, "ready");
     return copy;
+  }
+
+  /** As the command does, but with no wait for the node to serve. */
+  private void accept(Runnable meanwhile) {
+    var recovery = new NodeRecovery(node(), List.of());
+    Recovery shown = recovery.survey();
+    ProcessHandle waiting = RunLock.process(new Site(folder), node()).orElseThrow();
+    waiting.destroy();
+    waiting.onExit().join();
+    recovery.accept(shown, meanwhile);
+  }
+
+  private void restartTheKeepers() {
+    for (Home keeper : keepers(0, 1, 2, 3)) {
+      RunLock.process(new Site(folder), keeper).orElseThrow().destroyForcibly();
+    }
   }
 
   private void emptyTheKeepers() throws IOException {

@@ -30,7 +30,7 @@ class RestartsTest extends OnAMachineTestBase {
     Site site = Layout.write(blueprint(), folder);
     Home node = site.home("desks");
     Files.delete(node.partiesFile());
-    keelrow("up");
+    keelrow("up --begin");
     awaitStatus(0, "ready");
 
     aNodeListsItsOwnParties(node);
@@ -58,7 +58,7 @@ class RestartsTest extends OnAMachineTestBase {
   private void keysThatTheSupervisorCouldNotReadAreAFault() throws Exception {
     Path passphrase = Files.writeString(folder.resolve("passphrase"), "a long enough passphrase");
     keelrow("keys encrypt desks --passphrase-file " + passphrase).done();
-    Outcome up = keelrow("up");
+    Outcome up = keelrow("up --begin");
     assertThat(up.failed(4)).contains("already running");
     assertThat(up.out()).contains("is encrypted", "[cannot_start]");
     assertThat(keelrow("restart desks").failed(1)).contains("left as it is");

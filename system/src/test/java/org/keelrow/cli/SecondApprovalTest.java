@@ -19,7 +19,7 @@ class SecondApprovalTest extends OnAMachineTestBase {
   void aPaymentThatWaitsIsApprovedAtTheStandbyThatTookOver() throws Exception {
     Layout.write(TwoDesks.blueprint(ports, 1_000_000_00), folder);
     keelrow("standby bob --listen %s --api %s".formatted(ports.next(), ports.next())).done();
-    keelrow("up").done();
+    keelrow("up --begin").done();
     awaitStatus(0, "bob-standby is the standby");
     String ann = token("ann");
     String ben = token("ben");

@@ -93,7 +93,7 @@ class StandbyTest extends OnAMachineTestBase {
             .replace(old.nodeSettings().api().toString(), ports.next().toString()));
     Files.delete(config);
     Folders.delete(home("backup").data());
-    keelrow("up").done();
+    keelrow("up --begin").done();
     killForNow("alice");
     bringBack(home("backup"));
     awaitStatus(0, "backup");

@@ -22,7 +22,7 @@ class StatusTest extends OnAMachineTestBase {
   @Test
   void readyMeansThatItCanDoItsJob() throws Exception {
     Site site = Layout.write(TwoDesks.blueprint(ports, 0), folder);
-    keelrow("up");
+    keelrow("up --begin");
     aPartyWithNoMoneyForFeesShowsUntilItIsPaid(site.home("bob"));
     aWrongKeyShowsAndANewAddressIsPublished(site.home("alice"), site.home("bob"));
     aDamagedKeeperAndCacheMendThemselves(site.home("keeper-0"), site.home("alice"));

@@ -31,7 +31,7 @@ class TreasuryTest extends OnAMachineTestBase {
   void aFirmSweepsToItsTreasuryPaysFromItOnceAndIsRestoredByTwo() throws Exception {
     Layout.write(TwoDesks.blueprint(ports, 1_000_000_00), folder);
     Custodians firm = Custodians.make(office, "ann", "ben", "cy");
-    keelrow("up").done();
+    keelrow("up --begin").done();
     keelrow("invite " + office.resolve("invitation")).done();
     String cards = firm.cards("ann", "ben", "cy");
     String two = firm.present("ann", "cy");

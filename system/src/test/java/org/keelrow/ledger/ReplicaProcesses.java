@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.keelrow.net.OperatorsWord;
+import org.keelrow.net.ProcessConfig;
 
 /** The replicas of a {@link TestNetwork} as real processes. */
 final class ReplicaProcesses implements AutoCloseable {
@@ -15,6 +21,7 @@ final class ReplicaProcesses implements AutoCloseable {
   private final TestNetwork net;
   private final String javaFlags;
   private final Map<Integer, Process> running = new HashMap<>();
+  private final Set<Integer> begun = new HashSet<>();
 
   ReplicaProcesses(Path folder, TestNetwork net, String... javaFlags) {
     this.javaFlags = String.join(" ", javaFlags);
@@ -30,7 +37,18 @@ final class ReplicaProcesses implements AutoCloseable {
 
   void start(int... seats) throws IOException {
     for (int seat : seats) {
-      running.put(seat, command(seat).start());
+      Process process = command(seat).start();
+      running.put(seat, process);
+      if (begun.add(seat)) {
+        ProcessConfig config = net.config(seat);
+        Thread.startVirtualThread(() -> begin(process, config));
+      }
+    }
+  }
+
+  private static void begin(Process replica, ProcessConfig config) {
+    while (replica.isAlive() && OperatorsWord.tell(config, OperatorsWord.BEGIN).isEmpty()) {
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
     }
   }
 

@@ -3,7 +3,6 @@ package org.keelrow.node;
 import java.time.Duration;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.Takeover;
-import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
@@ -19,8 +18,7 @@ public final class LogOpening {
   public static void run(ProcessConfig node, RocksCache cache, Restore.Observer observer)
       throws Exception {
     var key = new LogKey(PartyKeys.read(node.nodeSettings().keys()).logKey());
-    var from =
-        new Takeover(Standby.Verdict.START_UNASKED, new Restore(key, cache), 0, false, observer);
+    var from = Takeover.unasked(key, cache).observedBy(observer);
     var late = new LateSaves(() -> false);
     try (var transport = new Transport(Identity.read(node.identity()), null, 1);
         var store = new WriteBehindStore(cache, Duration.ofHours(1), 1 << 20);

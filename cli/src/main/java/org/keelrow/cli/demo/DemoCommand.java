@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.keelrow.cli.network.Background;
+import org.keelrow.cli.network.Begin;
 import org.keelrow.cli.network.LocalNetwork;
 import org.keelrow.cli.network.SiteOption;
 import org.keelrow.cli.text.Screen;
@@ -73,6 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
     Narrator narrator = new Narrator(screen);
     try (Ports ports = Ports.reserve()) {
       prepare(site, ports);
+      Begin.on(site, screen);
       Background.start(site);
     }
     tell(site, narrator);

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.deploy.Beginning;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
@@ -23,6 +24,7 @@ import org.keelrow.deploy.Supervisor;
 import org.keelrow.deploy.TextFiles;
 import org.keelrow.ledger.client.Census;
 import org.keelrow.net.Problem;
+import org.keelrow.net.ProcessConfig.Role;
 
 /** A site whose supervisor, {@code keelrow run}, outlives the command that started it. */
 public final class Background {
@@ -40,9 +42,18 @@ public final class Background {
    */
   public static void start(Site site) {
     Runnable check = launch(site);
-    for (Home home : site.homes()) {
-      awaitSettled(site, home, check);
+    if (!ledgerWaitsToBegin(site, check)) {
+      for (Home home : site.homes()) {
+        awaitSettled(site, home, check);
+      }
     }
+  }
+
+  /** Waits for this machine's replicas. If they wait to begin, nothing else can become ready. */
+  static boolean ledgerWaitsToBegin(Site site, Runnable check) {
+    return new Beginning(site)
+        .homesOf(List.of(Role.LEDGER)).stream()
+            .anyMatch(replica -> awaitSettled(site, replica, check).waitsToBegin());
   }
 
   /** The same, but waits only until one process says how it is. */
@@ -58,7 +69,7 @@ public final class Background {
   }
 
   /** Gives a check that throws once the supervisor has failed. */
-  private static Runnable launch(Site site) {
+  static Runnable launch(Site site) {
     Path log = site.folder().resolve("run.log");
     Optional<ProcessHandle> started =
         RunLock.isHeld(site) ? Optional.empty() : detach(log, "run", site.folder().toString());

@@ -84,7 +84,7 @@ public final class JoinCommands {
     Profile.Offer offer =
         rate.map(yearly -> new Profile.Offer(yearly.ppm(), 1, In.MAX_CENTS)).orElse(null);
     Registration registration = newcomers.addNode(server, api, keepers, offer);
-    screen.effects().partlyDone("The node was made. Start it with 'keelrow up'.");
+    screen.effects().partlyDone("The node was made. Start it with 'keelrow up --begin'.");
     chosen.forEach(
         (keeper, terms) ->
             screen.say(
@@ -96,7 +96,9 @@ public final class JoinCommands {
             + ". Nobody else has it, so run 'keelrow backup FILE' now.");
     screen.say("1. A member registers and funds it:");
     screen.say("     keelrow sponsor " + registration + " --funds DOLLARS");
-    screen.say("2. Then, here" + (noStart ? ", once this machine runs:" : ":"));
+    screen.say(
+        "2. Then, here"
+            + (noStart ? ", once this machine runs and has had 'keelrow up --begin':" : ":"));
     screen.say("     keelrow channel open HUB DOLLARS");
     if (given != null) {
       screen.say("The owner of any keeper that has no place on offer runs:");
@@ -104,6 +106,7 @@ public final class JoinCommands {
     }
     if (!noStart) {
       Background.startUntilItAnswers(site, site.home(server.name()));
+      Begin.on(site, site.home(server.name()), screen);
     }
   }
 

@@ -28,6 +28,7 @@ import org.keelrow.ledger.client.Census;
 import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
@@ -59,6 +60,11 @@ public final class LocalCommands {
       return name.equals(home.name()) && !edition.isEmpty();
     }
 
+    boolean holdsUpAll() {
+      return role.equals(Words.of(Role.LEDGER))
+          && problems.stream().anyMatch(one -> one.cause().equals(OperatorsWord.NOT_BEGUN));
+    }
+
     boolean waits() {
       return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.WAITING);
     }
@@ -81,19 +87,35 @@ public final class LocalCommands {
       @Option(
               names = "--begin",
               description =
-                  "Let nodes that were made over an hour ago, and have never served, begin with no"
-                      + " records")
+                  "Tell new nodes and replicas to begin with no records. Give it once, and never in"
+                      + " a script that runs at each boot")
           boolean begin,
+      @Option(
+              names = "--all",
+              paramLabel = "DIR",
+              description =
+                  "With --begin: tell every running machine of this operator's folder, from"
+                      + " 'keelrow plan', and start nothing here")
+          Optional<Path> all,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
+    if (all.isPresent()) {
+      if (!begin || make || fast) {
+        throw Failure.usage("--all goes only with --begin.");
+      }
+      NetworkStatus network = Begin.everywhere(Inventory.open(all.get()));
+      network.show(screen);
+      return exit(network.canWork());
+    }
     Site site = folder.any();
     if (!site.exists() && !make && !fast && !folder.isUsual()) {
       throw Failure.refused(
           "There is no network in %s. Check the path, or add --new to make one with play money."
               .formatted(site.folder()));
     }
+    boolean isNew = !site.exists();
     try (Ports ports = Ports.reserve()) {
-      if (!site.exists()) {
+      if (isNew) {
         LocalNetwork.write(site, fast ? LocalNetwork.FAST : Params.DEFAULT, ports);
         screen.effects().partlyDone("The network's files were made.");
         screen.note("Made a new network with play money.");
@@ -106,8 +128,8 @@ public final class LocalCommands {
               ? "Starting the network in " + site.folder()
               : site.folder()
                   + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
-      if (begin) {
-        NewLogs.letBegin(site, screen);
+      if (begin || isNew) {
+        Begin.on(site, screen);
       }
       Background.start(site);
     }
@@ -134,7 +156,9 @@ public final class LocalCommands {
       Predicate<State> waits, List<State> first, Supplier<List<State>> look, Duration patience) {
     long started = System.nanoTime();
     List<State> states = first;
-    while (states.stream().anyMatch(waits) && System.nanoTime() - started < patience.toNanos()) {
+    while (states.stream().anyMatch(waits)
+        && states.stream().noneMatch(State::holdsUpAll)
+        && System.nanoTime() - started < patience.toNanos()) {
       LockSupport.parkNanos(Background.POLL.toNanos());
       states = look.get();
     }

@@ -1,6 +1,7 @@
 package org.keelrow.cli.network;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -8,6 +9,7 @@ import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Agents;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Inventory;
+import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.MachineReport;
 import org.keelrow.net.Problem;
 
@@ -48,11 +50,15 @@ record NetworkStatus(List<MachineState> machines) {
 
   static NetworkStatus ask(Inventory inventory) {
     try (Agents agents = new Agents(inventory)) {
-      return new NetworkStatus(
-          agents.reports(inventory.machines()).entrySet().stream()
-              .map(each -> MachineState.of(each.getKey().name(), each.getValue()))
-              .toList());
+      return of(agents.reports(inventory.machines()));
     }
+  }
+
+  static NetworkStatus of(Map<Machine, MachineReport> reports) {
+    return new NetworkStatus(
+        reports.entrySet().stream()
+            .map(each -> MachineState.of(each.getKey().name(), each.getValue()))
+            .toList());
   }
 
   boolean canWork() {

@@ -203,6 +203,10 @@ public final class PlanCommand implements Runnable {
       inventory.create(placement.agents(), keepers, out);
       report(machines, blueprint, placement);
       screen.say(
+          "Then begin the network, once, with 'keelrow up --begin --all "
+              + inventory.folder()
+              + "'.");
+      screen.say(
           "Keep "
               + inventory.folder()
               + " as a secret. With it, 'keelrow replan' moves the keepers of lost hosts.");

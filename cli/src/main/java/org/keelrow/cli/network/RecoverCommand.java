@@ -17,6 +17,7 @@ import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,9 +73,16 @@ public final class RecoverCommand implements Runnable {
       return;
     }
     explain(found);
+    if (found.mayLoseSaves() && node.config().standby() instanceof ProcessConfig.OtherCopy other) {
+      screen.say(
+          "Its other copy, at %s, may hold more. Run this with --show there, and recover the copy that is further on."
+              .formatted(other.address()));
+    }
     if (onlyShow) {
       return;
     }
+    Site site = folder.existing();
+    requireRunning(site);
     if (found.mayLoseSaves() || !found.absent().isEmpty()) {
       requireConsent(found);
       // The prompt may have been open for long, and a node is not stopped just to be refused.
@@ -83,7 +91,7 @@ public final class RecoverCommand implements Runnable {
         return;
       }
     }
-    apply(recovery, found);
+    apply(site, recovery, found);
   }
 
   private void sayNotNeeded() {
@@ -162,32 +170,30 @@ public final class RecoverCommand implements Runnable {
     }
   }
 
-  private void apply(NodeRecovery recovery, Recovery found) {
-    Site site = folder.existing();
-    Home node = recovery.node();
+  private void requireRunning(Site site) {
     if (RunLock.isHidden(site)) {
       throw Failure.refused(
-          "This machine runs in another container or as another user. Run this there, or stop it with 'keelrow down' first.");
+          "This machine runs in another container or as another user. Run this there.");
     }
-    if (node.config().standby() != null && !RunLock.isHeld(site)) {
+    if (!RunLock.isHeld(site)) {
       throw Failure.refused(
-          "Nothing was changed, since the other copy of "
-              + name
-              + " could save more before this one starts. Run 'keelrow up' here, and then this again.");
+          "Nothing was changed, since only a running node takes a yes. Run 'keelrow up' here, and then this again.");
     }
+  }
+
+  private void apply(Site site, NodeRecovery recovery, Recovery found) {
+    requireRunning(site);
+    Home node = recovery.node();
     List<String> before = RunLock.lastStarted(node);
     Optional<ProcessHandle> running = RunLock.process(site, node);
     if (running.isPresent()) {
       RunCommands.end(running.get());
       screen.effects().partlyDone(name + " was stopped, and is started again by itself.");
     }
-    recovery.accept(found);
-    screen.effects().sending("The decision is saved, and the node goes on from it when it can.");
-    if (!RunLock.isHeld(site)) {
-      screen.say(name + " goes on from there at its next start.");
-    } else {
-      RunLock.hurry(node);
-      RunCommands.awaitRestart(site, node, before, screen);
-    }
+    recovery.accept(found, () -> RunLock.hurry(node));
+    screen
+        .effects()
+        .sending("The node goes on from there, unless it or one of its keepers restarts first.");
+    RunCommands.awaitRestart(site, node, before, screen);
   }
 }

@@ -77,6 +77,17 @@ final class KeeperLinks {
     }
   }
 
+  /** The connections that are open now, by keeper. */
+  Map<Fingerprint, Connection> open() {
+    Map<Fingerprint, Connection> open = new HashMap<>();
+    for (KeeperLink link : links.values()) {
+      if (link.connection != null) {
+        open.put(link.keeper.fingerprint(), link.connection);
+      }
+    }
+    return open;
+  }
+
   /** It takes two, since one may lie. */
   boolean isOverQuota() {
     long now = System.nanoTime();

@@ -1,6 +1,5 @@
 package org.keelrow.keeper.client;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +17,9 @@ import org.keelrow.protocol.codec.Out;
  * A node's note of how far its log was saved, which outlasts its records. No start goes on from
  * less. A running node writes it in the background, so after a crash it may lag.
  *
+ * <p>An operator's permission to begin a log, or to go on after a loss, has the same form. But only
+ * the process that was given it holds that, and a disk has no more than {@link #withoutPermission}.
+ *
  * @param isFinal whether nothing later had been confirmed when it was written: the log is new, or
  *     was closed in good order, or an operator has given up the rest. Only then may the node's disk
  *     refill blank keepers.
@@ -26,7 +28,7 @@ import org.keelrow.protocol.codec.Out;
  * @param keepers those whose disks that operator declared lost, or those that a new log is for
  * @param givesUpSaves whether that operator accepted that confirmed saves may be lost. The start
  *     says so in its {@link Junction}.
- * @param leaveGiven when a command last let a new log begin, in seconds since 1970
+ * @param plannedAt when a command made the folder of a new log, in seconds since 1970
  */
 public record LastSave(
     Fingerprint log,
@@ -36,7 +38,7 @@ public record LastSave(
     Junction attempt,
     List<Fingerprint> keepers,
     boolean givesUpSaves,
-    long leaveGiven) {
+    long plannedAt) {
   /** Format 1 ended after the position. */
   private static final int FORMAT = 2;
 
@@ -44,9 +46,6 @@ public record LastSave(
   private static final int BYTES = 480;
 
   private static final Junction NO_ATTEMPT = new Junction(Position.START, 0);
-
-  /** Time for a planned folder to reach its host. A copy from before then lasts much longer. */
-  private static final Duration LEAVE_LASTS = Duration.ofHours(1);
 
   static final int MOST_LOST = 2 * Membership.MOST;
 
@@ -61,6 +60,13 @@ public record LastSave(
         keepers.stream().map(Endpoint::fingerprint).toList(),
         false,
         0);
+  }
+
+  /** For a new folder. It lets nothing begin, but tells that folder from one that lost its data. */
+  public static LastSave planned(Fingerprint log, List<Endpoint> keepers, Instant now) {
+    return new LastSave(
+            log, Position.START, false, false, NO_ATTEMPT, List.of(), false, now.getEpochSecond())
+        .movedTo(keepers);
   }
 
   public static LastSave closed(Fingerprint log, Position end) {
@@ -116,7 +122,7 @@ public record LastSave(
         .count(attempt.epoch())
         .count(keepers.size());
     keepers.forEach(keeper -> out.raw(keeper.bytes()));
-    return Arrays.copyOf(out.flag(givesUpSaves).count(leaveGiven).toBytes(), BYTES);
+    return Arrays.copyOf(out.flag(givesUpSaves).count(plannedAt).toBytes(), BYTES);
   }
 
   /**
@@ -128,18 +134,30 @@ public record LastSave(
     return isOfNewLog() && 2 * asked <= keepers.size() ? notTheLastWord() : this;
   }
 
-  /** What it says to a node that has another copy, which may have gone on with a closed log. */
+  /** What a disk says to a node that has another copy, which may have gone on with the log. */
   public LastSave besideAnotherCopy() {
-    return isOfNewLog() ? this : notTheLastWord();
+    return isOfUnbegunLog() ? withoutPermission() : notTheLastWord();
   }
 
   /**
-   * What is left of a stored note once its copy has been away while another could go on. A loss
-   * that was seen or accepted before then says nothing about what the other has saved since.
+   * What a disk may hold of it. A node's own word that it stopped with all its saves stays, but an
+   * operator's does not, as releases up to 0.9 stored it.
    */
-  public static byte[] lapsed(byte[] stored) {
-    LastSave note = decode(stored);
-    return note.sawLoss ? running(note.log, note.position).encode() : stored;
+  public LastSave withoutPermission() {
+    if (isOfUnbegunLog()) {
+      return new LastSave(log, position, false, false, attempt, keepers, false, plannedAt);
+    }
+    return position.isSealed() && keepers.isEmpty() && !givesUpSaves ? this : notTheLastWord();
+  }
+
+  /**
+   * What a disk that held this is to hold once a start has tried to use a permission. It goes on
+   * naming the saves that are given up, but a later start must know that some may have been.
+   */
+  public LastSave afterAttemptWith(LastSave permission) {
+    return permission.isOfNewLog()
+        ? permission.withoutPermission()
+        : unfinished(permission.givesUpSaves);
   }
 
   /** Whether the log was closed later than records with this watermark end. */
@@ -151,32 +169,28 @@ public record LastSave(
     return isFinal && !sawLoss && position.equals(Position.START);
   }
 
-  /** Whether it is that of a new log, or would be if its leave had not run out. */
+  /** Whether it is that of a new log, with or without the permission to begin. */
   public boolean isOfUnbegunLog() {
     return isOfNewLog() || (!isFinal && !keepers.isEmpty());
   }
 
-  /** That of an {@link #isOfUnbegunLog unbegun log}, once a command has let it begin. */
-  public LastSave withLeave(Instant now) {
-    return new LastSave(log, position, true, false, attempt, keepers, false, now.getEpochSecond());
+  /** That of an {@link #isOfUnbegunLog unbegun log}, once an operator has let it begin. */
+  public LastSave withPermissionToBegin() {
+    return new LastSave(log, position, true, false, attempt, keepers, false, plannedAt);
   }
 
-  /** The same, for other keepers. Its leave lasts no longer for that. */
+  /** That of an unbegun log, for other keepers. */
   public LastSave movedTo(List<Endpoint> others) {
     List<Fingerprint> next = others.stream().map(Endpoint::fingerprint).toList();
-    return new LastSave(log, position, isFinal, false, attempt, next, false, leaveGiven);
+    return new LastSave(log, position, isFinal, false, attempt, next, false, plannedAt);
   }
 
-  /** What it says to a process that starts now. The command's clock may have been ahead. */
-  public LastSave asOf(Instant now) {
-    return isOfNewLog() && Math.abs(now.getEpochSecond() - leaveGiven) > LEAVE_LASTS.toSeconds()
-        ? new LastSave(log, position, false, false, attempt, keepers, false, leaveGiven)
-        : this;
-  }
-
-  /** A loss that was seen still counts, until it has {@link #lapsed}. */
   private LastSave notTheLastWord() {
-    return sawLoss || !isFinal ? this : running(log, position);
+    return isFinal ? unfinished(givesUpSaves) : this;
+  }
+
+  private LastSave unfinished(boolean savesGivenUp) {
+    return new LastSave(log, position, false, false, NO_ATTEMPT, List.of(), savesGivenUp, 0);
   }
 
   /** The keepers whose disks an operator has declared lost. */
@@ -200,6 +214,6 @@ public record LastSave(
 
   LastSave with(Junction nextAttempt) {
     return new LastSave(
-        log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves, leaveGiven);
+        log, position, isFinal, sawLoss, nextAttempt, keepers, givesUpSaves, plannedAt);
   }
 }

@@ -1,6 +1,5 @@
 package org.keelrow.keeper.client;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,15 +8,12 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Membership;
-import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Status;
-import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -47,7 +43,9 @@ public record Recovery(
       List<Endpoint> wanted,
       byte @Nullable [] note,
       byte @Nullable [] watermark) {
-    return survey(keepers -> askAll(transport, log, keepers), log, wanted, note, watermark);
+    try (var calls = new KeeperCalls(transport, log)) {
+      return survey(calls::ask, log, wanted, note, watermark);
+    }
   }
 
   /** The same, with another way to ask keepers. */
@@ -117,6 +115,10 @@ public record Recovery(
 
   public List<Endpoint> absent() {
     return keepers.stream().filter(disk -> disk.summary() == null).map(Disk::keeper).toList();
+  }
+
+  public List<Endpoint> present() {
+    return keepers.stream().filter(disk -> disk.summary() != null).map(Disk::keeper).toList();
   }
 
   /** The end of the latest log that a start could read. */
@@ -241,24 +243,5 @@ public record Recovery(
 
   private static Stream<Summary> summaries(List<Disk> disks) {
     return disks.stream().flatMap(disk -> Stream.ofNullable(disk.summary()));
-  }
-
-  private static List<Disk> askAll(Transport transport, Fingerprint log, List<Endpoint> keepers) {
-    return keepers.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                Membership.MOST_NAMED, keeper -> new Disk(keeper, ask(transport, log, keeper))))
-        .toList();
-  }
-
-  private static @Nullable Summary ask(Transport transport, Fingerprint log, Endpoint keeper) {
-    try (Download from = new Download(transport, keeper, log)) {
-      return from.ask(new Probe(Probe.CASUAL)) instanceof Summary summary ? summary : null;
-    } catch (IOException absent) {
-      return null;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("the survey of keepers was interrupted", e);
-    }
   }
 }

@@ -34,7 +34,9 @@ import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Patience;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -76,6 +78,7 @@ final class ReplicatedLog implements KeeperLog {
   private final KeeperDistance distance = new KeeperDistance();
   private final Sealer sealer;
   private final LastSaveWriter lastSave;
+  private final Consent consent;
   private final Start start;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile boolean fenced;
@@ -118,6 +121,7 @@ final class ReplicatedLog implements KeeperLog {
     this.listener = listener;
     this.commits = new GroupCommit(transport.scheduler(), listener::gather, this::commit);
     this.sealer = new Sealer(key, saved);
+    this.consent = from.consent();
     this.lastSave = new LastSaveWriter(cache, key.id());
     this.start =
         new Start(this, ports, key, cache, from, KeeperLog.checked(wanted.keepers()), WINDOW_BYTES);
@@ -502,6 +506,17 @@ final class ReplicatedLog implements KeeperLog {
       for (Thread refill : refills.values()) {
         refill.join();
       }
+    }
+
+    @Override
+    public boolean mayStep() {
+      List<Endpoint> keepers;
+      Map<Fingerprint, Connection> open;
+      synchronized (ReplicatedLog.this) {
+        keepers = writer.keepers();
+        open = links.open();
+      }
+      return consent.allows(keepers, wanted.keepers(), open);
     }
 
     @Override

@@ -50,11 +50,6 @@ public final class Start {
           + " Nothing was changed. Restore the keepers' disks, or run keelrow recover to see what"
           + " each holds and go on from that";
 
-  private static final String NOT_BEGUN =
-      "this node's folder is from before its first start, over an hour ago, and its keepers have no"
-          + " records of it. If it has ever served, mount or restore its disk and theirs. If it"
-          + " never has, run keelrow up --begin";
-
   /** The network, the clock and the threads. */
   public interface Host extends Writer.Network {
     /** A connection of its own, for bulk data. */
@@ -62,6 +57,11 @@ public final class Start {
 
     /** Runs a refill beside the start, unless one of this keeper is under way or has just ended. */
     void inBackground(Endpoint keeper, Runnable refill);
+
+    /** As {@link Consent#allows}. */
+    default boolean mayStep() {
+      return true;
+    }
 
     long millis();
 
@@ -128,6 +128,9 @@ public final class Start {
    */
   public boolean step() throws InterruptedException {
     note = LastSave.decode(key.id(), cache.lastSave()); // An operator may have decided something.
+    if (!host.mayStep()) {
+      return false;
+    }
     Optional<Endpoint> source;
     Map<Endpoint, Position> heads;
     boolean heardAll;
@@ -216,9 +219,7 @@ public final class Start {
         adopt();
         yield true;
       }
-      case REFUSE ->
-          throw new StartRefused(
-              note.isOfUnbegunLog() && !note.isFinal() ? NOT_BEGUN : KEEPERS_LOST);
+      case REFUSE -> throw new StartRefused(KEEPERS_LOST);
     };
   }
 

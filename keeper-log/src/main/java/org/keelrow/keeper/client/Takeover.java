@@ -10,15 +10,25 @@ import org.keelrow.keeper.seal.LogKey;
  * @param latestEpoch the highest that the keepers have shown
  * @param yields whether the start ends at any later epoch, since the other copy has started too
  * @param observer has followed the cache so far, and must hear of any further change to it
+ * @param consent any yes that an operator gives meanwhile
  */
 public record Takeover(
-    Verdict why, Restore restore, long latestEpoch, boolean yields, Restore.Observer observer) {
+    Verdict why,
+    Restore restore,
+    long latestEpoch,
+    boolean yields,
+    Restore.Observer observer,
+    Consent consent) {
   Takeover(Verdict why, Restore restore, long latestEpoch, boolean yields) {
-    this(why, restore, latestEpoch, yields, new Restore.Observer() {});
+    this(why, restore, latestEpoch, yields, new Restore.Observer() {}, Consent.none());
   }
 
-  Takeover observedBy(Restore.Observer copy) {
-    return new Takeover(why, restore, latestEpoch, yields, copy);
+  public Takeover observedBy(Restore.Observer copy) {
+    return new Takeover(why, restore, latestEpoch, yields, copy, consent);
+  }
+
+  public Takeover under(Consent operators) {
+    return new Takeover(why, restore, latestEpoch, yields, observer, operators);
   }
 
   /** Checks the cache, for a start that fences any other copy without asking after it. */

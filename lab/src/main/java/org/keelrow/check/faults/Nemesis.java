@@ -197,7 +197,7 @@ final class Nemesis implements Faults {
     Tasks.forEach(
         Testbed.NODES,
         node -> Tasks.await(Testbed.PATIENCE, () -> network.rig.recover(network.rig.member(node))));
-    network.copies().forEach(node -> end(node, Fault.KILL));
+    network.standbys().forEach(standby -> end(standby, Fault.KILL));
     return awaitWhole();
   }
 

@@ -24,6 +24,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Seats;
+import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Writable;
@@ -147,6 +148,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     loops.repeat("pulse", watch::takePulse);
     loops.repeat("scrub", scrubber::scrub);
     loops.repeat("greetings", this::greetAll);
+  }
+
+  /** Lets a replica on an empty disk begin a new log, if no other has one. None does so unasked. */
+  public void begin() {
+    standing.begin();
   }
 
   /** Times a round trip to each replica, and hears of any change that this one has missed. */
@@ -399,6 +405,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     if (!standing.knowsTerms() && seats.problem() != null) {
       return seats.problem();
+    }
+    if (standing.waitsToBegin()) {
+      return OperatorsWord.awaited("has no ledger, and nor have the replicas that it hears");
     }
     if (standing.isDamaged()) {
       return Problem.waitingFor(

@@ -40,6 +40,7 @@ final class Standing {
   private volatile Endorsement endorsement = Endorsement.NONE;
   private long highestTerm;
   private boolean blank;
+  private boolean mayBegin = true;
   private volatile long abstainsUntilNanos = System.nanoTime();
   private volatile boolean caughtUp;
   private volatile boolean damaged;
@@ -84,12 +85,25 @@ final class Standing {
   /** Its disk was empty. Unless the whole ledger is new, that is as bad as a damaged one. */
   synchronized void blank() {
     blank = true;
+    mayBegin = false;
+  }
+
+  /**
+   * Its operator says that the ledger is new, which replicas that have all lost theirs seem too.
+   */
+  synchronized void begin() {
+    mayBegin = true;
+  }
+
+  /** Whether it has heard enough others, and none of them has ever held an election. */
+  synchronized boolean waitsToBegin() {
+    return !mayBegin && highestTerm == 0 && groups.get().stream().allMatch(this::hasHeard);
   }
 
   synchronized boolean knowsTerms() {
     if (!knowsTerms) {
       List<List<Integer>> all = groups.get();
-      knowsTerms = all.stream().allMatch(this::hasHeard);
+      knowsTerms = all.stream().allMatch(this::hasHeard) && (mayBegin || highestTerm > 0);
       newcomer = knowsTerms && all.stream().noneMatch(group -> group.contains(self));
       damaged = damaged && !newcomer;
     }

@@ -41,6 +41,27 @@ class StartingRulesTest {
   }
 
   @Test
+  void anEmptyDiskBesideEmptyOnesTakesNoPartUntilItsOperatorSaysSoOrAnotherHasALedger() {
+    for (boolean isTold : List.of(true, false)) {
+      var standing = new Standing(0, () -> List.of(THREE));
+      standing.blank();
+      List.of(1, 2).forEach(peer -> standing.heard(peer, 0));
+      assertThatIOException().isThrownBy(standing::floor);
+      assertThat(standing.waitsToBegin()).isTrue();
+
+      if (isTold) {
+        standing.begin();
+      } else {
+        standing.heard(2, 7);
+      }
+
+      assertThat(standing.knowsTerms()).isTrue();
+      assertThat(standing.waitsToBegin()).isFalse();
+      assertThat(standing.isDamaged()).isNotEqualTo(isTold);
+    }
+  }
+
+  @Test
   void oneOfFiveNeedsTheTermsOfThreeOthersAndVotesOnlyAboveThem() throws IOException {
     var standing = new Standing(0, () -> List.of(FIVE));
     standing.heard(1, 7);

@@ -67,7 +67,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final CacheOptions tuning = new CacheOptions();
   private final WriteOptions unsynced = new WriteOptions();
   private final Damage damage;
-  private final LastSaveFile lastSave;
+  private final HeldNote lastSave;
   private volatile Scrubber scrubber;
   private volatile WriteChain chain;
 
@@ -85,7 +85,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   public RocksCache(Path folder) {
     this.folder = folder;
     this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
-    this.lastSave = LastSaveFile.in(damage.data());
+    this.lastSave = new HeldNote(damage.data());
     RocksDB opened = openUndamaged();
     this.db = opened;
     this.chain = chainOf(opened);
@@ -340,6 +340,10 @@ public final class RocksCache implements Cache, AutoCloseable {
   @Override
   public Membership formerKeepers() {
     return new FormerKeepers(damage.data()).read();
+  }
+
+  public HeldNote note() {
+    return lastSave;
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.keelrow.deploy.Site;
 import org.keelrow.keeper.KeeperMain;
 import org.keelrow.ledger.LedgerServer;
 import org.keelrow.ledger.Replicas;
+import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Node;
 import org.keelrow.node.NodeFiles;
@@ -105,6 +106,7 @@ final class OneJvmNetwork implements AutoCloseable {
   void start(ProcessConfig config) throws Exception {
     Node node = new Node(config);
     nodes.put(config.name(), node);
+    var _ = node.permissions().hear(OperatorsWord.BEGIN);
     node.start();
   }
 

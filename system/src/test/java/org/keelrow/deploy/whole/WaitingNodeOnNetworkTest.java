@@ -27,6 +27,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
@@ -113,7 +114,10 @@ class WaitingNodeOnNetworkTest {
             assertThat(bob.health().state()).isEqualTo(Host.State.RESTORING);
 
             var recovery = new NodeRecovery(network.home("bob"), List.of());
-            recovery.accept(recovery.survey());
+            try (var _ =
+                Monitor.start(bob.config(), bob.problems(), _ -> {}, bob.permissions()::hear)) {
+              recovery.accept(recovery.survey(), () -> {});
+            }
             start.get();
             assertThat(bob.problems().now()).noneMatch(p -> p.cause().equals("start_refused"));
           });

@@ -68,15 +68,11 @@ final class LogGroup implements AutoCloseable {
     machines.put(replica, machine);
     Membership membership = membership(data(replica), size, replica);
     memberships.put(replica, membership);
-    running.put(
-        replica,
+    var log =
         new ReplicatedLog<>(
-            network,
-            data(replica),
-            entriesPerSnapshot,
-            membership,
-            new Wires(membership),
-            machine));
+            network, data(replica), entriesPerSnapshot, membership, new Wires(membership), machine);
+    log.begin();
+    running.put(replica, log);
   }
 
   /** A replica beyond the founders is a newcomer. */

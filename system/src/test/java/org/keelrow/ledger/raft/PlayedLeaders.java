@@ -42,6 +42,7 @@ final class PlayedLeaders implements Peers, AutoCloseable {
     this.follower =
         new ReplicatedLog<>(
             network, folder, 1_000_000, LogGroup.membership(folder, 3, 0), this, new Words());
+    follower.begin();
     Await.until("it follows", () -> append(FIRST.getTerm(), null, 1).join());
   }
 
