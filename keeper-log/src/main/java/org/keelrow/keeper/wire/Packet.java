@@ -71,7 +71,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   }
 
   public static Out put(Out out, Position position) {
-    return out.count(position.epoch()).count(position.seq());
+    return out.count(position.epoch()).upTo(position.seq(), LAST_SEQ);
   }
 
   /** Reads a promise whose proof, if it has one, is the last thing in the input. */

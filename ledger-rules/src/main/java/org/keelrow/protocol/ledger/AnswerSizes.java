@@ -20,7 +20,7 @@ import org.keelrow.protocol.doc.SignedLease;
 /** The bytes of the largest answer that any parties could sign, found by encoding one. */
 final class AnswerSizes {
   private static final Signature ANY = new Signature(new byte[64]);
-  private static final long COUNT = Long.MAX_VALUE;
+  private static final long COUNT = In.MAX_COUNT;
   private static final long CENTS = In.MAX_CENTS;
 
   static final int CHANNEL =

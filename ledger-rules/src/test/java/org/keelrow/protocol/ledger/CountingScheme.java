@@ -13,6 +13,9 @@ import org.keelrow.protocol.crypto.Verifier;
 final class CountingScheme implements Scheme {
   long checks;
 
+  /** As if whoever sends something had every key. */
+  boolean acceptsAll;
+
   @Override
   public Signer signer(byte[] seed) {
     Blob key = new Blob(seed);
@@ -33,7 +36,7 @@ final class CountingScheme implements Scheme {
   public Verifier verifier(Blob key) {
     return (digest, signature) -> {
       checks++;
-      return Arrays.equals(signature, signature(key, digest));
+      return acceptsAll || Arrays.equals(signature, signature(key, digest));
     };
   }
 

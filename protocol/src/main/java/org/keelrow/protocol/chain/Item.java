@@ -459,6 +459,7 @@ public sealed interface Item extends Writable {
       if (parties == null) {
         throw Refusal.INVALID.because("the channels make no path");
       }
+      Refusal.INVALID.unless(LeaseTerms.mayHave(stakes), "stakes out of range");
       return new FastHandOff(
           new LeaseTerms(contract, parties, channels, stakes, armBy, nonce), hop);
     }

@@ -56,11 +56,20 @@ public final class Out {
     return u8(value ? 1 : 0);
   }
 
-  /** A number that is never negative, seven bits a byte. */
+  /** What {@link In#count} reads. */
   public Out count(long value) {
+    return upTo(value, In.MAX_COUNT);
+  }
+
+  /**
+   * A number from 0 to its reader's limit, seven bits a byte. A greater one fails only in tests and
+   * the simulator, since a member that found a way to cause one could otherwise stop a process.
+   */
+  public Out upTo(long value, long most) {
     if (value < 0) {
       throw new IllegalArgumentException("negative count " + value);
     }
+    assert value <= most : "no reader takes the count " + value;
     return value < 0x80 ? u8((int) value) : varint(value);
   }
 

@@ -36,7 +36,11 @@ public record LeaseTerms(
     for (int i = 1; i < parties.size(); i++) {
       Malformed.unless(parties.indexOf(parties.get(i)) == i, "a path visits a party twice");
     }
-    Malformed.unless(stakes.total() > 0 && stakes.total() <= MAX_TOTAL, "stakes out of range");
+    Malformed.unless(mayHave(stakes), "stakes out of range");
+  }
+
+  public static boolean mayHave(Amounts stakes) {
+    return stakes.total() > 0 && stakes.total() <= MAX_TOTAL;
   }
 
   public static LeaseTerms read(In in) {

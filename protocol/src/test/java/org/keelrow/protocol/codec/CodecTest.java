@@ -38,6 +38,11 @@ class CodecTest {
   }
 
   @Test
+  void noTestCanWriteACountThatNoReaderTakes() {
+    assertThatThrownBy(() -> new Out().count(In.MAX_COUNT + 1)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void namesBothFormatsWhenOneIsUnknown() {
     assertThatThrownBy(() -> new In(new byte[] {2}).format(1))
         .hasMessage("format 2, but this release reads format 1");
