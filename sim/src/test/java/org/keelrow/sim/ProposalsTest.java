@@ -18,7 +18,10 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.contract.StepCost;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.BalancePayment;
 
 /** How long requests wait for a second token, how many may, and how long the day's count lasts. */
 class ProposalsTest {
@@ -28,6 +31,7 @@ class ProposalsTest {
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
   private final List<Reply> replies = new ArrayList<>();
+  private long tickets = 1000;
 
   @BeforeEach
   void guard() {
@@ -118,6 +122,54 @@ class ProposalsTest {
     assertThat(decide(waiting().getFirst(), true)).isInstanceOf(Reply.Done.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {ALONE, ALONE + 1})
+  void aPaymentThatARestartLosesIsNeitherCountedNorApprovedTwice(long cents) {
+    Hash contract = openAndLeaveAPaymentUnsigned(cents);
+    scene.restart(ALICE);
+    world.host(BOB).start();
+    world.run(Scene.WINDOW);
+
+    assertThat(waiting()).hasSize(cents > ALONE ? 1 : 0).allMatch(Proposal::isApproved);
+    assertThat(run("clerk", "rent", payment(contract, cents), 1)).isInstanceOf(Reply.Done.class);
+    assertThat(scene.gain(BOB, contract)).isEqualTo(-cents);
+    assertThat(waiting()).isEmpty();
+    assertThat(world.host(ALICE).views().tokenUse("", world.height()))
+        .isEqualTo(cents > ALONE ? 0 : cents);
+  }
+
+  @Test
+  void aPaymentThatIsUnderWayCannotBeRejected() {
+    Hash contract = openAndLeaveAPaymentUnsigned(ALONE + 1);
+    assertRefused(decide(waiting().getFirst(), false), Refusal.WRONG_STATE);
+    world.host(BOB).start();
+    assertThat(world.runUntil(Scene.LEASE, () -> waiting().isEmpty())).isTrue();
+    assertThat(scene.gain(BOB, contract)).isEqualTo(-ALONE - 1);
+  }
+
+  private Hash openAndLeaveAPaymentUnsigned(long cents) {
+    Clients.Request open = scene.askToOpen(3 * Scene.LEASE);
+    assertThat(
+            world.runUntil(
+                Scene.LEASE, () -> replies.stream().anyMatch(Reply.Done.class::isInstance)))
+        .isTrue();
+    open.outcome = replies.getLast();
+    world.host(BOB).kill();
+    world.run(2 * Scene.WINDOW);
+    Command payment = payment(open.contract(), cents);
+    if (cents > ALONE) {
+      assertThat(run("clerk", "rent", payment, 1)).isInstanceOf(Reply.Pending.class);
+      decide(waiting().getFirst(), true);
+    }
+    send("clerk", "rent", payment, 1);
+    world.run(2);
+    return open.contract();
+  }
+
+  private static Command payment(Hash contract, long cents) {
+    return new Command.Update(contract, new BalancePayment(cents).toBlob());
+  }
+
   private Reply pay(String token, String id, long cents) {
     return run(token, id, new Command.Transfer(BOB, cents), 1);
   }
@@ -128,11 +180,20 @@ class ProposalsTest {
   }
 
   private Reply run(String token, String id, Command command, int shownBytes) {
-    var asker = new Asker(token, () -> new Blob(new byte[shownBytes]), _ -> 0, false);
     int before = replies.size();
-    world.host(ALICE).command(before + 1, id, new Command.Asked(command, asker));
+    send(token, id, command, shownBytes);
     assertThat(world.runUntil(Scene.WINDOW, () -> replies.size() > before)).isTrue();
     return replies.getLast();
+  }
+
+  private void send(String token, String id, Command command, int shownBytes) {
+    var asker =
+        new Asker(
+            token,
+            () -> new Blob(new byte[shownBytes]),
+            deal -> StepCost.of(deal, world.network.params()).total(),
+            false);
+    world.host(ALICE).command(++tickets, id, new Command.Asked(command, asker));
   }
 
   private List<Proposal> waiting() {

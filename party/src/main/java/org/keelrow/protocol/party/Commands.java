@@ -52,7 +52,7 @@ final class Commands {
       Reply.Failed failed = Reply.Failed.of(refused);
       if (command.asGiven() instanceof Command.Once once) {
         c.requests.refused(id, once, failed);
-        c.proposals.onRefused(id);
+        c.proposals.dropIfEnded(id);
       }
       reply = failed;
     }
@@ -197,9 +197,9 @@ final class Commands {
   private Reply countOpens(long id, Command.CountOpens opens) {
     long cents = opens.centsAtRate().applyAsLong(c.policy().trading().dearestPathPpm());
     if (opens.notes().isEmpty()) {
-      c.requests.uses.requireRoom(c, opens.limit(), cents);
+      c.requests.uses.requireRoom(c, opens.limit(), null, cents);
     } else {
-      c.requests.uses.spend(c, opens.limit(), id, cents, () -> putNotes(opens.notes()));
+      c.requests.uses.spend(c, opens.limit(), id, null, cents, () -> putNotes(opens.notes()));
     }
     return Reply.Done.with(cents);
   }

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditEntryOrBuilder;
 import org.keelrow.api.v1.AuditPage;
 import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.ErrorCode;
@@ -54,6 +55,13 @@ public final class Audit implements AutoCloseable {
 
   private record Actor(Caller caller, int account) {}
 
+  /** One token's command. A client can make two keys alike, but not all of this. */
+  private record Identity(String token, String requestId, long key, long digest) {
+    Identity(AuditEntryOrBuilder entry) {
+      this(entry.getToken(), entry.getRequestId(), entry.getKey(), entry.getDigest());
+    }
+  }
+
   private record Counts(long marks, long payments, long cents) {
     Counts plus(Counts more) {
       long sum = cents + more.cents;
@@ -72,8 +80,8 @@ public final class Audit implements AutoCloseable {
   private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
 
   /** Whether each recent command has ended. A client repeats a pending one many times. */
-  private final Map<Long, Boolean> recent =
-      CacheBuilder.newBuilder().maximumSize(REMEMBERED).<Long, Boolean>build().asMap();
+  private final Map<Identity, Boolean> recent =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED).<Identity, Boolean>build().asMap();
 
   private volatile boolean closed;
 
@@ -102,7 +110,7 @@ public final class Audit implements AutoCloseable {
     return operation.hasMark() || operation.hasPay();
   }
 
-  /** The same for each repeat of a request, and different for any other. */
+  /** The same for each repeat of a request. It is for readers, and too short to rely on. */
   public static long keyOf(int account, Request request) {
     Request same = request.toBuilder().clearParty().clearTag().clearWaitMs().clearAgeMs().build();
     return Hash.of(same.toByteArray()).w0() + account;
@@ -176,7 +184,7 @@ public final class Audit implements AutoCloseable {
   }
 
   public void asked(AuditEntry.Builder entry) {
-    if (recent.putIfAbsent(recentKey(entry), false) == null) {
+    if (recent.putIfAbsent(new Identity(entry), false) == null) {
       add(entry);
     }
   }
@@ -198,7 +206,7 @@ public final class Audit implements AutoCloseable {
     if (caller != null && TradingLimits.applyTo(caller)) {
       caller.earlierUse().read(entry.build());
     }
-    if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true))) {
+    if (!Boolean.TRUE.equals(recent.put(new Identity(command), true))) {
       add(entry);
     }
   }
@@ -299,10 +307,6 @@ public final class Audit implements AutoCloseable {
     } catch (Refused stopping) {
       return 0;
     }
-  }
-
-  private static long recentKey(AuditEntry.Builder entry) {
-    return entry.getKey() + entry.getToken().hashCode();
   }
 
   static String actionOf(Request request) {

@@ -13,9 +13,9 @@ import org.keelrow.protocol.crypto.Hash;
  * party's records, since a client need not ask again and a repeat could start what was never taken.
  */
 final class LateOutcomes {
-  private record Id(String token, long key) {
+  private record Id(String token, String requestId, long key) {
     Id(AuditEntry entry) {
-      this(entry.getToken(), entry.getKey());
+      this(entry.getToken(), entry.getRequestId(), entry.getKey());
     }
   }
 

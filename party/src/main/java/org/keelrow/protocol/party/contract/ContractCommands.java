@@ -39,7 +39,7 @@ final class ContractCommands {
       ContractContext c, long id, Command.Open open, ContractState fresh, TokenDeals deals) {
     ContractState known = c.contracts.get(fresh.address);
     if (known == null) {
-      c.requests.begin(id, open);
+      c.requests.beginOpen(id, open, fresh.address);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
       ContractAsks.tryOut(c, fresh, step);
       if (open.limit() != 0) {
@@ -116,6 +116,9 @@ final class ContractCommands {
               contract.inFlight.noteFirstTry(id, c.height() - update.ageMs() / c.params.blockMs());
             }
             contract.inFlight.queue.put(StepId.of(step), step);
+            if (!mark) {
+              c.proposals.keepApproval();
+            }
             contract.markReady();
           });
     } else if (Portfolios.rulesOf(c, contract) instanceof MarginRules rules) {

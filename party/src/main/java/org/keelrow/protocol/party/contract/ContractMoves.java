@@ -354,7 +354,9 @@ final class ContractMoves {
     if (move.step().by() == contract.side) {
       // From here on the lease may arm and earn interest, however the request ends.
       c.requests.uses.sink(
-          move.step().id(), StepCost.interestOfSpareLease(stakes.total(), price, c.params));
+          contract.address,
+          move.step().id(),
+          StepCost.interestOfSpareLease(stakes.total(), price, c.params));
     }
   }
 

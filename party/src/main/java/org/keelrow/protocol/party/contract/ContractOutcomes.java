@@ -147,7 +147,7 @@ final class ContractOutcomes {
         c.requests.resolveMark(next.id(), contract.address, reply, needsNoSave(reply));
       } else {
         // It waits for this batch, which has the step's event.
-        c.requests.resolve(next.id(), reply);
+        TokenDeals.resolve(c, contract, next.id(), reply);
       }
       all.remove();
     }

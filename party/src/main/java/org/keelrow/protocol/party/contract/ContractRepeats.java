@@ -246,7 +246,7 @@ final class ContractRepeats {
     if (isMark(c, contract, step)) {
       c.requests.resolveMark(step.id(), contract.address, reply, false);
     } else {
-      c.requests.resolve(step.id(), reply);
+      TokenDeals.resolve(c, contract, step.id(), reply);
     }
   }
 

@@ -18,6 +18,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Records;
@@ -27,7 +28,8 @@ import org.keelrow.protocol.store.Write;
 /**
  * Holds back what the policy's guard wants a second token for. A request is weighed at the moment
  * that the party would take it, so a repeat is never weighed and no other try escapes. Its approval
- * is used up in the batch that takes it. See journal/custody.md.
+ * is used up in the batch that saves it. A payment is saved only once it is signed, so its approval
+ * stays until it has ended. See journal/custody.md.
  */
 public final class Proposals {
   private static final int MOST = 48;
@@ -46,6 +48,9 @@ public final class Proposals {
     @Nullable Runnable onTaken;
 
     @Nullable Proposal awaited;
+
+    /** Whether a restart could lose what the party makes of it. */
+    boolean isUnsaved;
 
     Try(long id, Asker asker, Policy.Guard guard) {
       this.id = id;
@@ -100,8 +105,8 @@ public final class Proposals {
     }
   }
 
-  /** A request that has failed for good needs no approval. */
-  public void onRefused(long id) {
+  /** A request that has ended for good needs no approval. */
+  public void dropIfEnded(long id) {
     if (byRequest.containsKey(id)
         && c.requests.table.get(id) instanceof RequestState request
         && !request.isPending()) {
@@ -116,14 +121,25 @@ public final class Proposals {
   /** Returns only if the command that is running may go on, at this cost. */
   public void admit(long cents) {
     if (current instanceof Try now) {
-      admit(now, now.id, () -> cents);
+      admit(now, now.id, null, () -> cents);
     }
   }
 
-  /** The same for a deal, which the function weighs on the asker's scale. */
-  public void admitDeal(ToLongFunction<ToLongFunction<Deal>> weight) {
+  /**
+   * The same for a deal, which the function weighs on the asker's scale.
+   *
+   * @param step as for {@link TokenUses#spend}
+   */
+  public void admitDeal(@Nullable Hash step, ToLongFunction<ToLongFunction<Deal>> weight) {
     if (current instanceof Try now) {
-      admit(now, now.id, () -> weight.applyAsLong(now.asker.scale()));
+      admit(now, now.id, step, () -> weight.applyAsLong(now.asker.scale()));
+    }
+  }
+
+  /** The command that is running has only joined a queue in memory. */
+  public void keepApproval() {
+    if (current instanceof Try now) {
+      now.isUnsaved = true;
     }
   }
 
@@ -131,12 +147,12 @@ public final class Proposals {
   public void admitForTheHost(long cents) {
     if (current instanceof Try now) {
       Blob asked = now.asker.asked().get();
-      admit(
-          now, Requests.idOf("permit", out -> out.text(now.asker.token()).put(asked)), () -> cents);
+      long request = Requests.idOf("permit", out -> out.text(now.asker.token()).put(asked));
+      admit(now, request, null, () -> cents);
     }
   }
 
-  private void admit(Try now, long request, LongSupplier weight) {
+  private void admit(Try now, long request, @Nullable Hash step, LongSupplier weight) {
     if (now.onTaken != null) {
       return;
     }
@@ -145,9 +161,8 @@ public final class Proposals {
     var allowance = new TokenLimit(ALONE, now.guard.above(), now.asker.scale());
     if (known == null && cents == 0) {
       return;
-    } else if (known == null && cents < Proposal.UNWEIGHED && fits(allowance, cents)) {
-      long use = Requests.idOf("alone", out -> out.i64(now.id));
-      now.onTaken = () -> c.requests.uses.spend(c, allowance, use, cents, () -> {});
+    } else if (known == null && cents < Proposal.UNWEIGHED && fits(allowance, step, cents)) {
+      now.onTaken = () -> c.requests.uses.spend(c, allowance, now.id, step, cents, () -> {});
       return;
     }
     String token = now.asker.token();
@@ -155,17 +170,25 @@ public final class Proposals {
     boolean same = known != null && known.token().equals(token) && known.asked().equals(asked);
     if (known == null || (same && cents > known.cents())) {
       known = propose(request, token, asked, cents);
+      if (request == now.id && c.requests.table.get(request) instanceof RequestState lost) {
+        lost.endWork(c.height());
+      }
     } else if (same && known.isApproved()) {
-      now.onTaken = () -> drop(request);
+      now.onTaken =
+          () -> {
+            if (!now.isUnsaved) {
+              drop(request);
+            }
+          };
       return;
     }
     now.awaited = known;
     throw Refusal.NOT_READY.because("it needs a second approval");
   }
 
-  private boolean fits(TokenLimit allowance, long cents) {
+  private boolean fits(TokenLimit allowance, @Nullable Hash step, long cents) {
     try {
-      c.requests.uses.requireRoom(c, allowance, cents);
+      c.requests.uses.requireRoom(c, allowance, step, cents);
       return true;
     } catch (Refused _) {
       return false;
@@ -208,6 +231,7 @@ public final class Proposals {
     } else {
       Refusal.FORBIDDEN.unless(
           now.asker.hasTheFiles() || isNamed || isOwn, "the policy does not name this token");
+      Refusal.WRONG_STATE.unless(!hasStarted(proposal), "too late: it is approved and under way");
       failAll(proposal::equals, Refusal.REJECTED, "token " + token + " rejected it");
     }
     return Reply.Done.with(c.height());
@@ -225,9 +249,18 @@ public final class Proposals {
     for (Proposal one : List.copyOf(byRequest.values())) {
       if (which.test(one)) {
         drop(one.request());
-        c.requests.resolve(one.request(), new Reply.Failed(code, why));
+        if (!hasStarted(one)) {
+          c.requests.resolve(one.request(), new Reply.Failed(code, why));
+        }
       }
     }
+  }
+
+  /** Its payment may be signed, so only its contract can tell how it ends. */
+  private boolean hasStarted(Proposal proposal) {
+    return proposal.isApproved()
+        && c.requests.table.get(proposal.request()) instanceof RequestState request
+        && (request.mayHaveWork() || request.done() != null);
   }
 
   private Proposal save(Proposal proposal) {

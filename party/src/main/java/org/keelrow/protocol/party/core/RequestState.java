@@ -10,6 +10,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -21,7 +22,7 @@ public final class RequestState extends Stored {
 
   private static final int MAX_DETAIL = 1 << 16;
 
-  /** In place of the hubs' price, for a command that could have named one. */
+  /** In place of the hubs' price, for a command that named none. */
   private static final long UNNAMED = -1;
 
   // How the reply is written.
@@ -36,13 +37,22 @@ public final class RequestState extends Stored {
   final long id;
   public final long command;
 
+  /**
+   * The next 64 bits of the command's digest, since a client can find two commands that share the
+   * first 64. Null for a mark, and if an older release took it.
+   */
+  private @Nullable Long check;
+
+  /** For an open, the start of its contract's address. Null likewise. */
+  private @Nullable Long opens;
+
   /** That of its outcome, or else of its first try. */
   private long height;
 
   private Reply.@Nullable Done done;
   private Reply.@Nullable Failed failed;
 
-  /** The hubs' price that its first try named. Null if it has none, or an older release took it. */
+  /** The hubs' price that its first try named. Null for a mark, and if an older release took it. */
   private @Nullable Long namedPpm;
 
   /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
@@ -65,10 +75,13 @@ public final class RequestState extends Stored {
   }
 
   RequestState(long id, Command.Once command, long height) {
-    this(id, Requests.digestOf(command), height);
-    if (command instanceof Command.Priced priced) {
-      namedPpm = Objects.requireNonNullElse(priced.scope().namedPpm(), UNNAMED);
-    }
+    this(id, Domain.REQUEST.address(command), height);
+    namedPpm = Objects.requireNonNullElse(priceNamedIn(command), UNNAMED);
+  }
+
+  private RequestState(long id, Hash digest, long height) {
+    this(id, digest.w0(), height);
+    check = digest.w1();
   }
 
   public static RequestState decode(long id, byte[] value) {
@@ -95,6 +108,8 @@ public final class RequestState extends Stored {
         };
     request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
     request.namedPpm = in.isDone() ? null : in.signed();
+    request.check = in.isDone() ? null : in.i64();
+    request.opens = in.isDone() ? null : in.i64();
     if (request.failed != null && isAFirstTry(request.failed)) {
       request.done = Reply.Done.with(Long.parseLong(request.failed.detail()));
       request.failed = null;
@@ -176,9 +191,28 @@ public final class RequestState extends Stored {
   }
 
   boolean isFor(Command.Once asked) {
-    Long named = asked instanceof Command.Priced priced ? priced.scope().namedPpm() : null;
-    return command == Requests.digestOf(asked)
+    Long named = priceNamedIn(asked);
+    Hash digest = Domain.REQUEST.address(asked);
+    return command == digest.w0()
+        && (check == null || check == digest.w1())
         && (named == null || namedPpm == null || named.equals(namedPpm));
+  }
+
+  private static @Nullable Long priceNamedIn(Command.Once command) {
+    return command instanceof Command.Priced priced ? priced.scope().namedPpm() : null;
+  }
+
+  /** Says whether this is the contract that its first try would have opened. */
+  boolean bindTo(Hash contract) {
+    if (opens == null && check != null) {
+      opens = contract.w0();
+      save();
+    }
+    return opens == null || opens == contract.w0();
+  }
+
+  boolean mayHaveWork() {
+    return isPending() && idleSince == null;
   }
 
   boolean isMark(long digest) {
@@ -220,6 +254,12 @@ public final class RequestState extends Stored {
     }
     if (namedPpm != null) {
       out.signed(namedPpm);
+    }
+    if (check != null) {
+      out.i64(check);
+    }
+    if (opens != null) {
+      out.i64(opens);
     }
     return out.toBytes();
   }

@@ -18,6 +18,7 @@ import org.keelrow.protocol.store.Store;
 /** Makes a repeated request take effect once, and finds who waits for an outcome. */
 public final class Requests {
   private static final int MOST_WAITERS = 8;
+  private static final String REUSED = "this request id was used for a different request";
 
   private final Store store;
   private final LedgerTime time;
@@ -120,9 +121,17 @@ public final class Requests {
   /** The same, without making one. */
   public @Nullable RequestState find(long id, Command.Once command) {
     RequestState known = table.get(id);
-    Refusal.REQUEST_REUSED.unless(
-        known == null || known.isFor(command), "this request id was used for a different request");
+    Refusal.REQUEST_REUSED.unless(known == null || known.isFor(command), REUSED);
     return known;
+  }
+
+  /**
+   * Begins an open. Its contract follows from the whole text of its id, so two ids that share a
+   * record would make two contracts. The second is refused.
+   */
+  public void beginOpen(long id, Command.Open open, Hash contract) {
+    Refusal.REQUEST_REUSED.unless(tie(id, open).bindTo(contract), REUSED);
+    begin(id, open);
   }
 
   /**
@@ -257,7 +266,9 @@ public final class Requests {
       return;
     }
     RequestState request = track(id, command);
-    if (request.isFor(command)) {
+    boolean opensAnother =
+        command instanceof Command.Open && failed.code() == Refusal.REQUEST_REUSED;
+    if (request.isFor(command) && !opensAnother) {
       remember(id, failed);
     } else {
       request.keep();
@@ -289,8 +300,6 @@ public final class Requests {
   public void resolve(long id, Reply reply, boolean alreadySaved) {
     if (reply instanceof Reply.Failed failed) {
       remember(id, failed);
-      // Only now is it sure that no signature on it can stand.
-      uses.fail(id, time.height());
     }
     if (!(reply instanceof Reply.Pending) && table.get(id) instanceof RequestState request) {
       request.endWork(time.height());
@@ -298,7 +307,7 @@ public final class Requests {
     tell(new Awaited(id, Hash.ZERO), reply, alreadySaved);
   }
 
-  /** The same for a mark. It touches no record and no token's count, which may be another's. */
+  /** The same for a mark. It touches no record, which may be another's. */
   public void resolveMark(long id, Hash contract, Reply reply, boolean alreadySaved) {
     tell(new Awaited(id, contract), reply, alreadySaved);
   }

@@ -8,35 +8,51 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
- * What each token has put at risk in the last day, by request. A deal's count is written in the
- * same batch as the deal.
+ * What each token has put at risk in the last day. A deal's count is written in the same batch as
+ * the deal.
+ *
+ * <p>Clients choose their request ids, and can make two alike. So a count takes a place that is
+ * free, and nothing is ever found by its place. Only the failure of the very step that it was made
+ * for gives it back, and that step is named by a whole digest.
  */
 public final class TokenUses {
   private static final int MOST_DEALS = 50_000;
   private static final int MAX_TOKEN = 100;
 
   /**
+   * @param place its request's id, or else the next that was free
    * @param sunk the part of the cents that it may cost even if it fails
+   * @param step see {@link #nameOf}; null if nothing can give it back
    */
-  private record Use(String token, long request, long height, long cents, long sunk) {
+  private record Use(
+      String token, long place, long height, long cents, long sunk, @Nullable Hash step) {
     static Use decode(byte[] key, byte[] value) {
       In id = new In(Records.id(key));
       In in = new In(value);
       Records.answer(in);
       return new Use(
-          id.text(MAX_TOKEN), id.i64(), in.count(), in.count(), in.isDone() ? 0 : in.count());
+          id.text(MAX_TOKEN),
+          id.i64(),
+          in.count(),
+          in.count(),
+          in.isDone() ? 0 : in.count(),
+          in.isDone() ? null : Hash.read(in));
     }
   }
 
@@ -48,7 +64,10 @@ public final class TokenUses {
   private final Outbox outbox;
 
   /** Oldest first. */
-  private final SequencedMap<Long, Use> byRequest = new LinkedHashMap<>();
+  private final SequencedMap<Long, Use> byPlace = new LinkedHashMap<>();
+
+  /** The counts of each step that is under way, by token. */
+  private final Map<Hash, Map<String, Use>> byStep = new HashMap<>();
 
   private final Map<String, Total> totals = new HashMap<>();
 
@@ -71,85 +90,131 @@ public final class TokenUses {
     return cents[0];
   }
 
-  /** The same for one request. */
+  /** The same for one request, to be shown. */
   public static long saved(Store store, int account, String token, long request) {
     byte[] key = key(account, token, request);
     byte[] value = store.get(key);
     return value == null ? 0 : Use.decode(key, value).cents;
   }
 
+  /** Names one of this end's steps. */
+  public static Hash nameOf(Hash contract, long step) {
+    return Domain.REQUEST.address(out -> out.signed(-1).text("step").put(contract).i64(step));
+  }
+
   /**
    * Makes a deal and counts it, or refuses it if it would pass the limit.
    *
-   * @param request one of which no earlier try is under way or done
+   * @param step the one that the deal begins, which must be neither under way nor done; or null. If
+   *     a restart lost an earlier try of it, the two count once.
    * @param deal nothing is counted if it throws
    */
-  public void spend(MachineContext c, TokenLimit limit, long request, long cents, Runnable deal) {
-    giveBack(request);
-    requireRoom(c, limit, cents);
+  public void spend(
+      MachineContext c,
+      TokenLimit limit,
+      long request,
+      @Nullable Hash step,
+      long cents,
+      Runnable deal) {
+    requireRoom(c, limit, step, cents);
     deal.run();
-    save(new Use(limit.token(), request, c.height(), cents, 0));
+    Use lost = countsOf(step).get(limit.token());
+    if (lost != null) {
+      giveBack(lost);
+    }
+    long place = request;
+    while (byPlace.containsKey(place)) {
+      place++;
+    }
+    long most = Math.max(cents, lost == null ? 0 : lost.cents);
+    save(new Use(limit.token(), place, c.height(), most, lost == null ? 0 : lost.sunk, step));
   }
 
   /** Refuses a deal that would pass the limit, and counts nothing. */
-  public void requireRoom(MachineContext c, TokenLimit limit, long cents) {
-    while (!byRequest.isEmpty()
-        && !counts(byRequest.firstEntry().getValue(), c.height(), c.params)) {
-      giveBack(byRequest.firstEntry().getKey());
+  public void requireRoom(MachineContext c, TokenLimit limit, @Nullable Hash step, long cents) {
+    while (!byPlace.isEmpty() && !counts(byPlace.firstEntry().getValue(), c.height(), c.params)) {
+      giveBack(byPlace.firstEntry().getValue());
     }
     Total used = totals.getOrDefault(limit.token(), Total.NONE);
-    if (cents > Math.max(0, limit.cents() - used.cents)) {
+    long counted = countsOf(step).get(limit.token()) instanceof Use lost ? lost.cents : 0;
+    long left = Math.max(0, limit.cents() - used.cents + counted);
+    if (cents > left) {
       throw Refusal.FORBIDDEN.because(
           ("this puts %s at risk, and the token has %s of its daily limit left;"
                   + " the operator raises that with 'keelrow token update'")
-              .formatted(
-                  Amounts.dollars(cents),
-                  Amounts.dollars(Math.max(0, limit.cents() - used.cents))));
+              .formatted(Amounts.dollars(cents), Amounts.dollars(left)));
     }
     Refusal.FORBIDDEN.unless(
         used.deals < MOST_DEALS, "a trading token makes at most 50,000 deals in 24 hours");
   }
 
-  /** Notes that a request may now cost this much even if it fails. */
-  public void sink(long request, long cents) {
-    Use use = byRequest.get(request);
-    if (use != null && use.sunk < Math.min(cents, use.cents)) {
-      save(new Use(use.token, request, use.height, use.cents, Math.min(cents, use.cents)));
+  /** Notes that a step may now cost this much even if it fails. */
+  public void sink(Hash contract, long step, long cents) {
+    for (Use use : countsOf(contract, step)) {
+      long sunk = Math.min(cents, use.cents);
+      if (use.sunk < sunk) {
+        save(new Use(use.token, use.place, use.height, use.cents, sunk, use.step));
+      }
     }
   }
 
-  /** Only what a failed request has sunk goes on counting, and apart from any later try. */
-  void fail(long request, long height) {
-    Use use = byRequest.get(request);
-    giveBack(request);
-    if (use != null && use.sunk > 0) {
-      long id =
-          Requests.idOf("failed deal", out -> out.i64(request).count(use.height).count(height));
-      save(new Use(use.token, id, height, use.sunk, 0));
+  /** A step that is done counts for its whole day, whatever fails under its id later. */
+  public void onDone(Hash contract, long step) {
+    for (Use use : countsOf(contract, step)) {
+      save(new Use(use.token, use.place, use.height, use.cents, use.sunk, null));
     }
+  }
+
+  /** Only what a failed step has sunk goes on counting, and apart from any later try. */
+  public void onFailed(Hash contract, long step, long height) {
+    for (Use use : countsOf(contract, step)) {
+      giveBack(use);
+      if (use.sunk > 0) {
+        save(new Use(use.token, use.place, height, use.sunk, 0, null));
+      }
+    }
+  }
+
+  private List<Use> countsOf(Hash contract, long step) {
+    return byStep.isEmpty() ? List.of() : List.copyOf(countsOf(nameOf(contract, step)).values());
+  }
+
+  private Map<String, Use> countsOf(@Nullable Hash step) {
+    return byStep.getOrDefault(step, Map.of());
   }
 
   private void save(Use use) {
     hold(use);
-    byte[] value = Records.begin(null).count(use.height).count(use.cents).count(use.sunk).toBytes();
-    outbox.write(new Write(key(account, use.token, use.request), value));
+    Out value = Records.begin(null).count(use.height).count(use.cents).count(use.sunk);
+    if (use.step != null) {
+      value.put(use.step);
+    }
+    outbox.write(new Write(key(account, use.token, use.place), value.toBytes()));
   }
 
-  /** Stops counting a request. */
-  private void giveBack(long request) {
-    Use use = byRequest.remove(request);
-    if (use != null) {
-      add(use.token, -1, -use.cents);
-      outbox.write(new Write(key(account, use.token, request), null));
-    }
+  private void giveBack(Use use) {
+    byPlace.remove(use.place);
+    release(use);
+    outbox.write(new Write(key(account, use.token, use.place), null));
   }
 
   private void hold(Use use) {
-    Use before = byRequest.put(use.request, use);
+    Use before = byPlace.put(use.place, use);
     if (before != null) {
-      add(before.token, -1, -before.cents);
+      release(before);
     }
     add(use.token, 1, use.cents);
+    if (use.step != null) {
+      byStep.computeIfAbsent(use.step, _ -> new TreeMap<>()).put(use.token, use);
+    }
+  }
+
+  private void release(Use use) {
+    add(use.token, -1, -use.cents);
+    if (use.step != null && byStep.get(use.step) instanceof Map<String, Use> counts) {
+      counts.remove(use.token);
+      byStep.remove(use.step, Map.of());
+    }
   }
 
   private void add(String token, int deals, long cents) {
@@ -162,8 +227,8 @@ public final class TokenUses {
     return height - use.height <= Math.ceilDiv(Duration.ofDays(1).toMillis(), params.blockMs());
   }
 
-  private static byte[] key(int account, String token, long request) {
-    byte[] id = new Out().text(token).i64(request).toBytes();
+  private static byte[] key(int account, String token, long place) {
+    byte[] id = new Out().text(token).i64(place).toBytes();
     return Records.key(account, Records.Kind.TOKEN_USE, id);
   }
 

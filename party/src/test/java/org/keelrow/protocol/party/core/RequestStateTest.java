@@ -26,6 +26,18 @@ class RequestStateTest {
     assertThat(read.failed()).isNotNull();
   }
 
+  @Test
+  void aCommandWhoseDigestOnlyBeginsAlikeIsAnother() {
+    var cent = new Command.Transfer(1, 1);
+    var fortune = new Command.Transfer(1, 1_000_000);
+    byte[] saved = new RequestState(1, cent, 5).encode();
+    assertThat(RequestState.decode(1, saved).isFor(cent)).isTrue();
+
+    byte[] twin = Records.begin(null).i64(Requests.digestOf(fortune)).toBytes();
+    System.arraycopy(twin, 0, saved, 0, twin.length);
+    assertThat(RequestState.decode(1, saved).isFor(fortune)).isFalse();
+  }
+
   private static RequestState refusedWith(String words) {
     long command =
         Requests.digestOf(new Command.Refuse(new Reply.Failed(Refusal.TOO_OLD, words), Blob.EMPTY));
