@@ -115,6 +115,8 @@ no longer names, while a later watermark or checkpoint lives on: [store-1](bugs/
 A start that finds either broken compares everything first, as before. So do the first start after an upgrade, and a keeper that lost power in the moment between a change of tables and its list.
 Otherwise the comparison still runs, but later: a node's on a snapshot at the scrubber's pace, and a keeper's after its usual rest.
 
+The chain had two holes, which [0.10.0 closes](checked-where-used.md).
+
 **What it costs.** A flipped bit in the middle of a table used to be found before the process counted. It is now found by the first read of that block, or by the scrubber, so no record is used unchecked.
 A bug that wrote wrong records to a node's own disk is found some time after its next start, and not during it.
 

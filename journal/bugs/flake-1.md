@@ -17,5 +17,6 @@ the network test hung in 2 of 2 runs before the fix, and passed 10 of 10 after i
 
 **Cost.** Deleted records in the oldest tables wait for an ordinary merge.
 
-**What remains.** An ordinary merge that is under way when the files are exchanged can presumably do the same. That needs a node that has just opened or
-written many tables, as a standby may have. It has not been reproduced.
+**Since 0.10.0** no ordinary merge runs before the cache's first write of records, so none is under way at a node that only waits. `RocksCacheTest.noTableIsMergedAwayAtANodeThatOnlyWaits` shows that.
+
+**What remains.** A merge can still meet an exchange of files just after a node has written records, as a standby does, or just after an opening that found over 32 new tables. Neither has been reproduced.
