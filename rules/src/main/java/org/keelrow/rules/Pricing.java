@@ -270,16 +270,8 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     return Math.min(at, waits.longStop());
   }
 
-  /** The latest posting that has stood unrevised for the whole time to correct it. */
   private static @Nullable Posting counted(List<Posting> postings, Waits waits, long height) {
-    long until = height;
-    for (Posting posting : postings.reversed()) {
-      if (posting.height() + waits.correction() <= until) {
-        return posting;
-      }
-      until = Math.min(until, posting.height());
-    }
-    return null;
+    return Posting.counted(postings, waits.correction(), height);
   }
 
   private static boolean hasValue(List<Posting> postings) {

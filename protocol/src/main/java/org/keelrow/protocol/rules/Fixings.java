@@ -4,11 +4,24 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Index values that publishers have posted on the ledger. Dates are days since 1970. */
 public interface Fixings {
   /** One revision for a date, in the block at a height. A holiday has no value. */
-  record Posting(long height, OptionalLong value) {}
+  record Posting(long height, OptionalLong value) {
+    /** The latest of a date's that has stood unrevised for so many blocks, as of a height. */
+    public static @Nullable Posting counted(List<Posting> postings, long correction, long height) {
+      long until = height;
+      for (Posting posting : postings.reversed()) {
+        if (posting.height() + correction <= until) {
+          return posting;
+        }
+        until = Math.min(until, posting.height());
+      }
+      return null;
+    }
+  }
 
   /** A revision of a curve's price or seal. */
   record Revision(long number, long value) {}

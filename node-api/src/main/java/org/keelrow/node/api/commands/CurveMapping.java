@@ -14,6 +14,7 @@ import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.CurvePrice;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PostCurve;
+import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.codec.In;
@@ -68,23 +69,28 @@ final class CurveMapping {
     quotes.entrySet().stream()
         .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Period::months)))
         .forEach(quote -> spread(quote.getKey(), quote.getValue(), first, months));
-    return months.entrySet().stream()
+    return months.tailMap(first).entrySet().stream()
         .map(month -> new Price(index, unit, month.getKey(), month.getValue()))
         .toList();
   }
 
-  /** Odd cents go to the first months, so that a strip at the period's price gains nothing. */
+  /**
+   * A period's price is for all its months, also those that are over. Odd cents go to the first
+   * months, so that a strip at the period's price gains nothing.
+   */
   private void spread(Period period, long price, YearMonth first, Map<YearMonth, Long> months) {
-    // An exchange lists a month until it has settled, but an older one is a wrong year or date.
-    YearMonth last = period.all().getLast();
     Inputs.require(
-        !last.isBefore(first.minusMonths(1)) && last.getYear() <= first.getYear() + MOST_YEARS,
+        isInUse(period, first) && period.all().getLast().getYear() <= first.getYear() + MOST_YEARS,
         "%s for %s is over, or over ten years away, on the curve's date".formatted(index, period));
-    List<YearMonth> toCome = period.all().stream().filter(month -> !month.isBefore(first)).toList();
-    List<YearMonth> open = toCome.stream().filter(month -> !months.containsKey(month)).toList();
+    List<YearMonth> open = period.all().stream().filter(one -> !months.containsKey(one)).toList();
+    if (!open.isEmpty() && open.getFirst().isBefore(first) && !open.getLast().isBefore(first)) {
+      throw ApiError.invalid(
+          "%s for %s takes in %s, which is over; give that month's settlement price too, or the other months in place of the period"
+              .formatted(index, period, open.getFirst()));
+    }
     long rest =
-        price * toCome.size()
-            - toCome.stream().mapToLong(month -> months.getOrDefault(month, 0L)).sum();
+        price * period.months()
+            - period.all().stream().mapToLong(month -> months.getOrDefault(month, 0L)).sum();
     for (int n = 0; n < open.size(); n++) {
       long share = Math.ceilDiv(rest, open.size() - n);
       Inputs.require(
@@ -93,5 +99,18 @@ final class CurveMapping {
       months.put(open.get(n), share);
       rest -= share;
     }
+  }
+
+  /**
+   * An exchange lists a month until it has settled. An older one is a wrong year or date, unless it
+   * is part of a period that is still listed.
+   */
+  private boolean isInUse(Period period, YearMonth first) {
+    return !period.all().getLast().isBefore(first.minusMonths(1))
+        || quotes.keySet().stream()
+            .anyMatch(
+                whole ->
+                    !whole.all().getLast().isBefore(first.minusMonths(1))
+                        && whole.all().containsAll(period.all()));
   }
 }

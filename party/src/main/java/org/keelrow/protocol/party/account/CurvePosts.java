@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.account;
 
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
@@ -9,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Item.PostFixing;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command.PostCurve;
 import org.keelrow.protocol.command.Command.PostCurve.Price;
 import org.keelrow.protocol.doc.Amounts;
@@ -24,6 +27,11 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** Checks a curve that its publisher is about to post, and makes its prices and then its seal. */
 final class CurvePosts {
+  /** As in a forward's usual terms. */
+  private static final int CORRECTIONS_IN_A_LEASE = 12;
+
+  private static final long FOUR_HOURS_MS = Duration.ofHours(4).toMillis();
+
   private final FixingBook fixings;
   private final int publisher;
   private final PostCurve post;
@@ -32,7 +40,7 @@ final class CurvePosts {
   private final Curves curves;
   private final Curves.@Nullable Seal last;
 
-  private CurvePosts(FixingBook fixings, int publisher, PostCurve post) {
+  CurvePosts(FixingBook fixings, int publisher, PostCurve post) {
     this.fixings = fixings;
     this.publisher = publisher;
     this.post = post;
@@ -49,10 +57,10 @@ final class CurvePosts {
   }
 
   /** A curve that only repeats the last is that one's seal alone, which the ledger has already. */
-  static List<Item> items(Directory directory, int publisher, PostCurve post) {
+  static List<Item> items(Directory directory, Params params, int publisher, PostCurve post) {
     Refusal.WRONG_STATE.unless(
         !directory.edition().isFirst(), "the ledger takes no curve until its operator upgrades it");
-    return new CurvePosts(directory.fixings(), publisher, post).items();
+    return new CurvePosts(directory.fixings(), publisher, post).items(params);
   }
 
   static boolean isSeal(Item item) {
@@ -64,21 +72,32 @@ final class CurvePosts {
     return left.size() > 1 && isSeal(left.getLast()) ? left.subList(0, left.size() - 1) : left;
   }
 
-  private List<Item> items() {
-    Refusal.INVALID.unless(post.date() <= post.today(), "the curve's date is in the future");
+  List<Item> items(Params params) {
+    Refusal.INVALID.unless(
+        post.date() <= post.today(), "the curve's date is in the future, by UTC");
     long sealed = fixings.revision(publisher, Curves.SEAL, Curves.SEAL_DATE);
     if (last != null && post.date() < last.date()) {
       throw Refusal.INVALID.because(
-          "the curve of %s is posted, so one of an earlier date cannot follow it"
+          "the curve of %s is posted, so one of an earlier date cannot follow it; to correct its prices, post them under that date"
               .formatted(LocalDate.ofEpochDay(last.date())));
-    } else if (prices.stream().allMatch(this::isPosted)) {
+    }
+    var leftOut = new LeftOutMonths(fixings, publisher, post.date(), prices);
+    boolean repeats = prices.stream().allMatch(this::isPosted);
+    long correction = params.lease() / CORRECTIONS_IN_A_LEASE;
+    if (!post.confirmed()) {
+      Set<String> doubts = repeats ? new LinkedHashSet<>() : doubts();
+      // A usual portfolio waits four hours for a curve, even on a network with short leases.
+      doubts.addAll(
+          leftOut.doubts(Math.max(correction, FOUR_HOURS_MS / params.blockMs()), correction));
+      FixingPosts.refuse(doubts);
+    }
+    if (repeats) {
       return List.of(seal(sealed));
-    } else if (!post.confirmed()) {
-      FixingPosts.refuse(doubts());
     }
     // An unchanged price is posted too, since its date says which index values it allows for.
     List<Item> items = new ArrayList<>();
-    for (Price price : prices) {
+    for (Price price :
+        Stream.concat(prices.stream(), leftOut.restated(correction).stream()).toList()) {
       int date = Curves.dateOf(price.month());
       for (String index : names.formsOf(price.index())) {
         String name = index + Curves.FORWARD;
@@ -112,7 +131,9 @@ final class CurvePosts {
    */
   private Set<String> doubts() {
     Set<String> doubts = new LinkedHashSet<>();
-    List<Series> indexes = fixings.series(publisher);
+    List<Series> indexes =
+        Stream.concat(fixings.series(publisher).stream(), fixings.curveSeries(publisher).stream())
+            .toList();
     Curves.Seal earlier = curves.latest(seal -> seal.date() < post.date());
     Map<String, Price> nearer = new HashMap<>();
     for (Price price : prices) {
@@ -157,7 +178,7 @@ final class CurvePosts {
             .filter(series -> IndexNames.match(series.index(), price.index()))
             .map(Series::unit)
             .toList();
-    if (indexes.isEmpty() || units.contains(price.unit()) || priceIn(last, price) != null) {
+    if (indexes.isEmpty() || units.contains(price.unit())) {
       return "";
     }
     return units.isEmpty()

@@ -52,6 +52,11 @@ final class FixingPosts {
           .computeIfAbsent(CheckFixings.keyOf(series.index()), _ -> new ArrayList<>())
           .add(series.index());
     }
+    // Until an index has a value, its curves say how it is spelt and what a lot is.
+    fixings.curveSeries(publisher).stream()
+        .filter(series -> alike(series.index()).isEmpty())
+        .toList()
+        .forEach(series -> alike(series.index()).add(series));
   }
 
   /** The values, each with its unit. Refuses any that looks like a slip and is not confirmed. */

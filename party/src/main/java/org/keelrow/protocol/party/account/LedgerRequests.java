@@ -149,7 +149,7 @@ final class LedgerRequests {
   /** Two at once could seal each other's prices. */
   static void postCurve(AccountContext c, long id, Command.PostCurve post) {
     Refusal.OVERLOADED.unless(!any(c, CurvePosts::isSeal), "another curve is under way");
-    post(c, id, CurvePosts.items(c.directory, c.account, post));
+    post(c, id, CurvePosts.items(c.directory, c.params, c.account, post));
   }
 
   private static void post(AccountContext c, long id, List<Item> items) {
