@@ -1,5 +1,8 @@
 package org.keelrow.rules;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Margin;
@@ -17,7 +20,9 @@ record MarginCalls(PortfolioTerms terms, PortfolioState state, PortfolioPrices p
     long closeOut =
         call == null || call.closingAt() == 0
             ? Long.MAX_VALUE
-            : prices.curves().firstToCount(call.closingAt(), terms.correction(), now);
+            : prices
+                .curves()
+                .firstToCount(repricedBy(call.closingAt(), now), terms.correction(), now);
     boolean closedOut = closeOut <= now;
     long pricedAt = closedOut ? closeOut : now;
     long curve = prices.curveBy(pricedAt);
@@ -44,17 +49,45 @@ record MarginCalls(PortfolioTerms terms, PortfolioState state, PortfolioPrices p
 
   private Margin.@Nullable Call callBy(long height) {
     long tooOld = state.since() + terms.life();
-    long last = Math.min(height, tooOld);
+    long last = isCalledWithNoCurve() ? Math.min(height, tooOld) : height;
     long correction = terms.correction();
     for (long at = prices.curves().firstToCount(state.since() + 1, correction, last);
         at <= last;
         at = prices.curves().firstToCount(at, correction, last)) {
       Amounts shortfalls = prices.worth(state, at - correction, at).shortfalls(state.stakes());
-      if (shortfalls.total() > 0) {
+      if (shortfalls.total() > 0 || at >= tooOld) {
         return call(at, shortfalls, height);
       }
     }
-    return tooOld <= height ? call(tooOld, Amounts.NONE, height) : null;
+    return isCalledWithNoCurve() && tooOld <= height ? call(tooOld, Amounts.NONE, height) : null;
+  }
+
+  /** The first version calls an old state even if there is no curve at which to meet the call. */
+  private boolean isCalledWithNoCurve() {
+    return terms.version() == 1;
+  }
+
+  /**
+   * The height by which each index that has lots has been priced anew since the closing began, so
+   * that no end knew the price when it last chose. It is past the given one until that has come.
+   * The first version takes any curve.
+   */
+  private long repricedBy(long closingAt, long height) {
+    if (terms.version() == 1) {
+      return closingAt;
+    }
+    long all = closingAt;
+    for (List<Lots.Slot> index :
+        state.lots().bySlot().keySet().stream().collect(groupingBy(Lots.Slot::index)).values()) {
+      long priced = closingAt + terms.patience();
+      long matured = 0;
+      for (Lots.Slot slot : index) {
+        priced = Math.min(priced, prices.firstToPrice(slot, closingAt));
+        matured = Math.max(matured, prices.maturity(slot, height));
+      }
+      all = Math.max(all, Math.min(priced, matured));
+    }
+    return all;
   }
 
   private Margin.Call call(long at, Amounts shortfalls, long height) {
@@ -68,6 +101,8 @@ record MarginCalls(PortfolioTerms terms, PortfolioState state, PortfolioPrices p
     long correction = terms.correction();
     long fresh = prices.curves().firstFrom(height - correction + 1);
     long next = Math.min(fresh, height) + correction;
-    return call == null ? Math.min(next, state.since() + terms.life()) : next;
+    return call == null && isCalledWithNoCurve()
+        ? Math.min(next, state.since() + terms.life())
+        : next;
   }
 }

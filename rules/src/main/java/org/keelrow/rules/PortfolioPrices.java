@@ -118,6 +118,12 @@ public final class PortfolioPrices {
     return month(slot).price(curve, height);
   }
 
+  /** The first seal from a height on whose own curve has the month, or else the largest long. */
+  long firstToPrice(Lots.Slot slot, long from) {
+    Long posted = month(slot).posted.higherKey(curves.lastBefore(from));
+    return posted == null ? Long.MAX_VALUE : curves.firstFrom(posted);
+  }
+
   /** No honest end signs for a month with no price, so that counts as 0. */
   public Worth worth(PortfolioState state, long curve, long height) {
     long value = state.cash();

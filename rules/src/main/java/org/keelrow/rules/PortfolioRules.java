@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
@@ -16,11 +17,17 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Two ends' forwards, netted under one lease whose stakes follow their margin. The rules are in
- * docs/reference/portfolio.md.
+ * docs/reference/portfolio.md. Its two versions differ only in {@link MarginCalls}.
  */
 public final class PortfolioRules implements MarginRules {
   public static final String NAME = "portfolio.1";
 
+  /** The version for new portfolios, once the ledger enforces it. */
+  public static final String NAME_2 = "portfolio.2";
+
+  private static final int EDITION_OF_2 = 6;
+
+  private final String name;
   private final boolean forOne;
   private final Function<Blob, PortfolioTerms> terms;
   private final Function<Blob, PortfolioState> states;
@@ -33,25 +40,35 @@ public final class PortfolioRules implements MarginRules {
 
   private record Weighed(PortfolioTerms terms, long height, PortfolioPrices prices) {}
 
-  PortfolioRules(boolean forOne) {
+  PortfolioRules(String name, boolean forOne) {
+    this.name = name;
     this.forOne = forOne;
-    terms = forOne ? new ParsedOnce<>(PortfolioTerms::of) : PortfolioTerms::of;
+    terms = forOne ? new ParsedOnce<>(this::parse) : this::parse;
     states = forOne ? new ParsedOnce<>(PortfolioState::of) : PortfolioState::of;
+  }
+
+  public static boolean isPortfolio(String rules) {
+    return rules.equals(NAME_2) || rules.equals(NAME);
+  }
+
+  /** The latest version that a ledger with this edition enforces, or else the first. */
+  public static int versionIn(Edition edition) {
+    return edition.number() >= EDITION_OF_2 && edition.contracts().contains(NAME_2) ? 2 : 1;
   }
 
   @Override
   public String name() {
-    return NAME;
+    return name;
   }
 
   @Override
   public int firstEdition() {
-    return Edition.WITH_PAYING_MOVES;
+    return name.equals(NAME) ? Edition.WITH_PAYING_MOVES : EDITION_OF_2;
   }
 
   @Override
   public MarginRules forOneContract() {
-    return new PortfolioRules(true);
+    return new PortfolioRules(name, true);
   }
 
   @Override
@@ -211,6 +228,13 @@ public final class PortfolioRules implements MarginRules {
   public @Nullable String tradeId(Blob operation) {
     PortfolioTrade trade = PortfolioOperation.of(operation).order().trade();
     return trade == null ? null : trade.id();
+  }
+
+  private PortfolioTerms parse(Blob params) {
+    PortfolioTerms its = PortfolioTerms.of(params);
+    Malformed.unless(
+        its.rules().name.equals(name), "the terms are for another version of the portfolio");
+    return its;
   }
 
   private PortfolioDrafts drafts(Blob params, Blob state, Fixings fixings, long height) {

@@ -25,6 +25,7 @@ import org.keelrow.protocol.rules.Refusal;
  * @param cushionPpm an end's target, as a multiple of the margin
  * @param leastStake the lowest target, in cents
  * @param since the height of a curve that counts when it opens
+ * @param version of its rules, 1 or 2
  */
 public record PortfolioTerms(
     int publisher,
@@ -35,7 +36,8 @@ public record PortfolioTerms(
     long day,
     long cushionPpm,
     long leastStake,
-    long since)
+    long since,
+    int version)
     implements Writable {
   public static final int MOST_INDEXES = 8;
   public static final int MOST_MONTHS = 60;
@@ -89,6 +91,7 @@ public record PortfolioTerms(
         cushionPpm >= MILLION && cushionPpm <= 100 * MILLION, "the cushion is from 1 to 100");
     Refusal.INVALID.unless(leastStake > 0, "the least stake must be above 0");
     Limits.checkStakes(leastStake, leastStake);
+    Refusal.INVALID.unless(version == 1 || version == 2, "the portfolio has no such version");
   }
 
   public static PortfolioTerms of(Blob params) {
@@ -108,7 +111,27 @@ public record PortfolioTerms(
                 in.count(),
                 in.count(),
                 in.cents(),
-                in.count()));
+                in.count(),
+                in.skips(2) ? 2 : 1));
+  }
+
+  /** The same under another version of the rules. */
+  public PortfolioTerms under(int other) {
+    return new PortfolioTerms(
+        publisher,
+        indexes,
+        firstMonth,
+        months,
+        firstCutOff,
+        day,
+        cushionPpm,
+        leastStake,
+        since,
+        other);
+  }
+
+  public PortfolioRules rules() {
+    return version == 1 ? StandardRules.PORTFOLIO : StandardRules.PORTFOLIO_2;
   }
 
   public Blob toBlob() {
@@ -133,6 +156,11 @@ public record PortfolioTerms(
   /** Thirty days, after which a state is called whatever its margin. */
   public long life() {
     return 30 * day;
+  }
+
+  /** Eight days, for which a close-out waits for an index's curve, since that may be weekly. */
+  long patience() {
+    return 8 * day;
   }
 
   public long cutOff(int month) {
@@ -189,5 +217,8 @@ public record PortfolioTerms(
     out.count(publisher).list(indexes);
     out.count(firstMonth.getYear()).count(firstMonth.getMonthValue() - 1L).count(months);
     out.count(firstCutOff).count(day).count(cushionPpm).count(leastStake).count(since);
+    if (version > 1) {
+      out.u8(version);
+    }
   }
 }

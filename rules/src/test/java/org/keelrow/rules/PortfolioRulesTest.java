@@ -42,7 +42,8 @@ class PortfolioRulesTest {
           DAY,
           1_500_000,
           LEAST,
-          10);
+          10,
+          1);
   private static final Blob PARAMS = TERMS.toBlob();
 
   private final FixingBook book = new FixingBook();
@@ -108,6 +109,68 @@ class PortfolioRulesTest {
     assertThat(margin().closedOut()).isTrue();
     assertThat(margin().maturity()).isEqualTo(61);
     assertThat(RULES.outcome(PARAMS, state, book)).isEqualTo(-20_000_00);
+  }
+
+  @Test
+  void theSecondVersionClosesOutOnlyAtACurveThatHasItsMonths() {
+    carryOut(trade(0, 10, PRICE));
+    curve(30, PRICE * 85 / 100);
+    book.reach(54);
+    post("P5TC/F", Curves.dateOf(JUNE), PRICE, "day/F");
+    post("C5TC/F", Curves.dateOf(JUNE.plusMonths(1)), PRICE, "day/F");
+    post(Curves.SEAL, Curves.SEAL_DATE, 1, Curves.SEAL_UNIT);
+    book.reach(99);
+    assertThat(margin().maturity()).isEqualTo(58);
+    assertThat(underTheSecond().isClosing()).isTrue();
+    assertThat(underTheSecond().maturity()).isGreaterThan(99);
+
+    curve(100, PRICE * 80 / 100);
+    curve(104, PRICE);
+    book.reach(200);
+    assertThat(margin().value()).isEqualTo(-30_000_00);
+    assertThat(underTheSecond().value()).isEqualTo(-40_000_00);
+    assertThat(underTheSecond().maturity()).isEqualTo(104);
+  }
+
+  @Test
+  void itWaitsEightDaysForThatCurve() {
+    carryOut(trade(0, 10, PRICE));
+    curve(30, PRICE * 85 / 100);
+    for (long height = 54; height < 400; height += DAY) {
+      book.reach(height);
+      post(Curves.SEAL, Curves.SEAL_DATE, 1, Curves.SEAL_UNIT);
+    }
+    assertThat(underTheSecond().closedOut()).isTrue();
+    assertThat(underTheSecond().maturity()).isEqualTo(54 + 8 * DAY + 4);
+  }
+
+  @Test
+  void theSecondVersionCallsAnOldStateOnlyAtACurve() {
+    carryOut(trade(0, 10, PRICE));
+    long late = 10 + 31 * DAY;
+    book.reach(late);
+    assertThat(underTheSecond().call()).isNull();
+    assertThat(underTheSecond().maturity()).isGreaterThan(late);
+
+    curve(late, PRICE);
+    book.reach(late + 4);
+    assertThat(margin().closedOut()).isTrue();
+    assertThat(underTheSecond().call())
+        .isEqualTo(new Margin.Call(late + 4, Amounts.NONE, late + 20, 0));
+  }
+
+  @Test
+  void eachVersionTakesOnlyItsOwnTermsAndTheSecondNeedsTheSixthEdition() {
+    Blob second = TERMS.under(2).toBlob();
+    assertThatThrownBy(() -> RULES.start(second)).hasMessageContaining("another version");
+    assertThatThrownBy(() -> StandardRules.PORTFOLIO_2.start(PARAMS))
+        .hasMessageContaining("another version");
+
+    RuleBook rules = StandardRules.BOOK;
+    assertThat(PortfolioRules.versionIn(rules.latest())).isEqualTo(2);
+    assertThat(PortfolioRules.versionIn(rules.latest().numbered(5))).isEqualTo(1);
+    assertThatThrownBy(() -> rules.inForce(PortfolioRules.NAME_2, rules.latest().numbered(5)))
+        .isInstanceOf(Refused.class);
   }
 
   @Test
@@ -288,6 +351,10 @@ class PortfolioRulesTest {
 
   private Margin margin() {
     return RULES.margin(PARAMS, state, book, book.height());
+  }
+
+  private Margin underTheSecond() {
+    return StandardRules.PORTFOLIO_2.margin(TERMS.under(2).toBlob(), state, book, book.height());
   }
 
   private static PortfolioOrder trade(int month, long lots, long price) {

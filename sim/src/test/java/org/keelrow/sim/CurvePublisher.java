@@ -38,8 +38,12 @@ final class CurvePublisher {
     slipPercent = dice.oneOf(0, 0, 20);
   }
 
-  /** A curve every so many blocks, for as long as anything may read one. */
-  void schedule(long apart, BooleanSupplier wanted) {
+  /**
+   * A curve every so many blocks, for as long as anything may read one.
+   *
+   * @param silence for how many blocks it stays silent, if it falls so
+   */
+  void schedule(long apart, long silence, BooleanSupplier wanted) {
     for (int n = 0; n < indexes * months; n++) {
       Lots.Slot slot = new Lots.Slot(n % indexes, n / indexes);
       prices.put(slot, PRICE);
@@ -53,7 +57,8 @@ final class CurvePublisher {
     world.clock.every(
         apart * Clock.BLOCK,
         () -> {
-          if (world.height() < silentFrom && !dice.percent(missPercent)) {
+          boolean isSilent = world.height() >= silentFrom && world.height() - silentFrom < silence;
+          if (!isSilent && !dice.percent(missPercent)) {
             world.clock.after(dice.between(1, dice.oneOf(1, 1, 3) * Clock.BLOCK), this::curve);
           }
           return wanted.getAsBoolean();

@@ -38,7 +38,6 @@ import org.keelrow.rules.PortfolioOrder;
 import org.keelrow.rules.PortfolioState;
 import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.PortfolioTrade;
-import org.keelrow.rules.StandardRules;
 
 /**
  * Checks what each honest end of a portfolio signed and was paid against a {@link PortfolioModel}.
@@ -211,8 +210,9 @@ final class PortfolioAudit {
         atRisk);
     PortfolioModel.Fate fate = model.fate(book);
     Margin margin =
-        StandardRules.PORTFOLIO.margin(
-            terms.params(), version.state(), world.chain.fixings, fate.maturity());
+        PortfolioTerms.of(terms.params())
+            .rules()
+            .margin(terms.params(), version.state(), world.chain.fixings, fate.maturity());
     Check.CALLS_ACT.that(
         margin.maturity() == fate.maturity() && margin.value() == fate.value(),
         "the rules give %s for %s, and the curves %s",

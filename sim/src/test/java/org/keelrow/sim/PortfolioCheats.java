@@ -24,8 +24,8 @@ import org.keelrow.rules.Lots;
 import org.keelrow.rules.PortfolioOperation;
 import org.keelrow.rules.PortfolioOrder;
 import org.keelrow.rules.PortfolioState;
+import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.PortfolioTrade;
-import org.keelrow.rules.StandardRules;
 
 /**
  * An end of a portfolio asks for operations that the ledger would take and no honest end signs, and
@@ -76,8 +76,9 @@ final class PortfolioCheats {
   private void act(ContractTerms terms, ContractVersion base) {
     PortfolioState state = PortfolioState.of(base.state());
     Margin margin =
-        StandardRules.PORTFOLIO.margin(
-            terms.params(), base.state(), world.chain.fixings, world.height());
+        PortfolioTerms.of(terms.params())
+            .rules()
+            .margin(terms.params(), base.state(), world.chain.fixings, world.height());
     Hash other =
         dice.recent(
                 loot.seen.leases.values().stream()
@@ -116,7 +117,9 @@ final class PortfolioCheats {
       default -> {
         long id = Requests.idOf("maturity", Hash.ZERO);
         long gain =
-            StandardRules.PORTFOLIO.outcome(terms.params(), base.state(), world.chain.fixings);
+            PortfolioTerms.of(terms.params())
+                .rules()
+                .outcome(terms.params(), base.state(), world.chain.fixings);
         var settle = new Step(sideOf(terms), id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO);
         propose(terms, base, settle, base.state());
       }
@@ -133,13 +136,15 @@ final class PortfolioCheats {
 
   private PortfolioOperation marginStep(ContractTerms terms, ContractVersion base, Hash payer) {
     return PortfolioOperation.of(
-        StandardRules.PORTFOLIO.draft(
-            terms.params(),
-            base.state(),
-            PortfolioOrder.MARGIN_STEP.toBlob(),
-            payer,
-            world.chain.fixings,
-            world.height()));
+        PortfolioTerms.of(terms.params())
+            .rules()
+            .draft(
+                terms.params(),
+                base.state(),
+                PortfolioOrder.MARGIN_STEP.toBlob(),
+                payer,
+                world.chain.fixings,
+                world.height()));
   }
 
   /** With no lease to go onto, it is an update in place. */
@@ -150,7 +155,9 @@ final class PortfolioCheats {
       @Nullable Hash onto) {
     Step step = step(terms, onto == null ? Step.Kind.APPLY : Step.Kind.MOVE, operation.toBlob());
     Blob next =
-        StandardRules.PORTFOLIO.apply(terms.params(), base.state(), step.by(), step.operation());
+        PortfolioTerms.of(terms.params())
+            .rules()
+            .apply(terms.params(), base.state(), step.by(), step.operation());
     Ask ask =
         new Ask(step, Route.ANY, world.height() + world.window(), Ask.Stage.SENT, base.number());
     send(terms, new ContractMessage.Request(terms, "", ask));

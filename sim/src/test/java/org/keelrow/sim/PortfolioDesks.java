@@ -34,6 +34,7 @@ final class PortfolioDesks {
   private final Clients clients;
   private final Workload workload;
   private final Dice dice;
+  private final Dice versions;
   private final int day;
   private final int indexes;
   private final int months;
@@ -50,6 +51,7 @@ final class PortfolioDesks {
     this.clients = clients;
     this.workload = workload;
     dice = new Dice(world.plan.seed() + 17);
+    versions = new Dice(world.plan.seed() + 18);
     day = dice.oneOf(3, 6, 12, 24, 24);
     indexes = dice.oneOf(1, 1, 2);
     // A month is thirty days long, and the schedule waits for the last.
@@ -61,8 +63,8 @@ final class PortfolioDesks {
   /** False too for terms that a cheat has garbled. */
   static boolean isOne(ContractTerms terms) {
     try {
-      return terms.rules().equals(PortfolioRules.NAME)
-          && StandardRules.PORTFOLIO.start(terms.params()).size() > 0;
+      return PortfolioRules.isPortfolio(terms.rules())
+          && StandardRules.BOOK.named(terms.rules()).start(terms.params()).size() > 0;
     } catch (Malformed | Refused _) {
       return false;
     }
@@ -70,7 +72,8 @@ final class PortfolioDesks {
 
   void schedule() {
     long correction = Math.max(2, day / 6);
-    publisher.schedule(dice.between(correction + 2, correction + 8), () -> !isOver);
+    long silence = versions.percent(50) ? versions.between(29L * day, 33L * day) : Long.MAX_VALUE;
+    publisher.schedule(dice.between(correction + 2, correction + 8), silence, () -> !isOver);
     long from = (correction + 4) * Clock.BLOCK;
     long end = world.plan.tradingBlocks() * Clock.BLOCK;
     for (int i = dice.oneOf(1, 1, 2); i > 0; i--) {
@@ -156,13 +159,21 @@ final class PortfolioDesks {
             day,
             dice.oneOf(1_000_000, 1_200_000, 1_500_000, 1_500_000),
             dice.oneOf(1, 1_000_00, 5_000_00),
-            Math.max(1, world.height() - 4L * day));
+            Math.max(1, world.height() - 4L * day),
+            version());
     publisher.onOpen(terms);
     List<Integer> hubs = dice.shuffled(world.plan.hubAccounts());
     Route route = Route.via(hubs.subList(0, dice.below(hubs.size() + 1)));
     var open =
         new Command.Open(
-            second, PortfolioRules.NAME, terms.toBlob(), "", route, Ask.Scope.USUAL, true, limit());
+            second,
+            terms.rules().name(),
+            terms.toBlob(),
+            "",
+            route,
+            Ask.Scope.USUAL,
+            true,
+            limit());
     opens.add(clients.ask(first, open));
     ContractTerms portfolio = open.terms(first, opens.getLast().id);
     portfolios.add(portfolio);
@@ -174,6 +185,12 @@ final class PortfolioDesks {
           3 * Clock.BLOCK,
           () -> clients.ask(first, new Command.AcceptRate(portfolio.address(), ANY_RATE)));
     }
+  }
+
+  /** Mostly the latest that the ledger enforces, and sometimes one that it does not yet. */
+  private int version() {
+    int latest = PortfolioRules.versionIn(world.chain.ledger.rules().edition());
+    return versions.percent(latest == 2 ? 70 : 10) ? 2 : 1;
   }
 
   private long limit() {

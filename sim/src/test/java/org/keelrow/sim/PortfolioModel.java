@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
@@ -54,12 +55,14 @@ final class PortfolioModel {
     long old = book.since + 30 * terms.day();
     for (long height = book.since + 1; ; height++) {
       long seal = height - correction;
-      if (closing > 0 && seal >= closing && counts(seal)) {
+      if (closing > 0 && seal >= closing && counts(seal) && isRepriced(book, closing, seal)) {
         return new Fate(called, closing, height, true, value(book, seal, height));
       }
       if (called == 0
-          && (height == old
-              || (seal > book.since && counts(seal) && isShort(book, seal, height)))) {
+          && ((height == old && terms.version() == 1)
+              || (seal > book.since
+                  && counts(seal)
+                  && (height >= old || isShort(book, seal, height))))) {
         called = height;
       }
       if (closing == 0
@@ -74,6 +77,28 @@ final class PortfolioModel {
         return new Fate(called, closing, height, false, value(book, 0, height));
       }
     }
+  }
+
+  /** Whether a seal's curve may close out a portfolio that has been closing since a height. */
+  private boolean isRepriced(Book book, long closing, long seal) {
+    if (terms.version() == 1 || seal >= closing + 8 * terms.day()) {
+      return true;
+    }
+    long before = seals.lower(closing) instanceof Long earlier ? earlier : 0;
+    for (int index = 0; index < terms.indexes().size(); index++) {
+      boolean isOpen = false;
+      boolean isPosted = false;
+      for (Lots.Slot slot : book.lots.keySet()) {
+        if (slot.index() == index) {
+          isOpen |= !isFinal(slot, seal);
+          isPosted |= postings(slot, seal).anyMatch(one -> one.height() > before);
+        }
+      }
+      if (isOpen && !isPosted) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The latest seal that counts by a height, or 0. */
@@ -128,13 +153,17 @@ final class PortfolioModel {
   }
 
   private OptionalLong onCurve(Lots.Slot slot, long seal) {
-    String name = terms.indexes().get(slot.index()).name() + "/F";
-    long date = terms.firstMonth().plusMonths(slot.month()).atDay(1).toEpochDay();
-    return posted.stream()
-        .filter(one -> one.date() == date && one.height() <= seal && one.index().equals(name))
+    return postings(slot, seal)
         .max(Comparator.comparingLong(Status.Fixing::revision))
         .map(one -> OptionalLong.of(one.value()))
         .orElse(OptionalLong.empty());
+  }
+
+  private Stream<Status.Fixing> postings(Lots.Slot slot, long seal) {
+    String name = terms.indexes().get(slot.index()).name() + "/F";
+    long date = terms.firstMonth().plusMonths(slot.month()).atDay(1).toEpochDay();
+    return posted.stream()
+        .filter(one -> one.date() == date && one.height() <= seal && one.index().equals(name));
   }
 
   private long maturity(Lots.Slot slot) {

@@ -18,7 +18,6 @@ import org.keelrow.protocol.rules.Curves;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Lots;
 import org.keelrow.rules.PortfolioOrder;
-import org.keelrow.rules.PortfolioRules;
 import org.keelrow.rules.PortfolioState;
 import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.PortfolioTrade;
@@ -35,6 +34,7 @@ final class PortfolioScene {
   final PortfolioTerms terms;
   final Hash address;
   private final int day;
+  private final int version;
   private long revision;
   private int trades;
 
@@ -43,6 +43,11 @@ final class PortfolioScene {
   }
 
   PortfolioScene(Scene scene, int day) {
+    this(scene, day, 1);
+  }
+
+  PortfolioScene(Scene scene, int day, int version) {
+    this.version = version;
     this.day = day;
     this.scene = scene;
     world = scene.world;
@@ -65,7 +70,8 @@ final class PortfolioScene {
         day,
         PortfolioTerms.USUAL_CUSHION_PPM,
         LEAST,
-        1);
+        1,
+        version);
   }
 
   Clients.Request askToOpen(PortfolioTerms its, long limit) {
@@ -73,7 +79,7 @@ final class PortfolioScene {
         ALICE,
         new Command.Open(
             BOB,
-            PortfolioRules.NAME,
+            its.rules().name(),
             its.toBlob(),
             "",
             Route.via(Scene.PATH),

@@ -243,6 +243,19 @@ class PortfoliosTest {
   }
 
   @Test
+  void aSilentPublishersFirstCurveMakesACallThatIsMet() {
+    PortfolioScene later = new PortfolioScene(new Scene(1), 6, 2);
+    later.trade(1, PRICE);
+    later.world.run(later.terms.life() + later.terms.day());
+    later.day(PRICE + 1);
+    later.day(PRICE + 2);
+
+    assertThat(later.state().since()).isGreaterThan(later.terms.life());
+    assertThat(later.events(ALICE, Event.Kind.CLOSING)).isEmpty();
+    later.audit();
+  }
+
+  @Test
   void eachEndNeedsALimitAndAPublisherThatIsNeither() {
     assertFails(p.askToOpen(p.terms, 0), Refusal.DECLINED, "needs a limit");
     assertFails(p.askToOpen(p.termsFrom(BOB), AMPLE), Refusal.INVALID, "one of its ends");

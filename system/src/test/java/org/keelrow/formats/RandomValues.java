@@ -211,7 +211,8 @@ final class RandomValues {
         43_200,
         1_000_000 + number(),
         1 + number(),
-        1 + number());
+        1 + number(),
+        1 + random.nextInt(2));
   }
 
   private int number() {

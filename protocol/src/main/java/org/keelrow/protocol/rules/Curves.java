@@ -71,6 +71,11 @@ public record Curves(Fixings fixings, int publisher) {
     return Objects.requireNonNullElse(seals().ceilingKey(height), Long.MAX_VALUE);
   }
 
+  /** The height of the last seal before a height, or 0. */
+  public long lastBefore(long height) {
+    return Objects.requireNonNullElse(seals().lowerKey(height), 0L);
+  }
+
   /**
    * When the first of the seals from a height on came to count, or the largest long if none has by
    * the last height. The work grows with the time between the two, however many seals there are.

@@ -16,15 +16,11 @@ import org.keelrow.rules.Lots;
 import org.keelrow.rules.PortfolioDoubts;
 import org.keelrow.rules.PortfolioOperation;
 import org.keelrow.rules.PortfolioPrices;
-import org.keelrow.rules.PortfolioRules;
 import org.keelrow.rules.PortfolioState;
 import org.keelrow.rules.PortfolioTerms;
-import org.keelrow.rules.StandardRules;
 
 /** How one end's portfolio stands, by the same rules that the ledger pays by. */
 public final class PortfolioReport {
-  private static final PortfolioRules RULES = StandardRules.PORTFOLIO;
-
   private final ContractView view;
   private final PortfolioTerms terms;
   private final Fixings fixings;
@@ -44,7 +40,7 @@ public final class PortfolioReport {
         view.version().settled()
             ? Math.min(view.progressedAt(), fixings.height())
             : fixings.height();
-    margin = RULES.margin(view.terms().params(), state.toBlob(), fixings, height);
+    margin = terms.rules().margin(view.terms().params(), state.toBlob(), fixings, height);
     sign = view.side().pick(1, -1);
   }
 
@@ -111,7 +107,7 @@ public final class PortfolioReport {
             .setOwnStake(state.stakes().of(own))
             .setTheirStake(state.stakes().of(own.other()))
             .setLimit(view.limit())
-            .setLimitUsed(RULES.atRisk(view.terms().params(), state.toBlob(), own));
+            .setLimitUsed(terms.rules().atRisk(view.terms().params(), state.toBlob(), own));
     addMonths(shown);
     if (!view.isOpened()) {
       return shown;

@@ -122,7 +122,7 @@ public final class PositionBook {
   }
 
   private static boolean isPortfolio(ContractView view) {
-    return view.isOpened() && view.terms().rules().equals(PortfolioRules.NAME);
+    return view.isOpened() && PortfolioRules.isPortfolio(view.terms().rules());
   }
 
   private Sum sumFor(ForwardTerms terms) {

@@ -34,7 +34,7 @@ public final class PortfolioMapping {
 
   /** Null for any other contract. */
   public static @Nullable PortfolioTerms termsOf(ContractTerms terms) {
-    return terms.rules().equals(PortfolioRules.NAME) ? PortfolioTerms.of(terms.params()) : null;
+    return PortfolioRules.isPortfolio(terms.rules()) ? PortfolioTerms.of(terms.params()) : null;
   }
 
   public static long usualDay(int blockMs) {
@@ -75,7 +75,8 @@ public final class PortfolioMapping {
         or(given.getDayBlocks(), usualDay(blockMs)),
         or(given.getCushionPpm(), PortfolioTerms.USUAL_CUSHION_PPM),
         Inputs.payment("least_stake", given.getLeastStake()),
-        Inputs.positive("curve_height", given.getCurveHeight()));
+        Inputs.positive("curve_height", given.getCurveHeight()),
+        PortfolioRules.versionIn(names.directory().edition()));
   }
 
   public static PortfolioOrder read(Portfolio.Order order, @Nullable ContractTerms contract) {

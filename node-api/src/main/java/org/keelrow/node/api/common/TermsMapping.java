@@ -65,10 +65,11 @@ public final class TermsMapping {
             StripTerms forward = ForwardMapping.read(terms.getForward(), names, params);
             yield new Checked(StandardRules.BOOK.named(forward.rules()), forward.toBlob());
           }
-          case PORTFOLIO ->
-              new Checked(
-                  StandardRules.BOOK.named(PortfolioRules.NAME),
-                  PortfolioMapping.read(terms.getPortfolio(), names, params.blockMs()).toBlob());
+          case PORTFOLIO -> {
+            PortfolioTerms its =
+                PortfolioMapping.read(terms.getPortfolio(), names, params.blockMs());
+            yield new Checked(its.rules(), its.toBlob());
+          }
           case BALANCE -> new Checked(StandardRules.BALANCE, balance(terms.getBalance()).toBlob());
           case RAW ->
               new Checked(
@@ -123,7 +124,7 @@ public final class TermsMapping {
     return switch (operation.getKindCase()) {
       case MARK, UNWIND, COLLATERAL -> ForwardRules.NAME_2;
       case PAY -> BalanceRules.NAME;
-      case PORTFOLIO -> PortfolioRules.NAME;
+      case PORTFOLIO -> PortfolioRules.NAME_2;
       case RAW, KIND_NOT_SET -> "";
     };
   }
@@ -133,7 +134,7 @@ public final class TermsMapping {
     switch (terms.rules()) {
       case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
           shown.setForward(ForwardMapping.show(StripTerms.of(terms.params()), names));
-      case PortfolioRules.NAME ->
+      case PortfolioRules.NAME, PortfolioRules.NAME_2 ->
           shown.setPortfolio(PortfolioMapping.show(PortfolioTerms.of(terms.params()), names));
       case BalanceRules.NAME -> {
         BalanceTerms balance = BalanceTerms.of(terms.params());
@@ -160,7 +161,7 @@ public final class TermsMapping {
     return switch (rules) {
       case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
           shown.setForward(ForwardMapping.show(StripState.of(version.state()).whole()));
-      case PortfolioRules.NAME ->
+      case PortfolioRules.NAME, PortfolioRules.NAME_2 ->
           shown.setPortfolio(PortfolioMapping.show(PortfolioState.of(version.state())));
       case BalanceRules.NAME -> shown.setBalance(BalanceState.of(version.state()).gain());
       default -> shown.setRaw(bytes(version.state()));

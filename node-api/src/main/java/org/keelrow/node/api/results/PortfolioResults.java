@@ -14,7 +14,6 @@ import org.keelrow.protocol.rules.Margin;
 import org.keelrow.rules.Lots;
 import org.keelrow.rules.PortfolioPrices;
 import org.keelrow.rules.PortfolioState;
-import org.keelrow.rules.StandardRules;
 
 /**
  * What each month of a portfolio has gained by any day, for one report. Its payments only move that
@@ -51,7 +50,7 @@ final class PortfolioResults {
     }
     long height = Math.min(held.endedAt(), fixings.height());
     Margin margin =
-        StandardRules.PORTFOLIO.margin(held.terms().toBlob(), held.state(), fixings, height);
+        held.terms().rules().margin(held.terms().toBlob(), held.state(), fixings, height);
     // It is closed from its maturity on, however long its money then takes.
     closedAt = margin.maturity() <= height ? margin.maturity() : held.endedAt();
     PortfolioState state = PortfolioState.of(held.state());

@@ -141,7 +141,7 @@ final class TradeHistory {
       trade.isOther = !StripRules.isStripOrForward(former.rules());
       if (!trade.isOther && former.state().size() > 0) {
         trade.closed(former, fixings, months);
-      } else if (former.rules().equals(PortfolioRules.NAME) && former.state().size() > 0) {
+      } else if (PortfolioRules.isPortfolio(former.rules()) && former.state().size() > 0) {
         portfolios.put(trade.address, HeldPortfolio.ended(trade, former));
       }
     } else if (views.contract(event.subject()) instanceof ContractView view) {
@@ -164,7 +164,7 @@ final class TradeHistory {
     }
     Trade trade = tradeOf(view.address());
     trade.isOther = !StripRules.isStripOrForward(terms.rules());
-    boolean isPortfolio = terms.rules().equals(PortfolioRules.NAME);
+    boolean isPortfolio = PortfolioRules.isPortfolio(terms.rules());
     if (trade.isOther && !isPortfolio) {
       return;
     }
