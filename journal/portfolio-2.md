@@ -29,4 +29,4 @@ with the first seal of any index, so the time to meet a call is as it was.
 
 ## The simulator
 
-SIMRESULT
+Seven in ten of its portfolios have the new rules, beside the old ones and every cheat. Its model of them was written from the reference, and half of its silent publishers now return after about 30 days.

@@ -187,7 +187,7 @@ public final class FixingCommands {
       @Option(
               names = "--confirm",
               description =
-                  "Even a price that doubles or halves, or an index or unit that is not posted")
+                  "Even a price that doubles or halves, an index or unit that is not posted, or a correction that leaves out a changed price")
           boolean confirm,
       @Mixin NotationOptions.WithDates written,
       @Mixin Order order) {

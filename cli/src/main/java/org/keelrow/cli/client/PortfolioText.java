@@ -108,6 +108,7 @@ final class PortfolioText {
             .formatted(
                 BigDecimal.valueOf(terms.getCushionPpm(), 6).stripTrailingZeros().toPlainString(),
                 Dollars.of(terms.getLeastStake())));
+    facts.row("Rules", terms.getRules());
     facts.row("Time off", timeOff(terms, times)).any("Warning", contract.getWarning());
     if (contract.getState().hasPortfolio()) {
       addMargin(facts, contract, times);

@@ -15,6 +15,8 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Portfolio;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.rules.Curves;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardTerms;
@@ -55,13 +57,21 @@ public final class PortfolioMapping {
     if (given.getCurveHeight() == 0) {
       PortfolioTerms terms = read(draft.setCurveHeight(1).build(), names, clock.blockMs());
       long curve = new PortfolioPrices(terms, host.directory().fixings()).curveBy(clock.height());
-      Refusal.WRONG_STATE.unless(
-          curve > 0,
-          "no curve of %s counts yet; one does once it has stood for a sixth of the portfolio's day"
-              .formatted(names.nameOf(terms.publisher())));
+      if (curve == 0) {
+        throw Refusal.WRONG_STATE.because(
+            noCurve(terms, host.directory().fixings(), names.nameOf(terms.publisher()), clock));
+      }
       draft.setCurveHeight(curve);
     }
     return show(read(draft.build(), names, clock.blockMs()), names);
+  }
+
+  /** Why no curve counts, and when one will. */
+  static String noCurve(PortfolioTerms terms, Fixings fixings, String publisher, BlockClock clock) {
+    return new Curves(fixings, terms.publisher()).newest() instanceof Curves.Seal newest
+        ? "no curve of %s counts yet; its newest will at about %s, when it has stood for a sixth of the portfolio's day"
+            .formatted(publisher, clock.timeOf(newest.height() + terms.correction()))
+        : publisher + " has posted no curve, and a portfolio needs one";
   }
 
   static PortfolioTerms read(Portfolio given, Names names, int blockMs) {
@@ -107,6 +117,7 @@ public final class PortfolioMapping {
             .setCushionPpm(terms.cushionPpm())
             .setLeastStake(terms.leastStake())
             .setCurveHeight(terms.since())
+            .setRules(terms.rules().name())
             .setGraceBlocks(terms.grace())
             .setCallMovePpm(callMovePpm(terms));
     for (PortfolioTerms.Index index : terms.indexes()) {
