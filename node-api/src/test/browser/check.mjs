@@ -7,6 +7,7 @@ import {
   act, api, card, check, closeNotices, execute, fill, follow, hold, insist, lastEvent, look, month, nodeOf, openContract, press, run,
   see, seeEvent, signIn, step, submit, trade, until, visit,
 } from './driver.mjs';
+import { marginCall } from './margin-call.mjs';
 
 async function showsNoLiveFigures(page) {
   assert.doesNotMatch(await page.locator('main').innerText(), /Mark|Matures|runs out/);
@@ -836,4 +837,6 @@ await check(async () => {
     await see(page, 'Paid to you');
     await see(page.locator('.tiles'), '+$3,000.00');
   });
+
+  await marginCall();
 });

@@ -10,7 +10,8 @@ import { address, button, gain, link, meter, note, table, warning } from './widg
 
 const NEAR_CAP = 0.75;
 const DAYS_DRAWN = 30;
-const CURVES_DRAWN = 4;
+const OTHER_CURVES_DRAWN = 4;
+const TYPING_MS = 1200;
 const CHART_WIDTH = 560;
 const GROUPINGS = {
   'index,month': 'By index and month',
@@ -33,13 +34,18 @@ export function positionsPanel(party, { by: wanted, day = '' }, tools) {
   const by = Object.hasOwn(GROUPINGS, wanted) ? wanted : 'index,month';
   const query = { party, by: by.toUpperCase().split(','), to: day };
   const go = (changed) => (location.hash = address('desk', party, { by, day, ...changed }));
+  // A day is typed one digit at a time, and each makes a date.
+  let typing;
+  const onDay = ({ target }) => {
+    clearTimeout(typing);
+    typing = setTimeout(() => target.isConnected && !target.value.startsWith('0') && go({ day: target.value }), TYPING_MS);
+  };
   return panel({
     title: 'Positions',
     tools: [
       html('select', { 'aria-label': 'Rows', onchange: ({ target }) => go({ by: target.value }) },
         Object.entries(GROUPINGS).map(([value, name]) => html('option', { value, selected: value === by }, name))),
-      // A year is typed one digit at a time, and each makes a date.
-      html('input', { type: 'date', 'aria-label': 'As of', value: day, onchange: ({ target: { value } }) => !value.startsWith('0') && go({ day: value }) }),
+      html('input', { type: 'date', 'aria-label': 'As of', value: day, onchange: onDay }),
       button('CSV', () => download(query).catch(complain)),
       tools,
     ],
@@ -99,7 +105,7 @@ async function positions(query) {
       }),
       ...(byIndex && byMonth && { '>Worth': (row) => [row.price && price(row.price, row.unit), html('small', {}, basisOf(row))] }),
       '>Unrealised': (row) => [gain(row.unrealised), marksOf(row, marked)],
-      '>Realised': (row) => [gain(BigInt(row.realised) + BigInt(row.closed)),
+      '>Realised, with closed': (row) => [gain(BigInt(row.realised) + BigInt(row.closed)),
         row.contracts_closed > 0 && html('small', {}, `with ${count(row.contracts_closed)} closed ${to ? 'that day' : 'today'}`)],
       [to ? `>Result of ${book.to}` : ">Today's result"]: (row) => (book.result_unknown ? 'not known' : gain(row.result)),
       '>Collateral': (row) => dollars(row.own_collateral),
@@ -134,13 +140,14 @@ export const resultPanel = (party) => panel({
   },
 });
 
-/** Those of the indexes that the desk holds or, if they have none, any. */
+/** Those of all the indexes that the desk holds or, if they have none, the first few. */
 async function curvesFor(party) {
   const held = (await today(party)).rows.filter((row) => row.basis === 'CURVE')
     .map(({ index, publisher }) => [`${publisher.name} ${plain(index)}`, { index, publisher: publisher.name }]);
-  const queries = held.length > 0 ? [...new Map(held).values()].slice(0, CURVES_DRAWN) : [{}];
-  const lists = await Promise.all(queries.map((query) => call('GetCurves', query)));
-  return lists.flatMap(({ curves }) => curves).slice(0, CURVES_DRAWN);
+  const queries = held.length > 0 ? [...new Map(held).values()] : [{}];
+  const curves = (await Promise.all(queries.map((query) => call('GetCurves', query)))).flatMap((list) => list.curves);
+  const leftOut = held.length > 0 ? [] : curves.splice(OTHER_CURVES_DRAWN);
+  return { curves, leftOut };
 }
 
 async function drawCurve({ index, publisher, unit, date, counts, prices }) {
@@ -165,7 +172,10 @@ export const curvesPanel = (party) => panel({
   title: 'Forward curves',
   width: 'half',
   content: async () => {
-    const curves = await curvesFor(party);
-    return curves.length > 0 ? Promise.all(curves.map(drawCurve)) : note('No publisher has posted a curve.');
+    const { curves, leftOut } = await curvesFor(party);
+    return curves.length === 0 ? note('No publisher has posted a curve.') : [
+      await Promise.all(curves.map(drawCurve)),
+      leftOut.length > 0 && note(`This leaves out ${plural(leftOut.length, 'curve')}. Each is drawn once you hold its index.`),
+    ];
   },
 });

@@ -13,7 +13,7 @@ import { canHandOff, findLease } from './leases.js';
 import { limitField, marginFigures, portfolioForms, settlePortfolio } from './margin.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
-import { portfolioFacts } from './portfolio.js';
+import { adviceOn, limitNeeded, portfolioFacts } from './portfolio.js';
 import { acceptRate, describeRise } from './rates.js';
 import { settlementPreview } from './settling.js';
 import { VIA, lifetimeField, lifetimeIn } from './trade.js';
@@ -51,7 +51,7 @@ async function headline(party, contract) {
     html('div', { class: 'heading' },
       html('h1', {}, `${nameOf(contract)}: ${describe(contract)}, with ${peerOf(contract)} `, badge(contract.phase)),
       actions(party, contract, lease)),
-    contract.reason && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
+    contract.reason && !contract.margin?.closed_out && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
     contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
     contract.remarks.map((remark) => warning(remark)),
     contract.still_locked !== '0' && lease?.verdict === 'HANDED_OFF' &&
@@ -150,6 +150,7 @@ export function asksTable(party, asks) {
         `${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`,
         row.doubt && warning(`Take care: ${row.doubt}.`),
         row.contract.warning && warning(row.contract.warning),
+        approve && row.operation?.portfolio?.top_up && limitNeeded(row.contract.margin) && warning(adviceOn(row.contract.margin)),
         facts(...effectOf(row.contract, row)),
         terms(party, row.contract),
       ],
@@ -186,7 +187,7 @@ function actions(party, contract, lease) {
   const offered = [
     ...(live && contract.terms.forward ? updates(contract) : []),
     ...(live && contract.margin ? portfolioForms(contract) : []),
-    ...(live || contract.phase === 'FROZEN' ? [contract.margin ? settlePortfolio(contract) : settle(contract)] : []),
+    ...(live || contract.phase === 'FROZEN' ? [contract.margin ? settlePortfolio(party, contract) : settle(contract)] : []),
     ...(live ? [reroute(contract), ...(canHandOff(lease) ? [handOff(contract)] : []), settleAlone(contract)] : []),
   ];
   return offered.map((form) =>

@@ -1,24 +1,28 @@
 // A desk's day: approvals, positions and contracts.
 
-import { call, shared } from './api.js';
+import { call, list, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
 import { capMeter, curvesPanel, positionsPanel, resultPanel, today } from './book.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent } from './format.js';
+import { change, clock, count, dollars, echoDollars, percent, plural, price, readCount, readDollars, readListEdits, readPercent } from './format.js';
 import { action, ask } from './forms.js';
 import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
 import { newPortfolio } from './margin.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
+import { adviceOn, cutOf, describeCall } from './portfolio.js';
+import { proposalsWarning } from './proposals.js';
 import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
-import { badge, gain, link, paged, searchBox, table, tiles, warning } from './widgets.js';
+import { badge, gain, link, note, paged, searchBox, table, tiles, warning } from './widgets.js';
 
+const CALLS_SHOWN = 10;
 const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
 
 export const deskView = (party, place) => [
+  panel({ width: 'bare', content: () => Promise.all([calls(party), proposalsWarning(party)]) }),
   panel({ width: 'bare', content: () => totals(party) }),
   approvals(party),
   positionsPanel(party, place, [
@@ -33,6 +37,15 @@ export const deskView = (party, place) => [
   blotterPanel(party),
   eventsPanel(party),
 ];
+
+async function calls(party) {
+  const { entries } = await list('ListContracts', 'contracts', { party, has_margin_call: true }, CALLS_SHOWN + 1);
+  return [
+    entries.slice(0, CALLS_SHOWN).map((row) =>
+      warning(link(nameOf(row), 'contract', party, { id: row.id }), `, with ${peerOf(row)}. ${describeCall(row.margin)} ${adviceOn(row.margin)}`)),
+    entries.length > CALLS_SHOWN && warning('More portfolios have a margin call.'),
+  ];
+}
 
 async function totals(party) {
   const [summary, { total, result_unknown: unknown }] = await Promise.all([shared('GetSummary', { party }), today(party)]);
@@ -69,18 +82,23 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
       filtered ? link('Show all that are open', 'desk', party) : link('Include ended', 'desk', party, { ended: 1 }),
       searchBox('Reference, party, index or id', 'desk', party, search),
     ],
-    content: paged('ListContracts', 'contracts', query, (rows) =>
+    content: paged('ListContracts', 'contracts', query, (rows) => [
       table(rows, {
         Reference: (row) => link(nameOf(row), 'contract', party, { id: row.id }),
         With: peerOf,
         Trade: describe,
         '>Valued at': ifRunning((row) =>
           [price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit), html('small', {}, row.at_curve ? 'the curve' : 'the mark')]),
-        '>Value': (row) => hasOpened(row) && (row.value ? gain(row.at_curve?.value ?? row.value) : 'not known'),
+        '>Value': (row) => hasOpened(row) && (!row.value ? 'not known' : [
+          gain(row.at_curve?.value ?? row.value),
+          row.margin && cutOf(row) !== 0n && html('small', {}, `${change(BigInt(row.value) + cutOf(row))} if the stakes did not cap it`),
+        ]),
         'Cap used': ifRunning((row) => capMeter(capUsed(row))),
         Matures: (row) => !isOver(row) && (row.maturity ? clock.relative(row.maturity) : 'not known'),
         Phase: (row) => [badge(row.phase), !isOver(row) && row.margin?.call && html('small', {}, 'margin call'), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
-      }, 'No contracts.')),
+      }, 'No contracts.'),
+      rows.length > 0 && note("A value is the whole gain since the open, and a portfolio's goes by the last curve that counts, as far as its stakes go. The result above is today's alone, at the newest curve, and has what closed today."),
+    ]),
   });
 }
 

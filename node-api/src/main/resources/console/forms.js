@@ -1,18 +1,14 @@
 // Dialogs that ask before a command is sent.
 
+import { caller } from './caller.js';
 import { html, show } from './dom.js';
 import { doubtsOf } from './doubts.js';
 import { notice } from './notices.js';
 import { execute } from './orders.js';
 import { button, warning } from './widgets.js';
 
-const RANKS = ['MONITOR', 'READ_ONLY', 'TRADING', 'ADMIN', 'OPERATOR'];
-
-export const caller = { role: 'MONITOR' };
-
 /** A button, if the token's role is at least the given one. The node checks again. */
-export const action = (role, label, onclick, kind) =>
-  RANKS.indexOf(caller.role) >= RANKS.indexOf(role) && button(label, onclick, kind);
+export const action = (role, label, onclick, kind) => caller.isAtLeast(role) && button(label, onclick, kind);
 
 /** The party that the page shows. A form is only ever for that one. */
 let shownParty;
@@ -122,7 +118,7 @@ export function dialog(party, { title, about, fields = [], steps, preview }) {
  */
 export function ask(party, { title, verb, about, fields, preview, command, summary = () => title, done }) {
   const send = async (read, output) => {
-    const commands = [command(read)].flat();
+    const commands = [await command(read)].flat();
     return (await doubtsOf(party, commands, output)) === 'shown' || execute(party, summary(read), commands, done);
   };
   dialog(party, { title, about, fields, preview, steps: { [verb]: send } });

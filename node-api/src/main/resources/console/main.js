@@ -1,11 +1,12 @@
 // The shell: who is signed in, which view is shown, and how the node is.
 
 import { forgetToken, hasToken, list, nodeStatus, useToken } from './api.js';
+import { caller } from './caller.js';
 import { contractView } from './contract.js';
 import { deskView } from './desk.js';
 import { html, show } from './dom.js';
 import { clock, count, words } from './format.js';
-import { caller, turnTo } from './forms.js';
+import { turnTo } from './forms.js';
 import { hubView } from './hub.js';
 import { leaseView } from './leases.js';
 import { ledgerView } from './ledger.js';
@@ -66,11 +67,13 @@ function draw(place) {
     const next = parties[target.selectedIndex];
     location.hash = address(['desk', 'hub'].includes(current) ? home(next) : current, next.name);
   };
+  const hadFocus = part('who').querySelector('select:focus');
   part('who').replaceChildren(
     party ? html('select', { 'aria-label': 'Party', onchange },
       parties.map(({ name }) => html('option', { selected: name === party.name }, name))) : '',
     html('small', {}, words(caller.role)),
     button('Sign out', () => signIn()));
+  if (hadFocus) part('who').querySelector('select')?.focus();
   document.title = `${party?.name ?? 'Ledger'} · Keelrow`;
   part('view').replaceChildren(...(unknown
     ? [html('section', { class: 'full' }, warning(`This token covers no party called ${place.party} on this node. Choose a party or a view above.`))]

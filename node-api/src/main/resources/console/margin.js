@@ -7,9 +7,11 @@ import { change, dollars, echoDollars, echoPrice, percent, price, readDollars, r
 import { dialog } from './forms.js';
 import { isOver } from './forward.js';
 import { execute } from './orders.js';
-import { describeCall, describeTimeOff, unitIn } from './portfolio.js';
+import { adviceOn, cutOf, describeCall, describeTimeOff, duePayment, limitNeeded, unitIn } from './portfolio.js';
 import { VIA, lifetimeField, lifetimeIn, suggestions } from './trade.js';
 import { facts, gain, table, tiles, warning } from './widgets.js';
+
+const LOTS = { DAY: 'one day', HALF_DAY: 'one day', TONNE: '1,000 tonnes', CONTAINER: 'one container' };
 
 export const limitField = (value) =>
   ({ name: 'limit', label: 'Your limit', echo: echoDollars, hint: 'the most that you may lose', value });
@@ -18,10 +20,20 @@ export function marginFigures(contract) {
   const { margin } = contract;
   const inAll = ['Your gain in all', gain(contract.value), `of which margin steps have paid ${change(margin.paid)}`];
   const called = margin.call && warning(describeCall(margin));
-  if (isOver(contract) || margin.closed_out) return [called, tiles(inAll)];
+  const cut = cutOf(contract);
+  const capped = cut !== 0n && warning(`The stakes cut your ${cut > 0n ? `gain by ${dollars(cut)}` : `loss by ${dollars(-cut)}`}.`);
+  const months = (heading) => table(margin.months, {
+    Index: (row) => row.index,
+    Month: (row) => row.month,
+    '>Net lots': (row) => size(row.lots, row.unit),
+    [heading]: (row) => [price(row.price, row.unit), row.matured && html('small', {}, 'final')],
+  }, 'No position.');
+  if (margin.closed_out) return [called, capped, tiles(inAll), months(`>Closed out by the curve of ${margin.curve_date}`)];
+  if (isOver(contract)) return tiles(inAll);
   return [
     called,
-    margin.blocked && warning(`The top-up waits: ${margin.blocked}.`),
+    capped,
+    (margin.call || margin.blocked) && adviceOn(margin) && warning(adviceOn(margin)),
     tiles(
       inAll,
       ['Value not yet paid', gain(margin.value), `by the curve of ${margin.curve_date}`],
@@ -29,16 +41,14 @@ export function marginFigures(contract) {
       ['Your stake', dollars(margin.own_stake), `theirs is ${dollars(margin.their_stake)}`],
       ['Your limit', dollars(margin.limit), `${dollars(BigInt(margin.limit_used) > 0n ? margin.limit_used : 0)} is used`],
       ['The next move needs', dollars(margin.next_stake), 'free in your channel, beside your stake']),
-    table(margin.months, {
-      Index: (row) => row.index,
-      Month: (row) => row.month,
-      '>Net lots': (row) => size(row.lots, row.unit),
-      '>Worth': (row) => [price(row.price, row.unit), row.matured && html('small', {}, 'final')],
-    }, 'No position.'),
+    months('>Worth'),
   ];
 }
 
+/** A portfolio that is closing takes no step. */
 export function portfolioForms(contract) {
+  const { margin } = contract;
+  if (margin.call?.closing) return [];
   const order = (read, portfolio) => ({ update: { contract: contract.id, operation: { portfolio } }, ...lifetimeIn(read) });
   const unit = (read) => unitIn(contract, read('index'));
   const firstBuys = (read) => (read('side') === 'buy') === (contract.end === 'FIRST');
@@ -50,7 +60,7 @@ export function portfolioForms(contract) {
         { name: 'side', label: 'Side', options: ['buy', 'sell'] },
         { name: 'index', label: 'Index', options: contract.terms.portfolio.indexes.map((each) => each.name) },
         { name: 'month', label: 'Month', hint: 'YYYY-MM, YYYY-Q1 or Cal-YYYY' },
-        { name: 'lots', label: 'Lots a month' },
+        { name: 'lots', label: 'Lots a month', echo: (text, read) => `${size(readLots(unit(read))(text), unit(read))} lots of ${LOTS[unit(read)]}` },
         { name: 'price', label: 'Price of one unit', echo: (text, read) => echoPrice(unit(read))(text), hint: '$' },
         { name: 'trade', label: 'Trade id', hint: 'the portfolio takes each once' },
         lifetimeField(),
@@ -68,7 +78,10 @@ export function portfolioForms(contract) {
     },
     {
       verb: 'Top up',
-      about: 'Pays out the value now, and brings both stakes to their targets. The nodes do this by themselves when it is due.',
+      about: [
+        `Pays out the value now, which is ${change(duePayment(margin))} for you, and makes your stake ${dollars(margin.next_stake)}. The nodes do this by themselves when it is due.`,
+        limitNeeded(margin) && warning(adviceOn(margin)),
+      ],
       fields: [lifetimeField()],
       command: (read) => order(read, { top_up: true }),
     },
@@ -81,28 +94,34 @@ export function portfolioForms(contract) {
     {
       verb: 'Change limit',
       about: 'Your node signs nothing that raises your stake plus your net payments above it. The other end does not see it.',
-      fields: [limitField(dollars(contract.margin.limit))],
+      fields: [limitField(dollars(margin.limit))],
       command: (read) => ({ set_limit: { contract: contract.id, limit: read('limit', readDollars) } }),
     },
   ].map((form) => ({ ...form, role: 'ADMIN' }));
 }
 
-export function settlePortfolio(contract) {
-  const last = BigInt(contract.value) - BigInt(contract.margin.paid);
+const unpaidOf = ({ value, margin }) => BigInt(value) - BigInt(margin.paid);
+
+export function settlePortfolio(party, contract) {
+  const last = unpaidOf(contract);
   return {
     verb: 'Settle',
     role: 'ADMIN',
     about: `Ends the portfolio by agreement at the curve, with ${change(last)} for you beyond what has been paid.`,
     fields: [lifetimeField()],
-    command: (read) => ({
-      settle: { contract: contract.id, gain: contract.end === 'FIRST' ? last : -last },
-      seen_version: contract.state.version,
-      ...lifetimeIn(read),
-    }),
+    async command(read) {
+      const now = unpaidOf(await call('GetContract', { party, id: contract.id }));
+      if (now !== last) throw new Error(`Nothing was sent, since the curve now gives you ${change(now)}. Go back, and press Settle again.`);
+      return {
+        settle: { contract: contract.id, gain: contract.end === 'FIRST' ? last : -last },
+        seen_version: contract.state.version,
+        ...lifetimeIn(read),
+      };
+    },
   };
 }
 
-const readIndexes = (text) => text.split(';').map((each) => {
+const readIndexes = (text) => text.split(/[;,]/).map((each) => {
   const [, name, unit, margin] = /^(.+):(day|half-day|tonne|container):([^:]+)$/.exec(each.trim()) ?? [];
   if (!name || readPercent(margin) === 0n) throw new Error('is not a list such as C5TC:day:20%; C5:tonne:25%');
   return { name, unit: unit.toUpperCase().replace('-', '_'), margin_ppm: readPercent(margin) };

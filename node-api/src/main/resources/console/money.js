@@ -8,12 +8,14 @@ import { timeOf } from './history.js';
 import { complain } from './notices.js';
 import { panel } from './panels.js';
 import { paymentNote, paymentsPanels } from './payments.js';
+import { proposalsWarning } from './proposals.js';
 import { badge, button, gain, link, paged, table, tiles, warning } from './widgets.js';
 
 const EVENTS_SHOWN = 10;
 const wrap = (text) => html('span', { class: 'wrap' }, text);
 
 export const moneyView = (party) => [
+  panel({ width: 'bare', content: () => proposalsWarning(party) }),
   panel({ width: 'bare', content: () => totals(party) }),
   panel({
     title: 'Where is my money?',

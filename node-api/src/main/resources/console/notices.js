@@ -13,11 +13,12 @@ export function lastingNotice(tone, text) {
   return box;
 }
 
-/** Bad news stays until it is closed. */
-export function notice(tone, text) {
-  if (tone === 'good') document.querySelector('.notice.good')?.remove();
+/** Bad news stays until it is closed. Good news makes way for the next, unless it `wasAwaited`. */
+export function notice(tone, text, wasAwaited = false) {
+  if (tone === 'good') document.querySelector('.notice.good:not(.awaited)')?.remove();
   const box = lastingNotice(tone, text);
-  if (tone in NOTICE_MS) setTimeout(() => box.remove(), NOTICE_MS[tone]);
+  box.classList.toggle('awaited', wasAwaited);
+  if (tone in NOTICE_MS) setTimeout(() => box.remove(), NOTICE_MS[wasAwaited ? 'plain' : tone]);
 }
 
 export const complain = (error) => notice('bad', error.message);

@@ -49,6 +49,7 @@ async function follow(order, wasSent, onPending = () => {}) {
   const caution = (state) => `${nameOf(order)} is ${state}. It may still happen, so do not enter it again.`;
   const box = lastingNotice('warn', caution('under way'));
   let remarks = '';
+  let wasAwaited = wasSent;
   try {
     for (const [part, command] of commands.entries()) {
       for (let isRepeat = wasSent; ; isRepeat = true) {
@@ -57,15 +58,17 @@ async function follow(order, wasSent, onPending = () => {}) {
         const { outcome, code, detail } = result.outcome === 'DONE' && command.decide?.approve ? await stepOf(party, command.decide) : result;
         remarks = detail;
         if (!orders.includes(order)) return;
+        if (result.started?.outcome === 'FAILED') throw new Error(detail);
         if (outcome === 'DONE') break;
         if (code === 'REJECTED' && detail === WITHDRAWN) return notice('plain', `${nameOf(order)}: ${WITHDRAWN}.`);
         if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);
         box.firstChild.textContent = caution(`pending (${detail})`);
+        wasAwaited = true;
         onPending();
         await pause(ASK_AGAIN_MS);
       }
     }
-    notice('good', `${nameOf(order)}: ${done}. ${remarks}`.trim());
+    notice('good', `${nameOf(order)}: ${done}. ${remarks}`.trim(), wasAwaited);
   } finally {
     box.remove();
     keep(orders.filter((each) => each !== order));

@@ -43,6 +43,27 @@ export function describeCall({ call, closed_out: closedOut }) {
   return `Margin call: ${why}. ${next}`;
 }
 
+/** What the stakes take off this party's gain. It is negative if they limit its loss. */
+export const cutOf = ({ margin, value, state, phase }) =>
+  ((state.settled || phase === 'ENDED') && !margin.closed_out ? 0n : BigInt(margin.paid) + BigInt(margin.value) - BigInt(value));
+
+/** What a margin step would pay this party now. */
+export const duePayment = ({ value, own_stake: own, their_stake: theirs }) =>
+  [BigInt(value), -BigInt(own), BigInt(theirs)].sort((one, other) => (one < other ? -1 : 1))[1];
+
+/** The limit that a margin step needs, if the present one is too low for it. */
+export function limitNeeded(margin) {
+  const needed = BigInt(margin.next_stake) - BigInt(margin.paid) - duePayment(margin);
+  return margin.limit !== '0' && margin.next_stake !== '0' && needed > BigInt(margin.limit) && needed > BigInt(margin.limit_used) && needed;
+}
+
+/** What this party can do about a margin step that has not been made. */
+export function adviceOn(margin) {
+  const needed = limitNeeded(margin);
+  return needed ? `Your limit of ${dollars(margin.limit)} holds the top-up back. Press Change limit on the portfolio's page, and give at least ${dollars(needed)}.`
+    : margin.blocked && `The top-up waits: ${margin.blocked}.`;
+}
+
 /** Its stakes follow its margin, so only the limit says what it can lose. */
 export const stakesAfter = ({ gain, stakes }, own, theirs) => [
   gain !== '0' && ['It pays you', change(gain)],

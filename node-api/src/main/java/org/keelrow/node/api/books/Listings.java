@@ -159,8 +159,18 @@ public record Listings(Host host, Names names, ViewMapping mapping) {
                 || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
+            && (!query.getHasMarginCall() || hasMarginCall(view))
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));
+  }
+
+  /** Only a portfolio has a limit, so no other contract is valued. */
+  private boolean hasMarginCall(ContractView view) {
+    if (view.limit() == 0) {
+      return false;
+    }
+    var margin = mapping.show(view, false).getMargin();
+    return margin.hasCall() && !margin.getClosedOut();
   }
 
   private Predicate<ContractView> search(String text) {
