@@ -19,6 +19,10 @@ class RollingFromLastReleaseTest extends RollingTestBase {
     return Edition.LATEST;
   }
 
+  /** Those of 0.9.0 begin by themselves. */
+  @Override
+  void begin(List<Site> sites) {}
+
   @Override
   List<Site> thoseThatGoBack(List<Site> rolled) {
     return rolled;

@@ -57,6 +57,9 @@ abstract class RollingTestBase {
   /** The edition that the next release adds. */
   abstract int nextEdition();
 
+  /** Tells the old release's processes to begin, if they wait for that. */
+  abstract void begin(List<Site> sites);
+
   /** Those of these machines that go forward and back, before all go forward. */
   abstract List<Site> thoseThatGoBack(List<Site> rolled);
 
@@ -157,7 +160,9 @@ abstract class RollingTestBase {
     }
 
     void run(Future<?> built) throws Exception {
-      start(machines.old, machines.sites);
+      machines.sites.forEach(site -> launch(machines.old, site));
+      begin(machines.sites);
+      awaitReady(machines.sites);
       built.get();
       ledger.follow(machines.next, disputes::onStatus);
       log("started");
@@ -348,6 +353,10 @@ abstract class RollingTestBase {
     /** As the manual says, it waits until 'status' passes on those machines. */
     private void start(Path release, List<Site> sites) {
       sites.forEach(site -> launch(release, site));
+      awaitReady(sites);
+    }
+
+    private void awaitReady(List<Site> sites) {
       for (Site site : sites) {
         await(
             "the start of " + site.folder(),

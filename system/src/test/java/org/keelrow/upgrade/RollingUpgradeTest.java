@@ -3,6 +3,8 @@ package org.keelrow.upgrade;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.deploy.Beginning;
+import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
 
 /** From this release to the {@link NextRelease}, whose new formats this one cannot read. */
@@ -17,6 +19,15 @@ class RollingUpgradeTest extends RollingTestBase {
   @Override
   int nextEdition() {
     return NextRelease.EDITION;
+  }
+
+  @Override
+  void begin(List<Site> sites) {
+    for (Site site : sites) {
+      for (Home home : new Beginning(site).homesOf(Beginning.roles(false))) {
+        Machines.await(home.name() + " to begin", () -> Beginning.tell(home.config()));
+      }
+    }
   }
 
   @Override
