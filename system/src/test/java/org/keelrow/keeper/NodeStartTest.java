@@ -184,7 +184,7 @@ class NodeStartTest {
     AtomicReference<List<Endpoint>> named = new AtomicReference<>(keepers.endpoints());
     keepers.replace(0);
     keepers.replace(1);
-    Future<TestNode> waiting = startAndWait(named::get, 2);
+    Future<TestNode> waiting = startAndWait(named::get);
 
     named.set(keepers.endpoints());
     Recovery found = keepers.survey(disk);
@@ -254,7 +254,8 @@ class NodeStartTest {
             keepers.endpoints().stream()
                 .map(keeper -> new Endpoint(Keepers.freeAddress(), keeper.fingerprint()))
                 .toList());
-    Future<TestNode> older = startAndWait(reached::get, 55);
+    Future<TestNode> older = startAndWait(reached::get);
+    Keepers.assertWaits(older, 6); // A start is late after five seconds.
     try (TestNode newer = keepers.startNode(new MapCache())) {
       reached.set(keepers.endpoints());
 
@@ -285,8 +286,8 @@ class NodeStartTest {
     }
   }
 
-  /** Returns once the start has looked at its keepers so often, which it does every 100 ms. */
-  private Future<TestNode> startAndWait(Supplier<List<Endpoint>> named, int looks)
+  /** Returns once the start has looked at its keepers twice. */
+  private Future<TestNode> startAndWait(Supplier<List<Endpoint>> named)
       throws InterruptedException {
     AtomicInteger asked = new AtomicInteger();
     WantedKeepers counted =
@@ -295,7 +296,7 @@ class NodeStartTest {
           return named.get();
         };
     Future<TestNode> start = keepers.inBackground(() -> new TestNode(keepers.node, counted, disk));
-    Keepers.await("it has waited", () -> asked.get() >= looks);
+    Keepers.await("it has waited", () -> asked.get() >= 2);
     return start;
   }
 
